@@ -1,0 +1,18 @@
+package io.tidemark.clock;
+
+import io.tidemark.time.Stamp;
+
+/** The node's clock, after it has been held against its peers'. */
+public interface Clock {
+  /** An interval to stamp with, or null while the clock is wrong, too wide or not yet checked. */
+  Stamp trusted();
+
+  /** Why {@link #trusted} is null, for a refusal's detail. */
+  String doubt();
+
+  /**
+   * A time that has surely passed, for frontiers to follow: the clock's {@code earliest} while it
+   * is trusted, else what most peers' clocks say, else {@link Micros#BEGINNING}. It may step back.
+   */
+  long passed();
+}

@@ -1,0 +1,27 @@
+package io.tidemark.host;
+
+/** What a node counts. Each becomes a metric named {@code tidemark_NAME_total}. */
+public enum Counter {
+  EVENTS_SAVED("Copies that this node took in and confirmed as saved."),
+  EVENTS_UNKNOWN("Copies that this node took in but could not confirm."),
+  REPEATED_COPIES("Copies that this owner did not count, because another of the same id counts."),
+  CONFLICTING_COPIES("Repeated copies that differed in content."),
+  DIGEST_MISMATCHES("Final windows on which this owner and another disagreed. Must stay 0."),
+  LANE_TAKEOVERS("Times that this node began to lead a lane."),
+  ENTRIES_REPAIRED("Damaged lane entries that were fetched again from a replica."),
+  FEED_DETOURS("Times that a feed was late, and a stand-in was asked."),
+  MESSAGES_SENT("Messages to other nodes."),
+  GOSSIP_BYTES_SENT("Bytes to other nodes, apart from events and results."),
+  PAYLOAD_BYTES_SENT("Bytes of events and results to other nodes."),
+  MALFORMED_MESSAGES("Messages from other nodes that could not be read.");
+
+  private final String help;
+
+  Counter(String help) {
+    this.help = help;
+  }
+
+  public String help() {
+    return help;
+  }
+}

@@ -1,0 +1,39 @@
+package io.tidemark.host;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.time.Loop;
+import java.util.random.RandomGenerator;
+
+/** All that one node gets from the world. The server gives the real thing, the simulator a fake. */
+public interface Host {
+  Layout layout();
+
+  /** This node's number. */
+  int self();
+
+  /** Where all but the owner's computing runs, and where messages arrive. */
+  Loop loop();
+
+  /** Where this node's {@code index}th partition is computed. May be {@link #loop} itself. */
+  Loop ownerLoop(int index);
+
+  Network network();
+
+  Disk disk();
+
+  /** A new queue for blocking work, whose results come back on {@code replyOn}. */
+  Worker worker(String name, Loop replyOn);
+
+  ClockSource clock();
+
+  /** For {@link #loop} only. It differs at each start, so it can make ids for this run. */
+  RandomGenerator random();
+
+  Counters counters();
+
+  /** What the owner may hold in memory before it spills. */
+  long memoryBudget();
+
+  /** Stops the node at once: it can no longer keep its promises. Any thread may call it. */
+  void halt(String reason, Throwable cause);
+}

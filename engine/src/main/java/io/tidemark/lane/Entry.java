@@ -1,0 +1,38 @@
+package io.tidemark.lane;
+
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+
+/**
+ * One entry of a lane: stamped events grouped by partition, and the frontier after them.
+ *
+ * <pre>
+ * frontier:int64  reach:int64  (partition:varint  length:varint  events)*
+ * </pre>
+ *
+ * Partitions ascend, so a column's part is one stretch of bytes that is passed on unread.
+ */
+public record Entry(byte[] bytes) {
+  public static final int HEADER_BYTES = 16;
+
+  /** No later entry has an event whose {@code earliest} is below this. It never falls. */
+  public long frontier() {
+    return new Reader(bytes).int64();
+  }
+
+  /** The highest {@code earliest} in this entry and all before it, or {@code Micros.BEGINNING}. */
+  public long reach() {
+    Reader in = new Reader(bytes);
+    in.skip(8);
+    return in.int64();
+  }
+
+  public Sections sections() {
+    return new Sections(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+  }
+
+  /** An entry's start; sections may be written after it. */
+  public static Writer header(long frontier, long reach, int sectionBytes) {
+    return new Writer(HEADER_BYTES + sectionBytes).int64(frontier).int64(reach);
+  }
+}

@@ -1,0 +1,59 @@
+package io.tidemark.lane;
+
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * This node's copy of one replicated log: the seam between replication and all that uses it.
+ * Entries are numbered from 1, and committed ones are the same on every holder for ever.
+ *
+ * <p>The home node leads whenever it is well. Otherwise another holder does, only to keep the
+ * frontier moving. A leader appends at least every {@link #IDLE_PERIOD}, so silence means trouble.
+ */
+public interface Lane {
+  long IDLE_PERIOD = 100 * Micros.MILLI;
+
+  /** The home node's number. */
+  int id();
+
+  /** Whether {@link #append} may be called now. False while handing the lane over. */
+  boolean leads();
+
+  /** Whether this copy has caught up since the node started, and votes. */
+  boolean caughtUp();
+
+  /** While leading: the frontier of the log's last entry, committed or not. */
+  long promised();
+
+  /** While leading: the reach of the log's last entry, committed or not. */
+  long reach();
+
+  /**
+   * Calls back once: with true when the entry is synced on a majority, or with false when this node
+   * stops leading before it knows.
+   */
+  void append(Entry entry, Consumer<Boolean> committed);
+
+  /** The highest number known to be committed that {@link #read} can serve. */
+  long committed();
+
+  /** Calls the listener whenever {@link #committed} has grown. */
+  void onCommit(Runnable listener);
+
+  /**
+   * Reads committed entries from {@code after + 1} on, until they pass {@code maxBytes}. Recent
+   * ones are handed over before this returns. The list is empty if the first is damaged or removed.
+   */
+  void read(long after, int maxBytes, Consumer<List<Entry>> done);
+
+  /** Where to start reading so as to miss no event with {@code earliest >= time}. */
+  Start seek(long time);
+
+  /**
+   * @param after a committed number, perhaps a little earlier than need be; 0 for the beginning
+   * @param reach the reach of that entry. It is {@code time} or more only if {@code keep} has
+   *     removed entries that were asked for
+   */
+  record Start(long after, long reach) {}
+}

@@ -1,0 +1,33 @@
+package io.tidemark.node;
+
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
+import io.tidemark.query.Asker;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** What a node offers its clients. Call it on the node's loop; it calls back there too. */
+public interface Service {
+  /**
+   * Judges, stamps and saves a run of events as {@link EventWriter} writes them. Always calls back.
+   *
+   * @throws MalformedException if the bytes are no such run; nothing of it is saved
+   */
+  void submit(byte[] events, int offset, int length, Consumer<Receipts> done);
+
+  /** Places or moves a hold. Returns null, or why not. */
+  Receipt.Refused hold(String name, long from);
+
+  /** Returns whether there was such a hold. */
+  boolean liftHold(String name);
+
+  /** Reaches any node's owner, this one's included. */
+  Asker asker();
+
+  Status status();
+
+  /**
+   * Asks every node how it is, along the grid. Those that don't answer in a second are left out.
+   */
+  void survey(Consumer<List<Sighting>> done);
+}

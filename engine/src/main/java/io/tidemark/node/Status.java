@@ -1,0 +1,31 @@
+package io.tidemark.node;
+
+import io.tidemark.time.Stamp;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a node knows of itself and of the cluster.
+ *
+ * @param frontier the cluster's, as known here; {@code Micros.BEGINNING} if not yet
+ * @param clock what the node's own clock claims, trusted or not; null if it knows no bound
+ * @param notReady why it is not ready, in words; empty if it is
+ */
+public record Status(
+    String node,
+    List<String> notReady,
+    long frontier,
+    List<String> heldBackBy,
+    Stamp clock,
+    boolean clockTrusted,
+    long now,
+    boolean ownerCaughtUp,
+    List<LaneStatus> lanes,
+    Map<String, Long> holds) {
+
+  public record LaneStatus(String lane, boolean leads, boolean caughtUp, long committed) {}
+
+  public boolean ready() {
+    return notReady.isEmpty();
+  }
+}

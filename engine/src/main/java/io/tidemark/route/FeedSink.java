@@ -1,0 +1,33 @@
+package io.tidemark.route;
+
+/**
+ * Where an owner's feeds end, on the node's loop. Every committed event of its partitions with
+ * {@code earliest} at or after the start arrives at least once, in no particular order. Earlier
+ * ones may arrive too.
+ */
+public interface FeedSink {
+  /** A run of stamped events. The array is never changed, and may be kept. */
+  void events(int partition, byte[] bytes, int offset, int length);
+
+  /**
+   * Ends a delivery, which makes it the time to pass the events on. Every event from the start up
+   * to, but not including, {@code earliest = frontier} has arrived. It never falls.
+   */
+  void frontier(long frontier);
+
+  /**
+   * Events with {@code earliest} before this were removed by {@code keep}, and will not all come.
+   */
+  void removedBefore(long time);
+
+  /** Bytes taken but not yet worked through. While there are many, feeds get no more credit. */
+  long backlogBytes();
+
+  /**
+   * How far beyond the frontier any lane may run. Less when memory is short, and always above 0.
+   */
+  long lead();
+
+  /** All windows before this are final and on this owner's disk. */
+  long storedBefore();
+}

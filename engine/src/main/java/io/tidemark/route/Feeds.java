@@ -1,0 +1,23 @@
+package io.tidemark.route;
+
+/** An owner's view of all lanes, through one relay in each row. */
+public interface Feeds {
+  interface Opener {
+    /** Starts feeding {@code sink} from {@code from}, which may be {@code Micros.BEGINNING}. */
+    Feeds open(long from, FeedSink sink);
+  }
+
+  /** The lowest frontier of any lane, as far as its events have arrived here. */
+  long frontier();
+
+  /** The highest frontier of any row. Far above {@link #frontier} when a lane is stuck. */
+  long newest();
+
+  /** Whether, at some time since opening, all that could be reached had been delivered. */
+  boolean caughtUp();
+
+  /** The lanes that are well behind the clock, or silent. */
+  int[] heldBackBy();
+
+  void close();
+}

@@ -1,0 +1,42 @@
+package io.tidemark.cluster;
+
+import io.tidemark.time.Micros;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The regions' names, and the round trips between them, which decide where copies go. */
+public record Regions(List<String> names, List<List<Integer>> roundTripMs) {
+  /** The six of {@code workloads/regions.json}. */
+  public static final Regions STANDARD =
+      new Regions(
+          List.of("virginia", "us-west", "london", "frankfurt", "singapore", "tokyo"),
+          List.of(
+              List.of(2, 76, 80, 97, 229, 165),
+              List.of(76, 2, 144, 160, 165, 103),
+              List.of(80, 144, 2, 20, 183, 237),
+              List.of(97, 160, 20, 2, 179, 250),
+              List.of(229, 165, 183, 179, 2, 74),
+              List.of(165, 103, 237, 250, 74, 2)));
+
+  public Regions {
+    int count = names.size();
+    if (roundTripMs.size() != count || roundTripMs.stream().anyMatch(row -> row.size() != count)) {
+      throw new IllegalArgumentException(
+          "round_trip_ms needs one row and one column for each region.");
+    }
+  }
+
+  public long roundTrip(int from, int to) {
+    return roundTripMs.get(from).get(to) * Micros.MILLI;
+  }
+
+  /** All regions: {@code region} itself, then the others from nearest to farthest. */
+  public int[] byDistanceFrom(int region) {
+    return IntStream.range(0, names.size())
+        .boxed()
+        .sorted(Comparator.comparingLong(other -> other == region ? -1 : roundTrip(region, other)))
+        .mapToInt(other -> other)
+        .toArray();
+  }
+}

@@ -1,0 +1,138 @@
+package io.tidemark.cluster;
+
+import io.tidemark.event.Kind;
+import io.tidemark.time.Micros;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A cluster's settings, with durations in microseconds.
+ *
+ * @param keep how long logs and finals are kept; 0 keeps them for ever
+ * @param memoryBytes what a node's owner may hold before it spills; 0 derives it from the heap
+ */
+public record Settings(
+    long window,
+    long within,
+    long maxUncertainty,
+    long horizon,
+    long grace,
+    int replicas,
+    boolean matchDevice,
+    String authorizationKind,
+    String signalKind,
+    long keep,
+    long memoryBytes) {
+
+  public static final Settings DEFAULTS =
+      new Settings(
+          Micros.SECOND,
+          10 * Micros.MILLI,
+          500 * Micros.MILLI,
+          30 * Micros.SECOND,
+          0,
+          3,
+          false,
+          "authorization",
+          "signal",
+          0,
+          0);
+
+  /** These change only timing and space, so they may differ between nodes and between starts. */
+  private static final Set<String> FREE = Set.of("grace", "keep", "memory_mb");
+
+  public Settings {
+    require(
+        window >= 10 * Micros.MILLI && window <= 3_600 * Micros.SECOND,
+        "window must be from 10ms to 1h");
+    require(
+        horizon > 0 && horizon <= 86_400 * Micros.SECOND, "horizon must be above 0 and at most 1d");
+    require(within >= 0 && within <= horizon, "within must be from 0 to horizon");
+    require(
+        maxUncertainty > 0 && maxUncertainty <= horizon,
+        "max_uncertainty must be above 0 and at most horizon");
+    require(grace >= 0 && grace <= horizon, "grace must be from 0 to horizon");
+    require(replicas >= 1 && replicas <= 9, "replicas must be from 1 to 9");
+    require(
+        !authorizationKind.isBlank()
+            && !signalKind.isBlank()
+            && !authorizationKind.equals(signalKind),
+        "authorization_kind and signal_kind must be two different names");
+    require(keep >= 0 && memoryBytes >= 0, "keep and memory_mb can't be negative");
+  }
+
+  /** The defaults, changed by {@code values}. Throws a message fit for the user. */
+  public static Settings of(Map<String, String> values) {
+    Map<String, String> all = DEFAULTS.toMap();
+    values.forEach(
+        (name, value) ->
+            require(
+                all.replace(name, value) != null,
+                "'" + name + "' is unknown; the settings are " + all.keySet()));
+    require(all.get("match_device").matches("true|false"), "match_device must be true or false");
+    return new Settings(
+        duration(all, "window"),
+        duration(all, "within"),
+        duration(all, "max_uncertainty"),
+        duration(all, "horizon"),
+        duration(all, "grace"),
+        number(all, "replicas"),
+        Boolean.parseBoolean(all.get("match_device")),
+        all.get("authorization_kind"),
+        all.get("signal_kind"),
+        duration(all, "keep"),
+        (long) number(all, "memory_mb") << 20);
+  }
+
+  public Map<String, String> toMap() {
+    Map<String, String> map = new LinkedHashMap<>();
+    map.put("window", Micros.format(window));
+    map.put("within", Micros.format(within));
+    map.put("max_uncertainty", Micros.format(maxUncertainty));
+    map.put("horizon", Micros.format(horizon));
+    map.put("grace", Micros.format(grace));
+    map.put("replicas", String.valueOf(replicas));
+    map.put("match_device", String.valueOf(matchDevice));
+    map.put("authorization_kind", authorizationKind);
+    map.put("signal_kind", signalKind);
+    map.put("keep", Micros.format(keep));
+    map.put("memory_mb", String.valueOf(memoryBytes >> 20));
+    return map;
+  }
+
+  /** The settings that affect results, on which all nodes and their disks must agree. */
+  public Map<String, String> binding() {
+    Map<String, String> map = toMap();
+    map.keySet().removeAll(FREE);
+    return map;
+  }
+
+  /** The start of the window that holds {@code time}. */
+  public long windowOf(long time) {
+    return Math.floorDiv(time, window) * window;
+  }
+
+  public String nameOf(Kind kind) {
+    return kind == Kind.SIGNAL ? signalKind : authorizationKind;
+  }
+
+  private static long duration(Map<String, String> all, String name) {
+    try {
+      return Micros.parse(all.get(name));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("Bad setting " + name + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static int number(Map<String, String> all, String name) {
+    require(all.get(name).matches("\\d{1,9}"), name + " must be a whole number");
+    return Integer.parseInt(all.get(name));
+  }
+
+  private static void require(boolean holds, String rule) {
+    if (!holds) {
+      throw new IllegalArgumentException("Bad setting: " + rule + ".");
+    }
+  }
+}

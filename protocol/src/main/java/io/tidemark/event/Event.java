@@ -1,0 +1,35 @@
+package io.tidemark.event;
+
+import io.tidemark.time.Stamp;
+
+/**
+ * One copy of an event. {@code device}, {@code sent} and {@code stamp} may be null; a saved copy
+ * always has a stamp. A signal's amount is 0.
+ */
+public record Event(
+    String id, String key, Kind kind, long amount, String device, Long sent, Stamp stamp) {
+  public static final int MAX_NAME_LENGTH = 64;
+
+  /** Amounts are below this in size. */
+  public static final long AMOUNT_LIMIT = 100_000_000_000L;
+
+  public static Event authorization(String id, String key, long cents) {
+    return new Event(id, key, Kind.AUTHORIZATION, cents, null, null, null);
+  }
+
+  public static Event signal(String id, String key) {
+    return new Event(id, key, Kind.SIGNAL, 0, null, null, null);
+  }
+
+  public Event withDevice(String device) {
+    return new Event(id, key, kind, amount, device, sent, stamp);
+  }
+
+  public Event withSent(long sent) {
+    return new Event(id, key, kind, amount, device, sent, stamp);
+  }
+
+  public Event withStamp(Stamp stamp) {
+    return new Event(id, key, kind, amount, device, sent, stamp);
+  }
+}

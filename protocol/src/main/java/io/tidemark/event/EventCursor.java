@@ -1,0 +1,143 @@
+package io.tidemark.event;
+
+import io.tidemark.time.Stamp;
+import io.tidemark.wire.Reader;
+import java.nio.charset.StandardCharsets;
+
+/** Walks over what {@link EventWriter} wrote, without allocating for each event. */
+public final class EventCursor {
+  private final Reader in;
+  private int flags;
+  private long earliest;
+  private long latest;
+  private long sent;
+  private long amount;
+  private int bodyOffset;
+  private int keyOffset;
+  private int keyLength;
+  private int idOffset;
+  private int idLength;
+  private int deviceOffset;
+  private int deviceLength;
+
+  public EventCursor(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public EventCursor(byte[] bytes, int offset, int length) {
+    in = new Reader(bytes, offset, length);
+  }
+
+  /** Moves to the next event, or returns false at the end. */
+  public boolean next() {
+    if (in.remaining() == 0) {
+      return false;
+    }
+    flags = in.int8();
+    if ((flags & EventWriter.NEW_STAMP) != 0) {
+      earliest = in.int64();
+      latest = earliest + in.zigzag();
+    }
+    if ((flags & EventWriter.NEW_SENT) != 0) {
+      sent = in.int64();
+    }
+    bodyOffset = in.position();
+    keyLength = in.count();
+    keyOffset = in.skip(keyLength);
+    idLength = in.count();
+    idOffset = in.skip(idLength);
+    deviceLength = hasDevice() ? in.count() : 0;
+    deviceOffset = in.skip(deviceLength);
+    amount = isSignal() ? 0 : in.zigzag();
+    return true;
+  }
+
+  public Event toEvent() {
+    return new Event(
+        text(idOffset, idLength),
+        text(keyOffset, keyLength),
+        isSignal() ? Kind.SIGNAL : Kind.AUTHORIZATION,
+        amount,
+        hasDevice() ? text(deviceOffset, deviceLength) : null,
+        hasSent() ? sent : null,
+        hasStamp() ? new Stamp(earliest, latest) : null);
+  }
+
+  private String text(int offset, int length) {
+    return new String(array(), offset, length, StandardCharsets.UTF_8);
+  }
+
+  int flags() {
+    return flags;
+  }
+
+  public boolean isSignal() {
+    return (flags & EventWriter.SIGNAL) != 0;
+  }
+
+  public boolean hasDevice() {
+    return (flags & EventWriter.DEVICE) != 0;
+  }
+
+  public boolean hasStamp() {
+    return (flags & EventWriter.STAMPED) != 0;
+  }
+
+  public boolean hasSent() {
+    return (flags & EventWriter.SENT) != 0;
+  }
+
+  public long earliest() {
+    return earliest;
+  }
+
+  public long latest() {
+    return latest;
+  }
+
+  public long sent() {
+    return sent;
+  }
+
+  public long amount() {
+    return amount;
+  }
+
+  /** The array that the offsets point into. */
+  public byte[] array() {
+    return in.array();
+  }
+
+  /** The body is the key, id, device and amount, as written. */
+  public int bodyOffset() {
+    return bodyOffset;
+  }
+
+  public int bodyLength() {
+    return in.position() - bodyOffset;
+  }
+
+  public int keyOffset() {
+    return keyOffset;
+  }
+
+  public int keyLength() {
+    return keyLength;
+  }
+
+  public int idOffset() {
+    return idOffset;
+  }
+
+  public int idLength() {
+    return idLength;
+  }
+
+  public int deviceOffset() {
+    return deviceOffset;
+  }
+
+  public int deviceLength() {
+    return deviceLength;
+  }
+}

@@ -1,0 +1,39 @@
+package io.tidemark.query;
+
+import io.tidemark.event.Event;
+import io.tidemark.result.Pair;
+import io.tidemark.result.PairCounts;
+import io.tidemark.result.Result;
+import io.tidemark.result.ResultBlock;
+import java.util.List;
+
+/**
+ * What an owner says to a {@link Query}. {@code owner} is the number of the node that computed it.
+ */
+public sealed interface Answer {
+  /** In order of window. Windows before {@code next} that have no block had no results. */
+  record Blocks(int owner, List<ResultBlock> blocks, long next) implements Answer {}
+
+  record Changes(int owner, List<ResultBlock> blocks, long token) implements Answer {}
+
+  record OneResult(int owner, Result result) implements Answer {}
+
+  /** {@code next} is null on the last page. */
+  record PairPage(boolean isFinal, List<Pair> pairs, String next) implements Answer {}
+
+  /** The copy that counts. {@code pairs} is null for a signal. */
+  record Found(Event event, boolean isFinal, PairCounts pairs) implements Answer {}
+
+  record NotFound() implements Answer {}
+
+  record Events(List<Event> events) implements Answer {}
+
+  /** This node can't say now, as when it is catching up. Another owner may. */
+  record Unavailable(String detail) implements Answer {}
+
+  /** The {@code keep} setting has removed all windows before {@code oldestWindow}. */
+  record Removed(long oldestWindow) implements Answer {}
+
+  /** The query itself is wrong, as with a forged cursor. */
+  record Invalid(String detail) implements Answer {}
+}

@@ -1,0 +1,55 @@
+package io.tidemark.query;
+
+import io.tidemark.event.Kind;
+import io.tidemark.result.Grade;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Stage;
+
+/**
+ * A question for one partition's owners. Every read is one of these, and a subscription is a chain
+ * of them, so owners keep no state for readers and any owner can take over from another.
+ *
+ * <p>A query is asked with a wait. The owner answers as soon as the answer is final, or when the
+ * wait is over with what it has then.
+ */
+public sealed interface Query {
+  int partition();
+
+  /**
+   * Results from window {@code from} on that have reached {@code stage}. Answered by {@link
+   * Answer.Blocks} as soon as one window has, even if that window is empty.
+   */
+  record Finals(int partition, long from, Stage stage, KeyFilter keys) implements Query {}
+
+  /**
+   * Provisional results that have changed since {@code token}, which is 0 or comes from an earlier
+   * {@link Answer.Changes}. A token that the owner does not know stands for 0: all open results.
+   */
+  record Changes(int partition, long token, KeyFilter keys, boolean withPairs) implements Query {}
+
+  /** One window as it stands, with pairs. Answered by {@link Answer.Blocks} with exactly one. */
+  record Window(int partition, long window) implements Query {}
+
+  /** Answered by {@link Answer.OneResult}. */
+  record KeyResult(int partition, String key, long window) implements Query {}
+
+  /** Answered by {@link Answer.PairPage}. {@code authorization} and {@code cursor} may be null. */
+  record Pairs(
+      int partition,
+      String key,
+      long window,
+      Grade grade,
+      String authorization,
+      String cursor,
+      int limit)
+      implements Query {}
+
+  /** Answered by {@link Answer.Found} or {@link Answer.NotFound}. {@code sent} may be null. */
+  record FindEvent(int partition, String key, Kind kind, String id, Long sent) implements Query {}
+
+  /** A key's first counted events that are filed in a window. Answered by {@link Answer.Events}. */
+  record Events(int partition, String key, long window, int limit) implements Query {}
+
+  /** The keys with the most events in the newest final window, as {@link Answer.Blocks}. */
+  record Busiest(int partition, int limit) implements Query {}
+}

@@ -1,0 +1,56 @@
+package io.tidemark.result;
+
+import io.tidemark.cluster.Keys;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+
+/** The keys that a subscriber wants: one of several equal shares of all keys, and some by name. */
+public final class KeyFilter {
+  public static final KeyFilter ALL = new KeyFilter(0, 1, List.of());
+
+  private final int share;
+  private final int shares;
+  private final List<String> keys;
+  private final long[] sortedHashes;
+
+  /** With {@code shares} of 0, only the named keys pass. */
+  public KeyFilter(int share, int shares, List<String> keys) {
+    this.share = share;
+    this.shares = shares;
+    this.keys = List.copyOf(keys);
+    this.sortedHashes = keys.stream().mapToLong(Keys::hash).sorted().toArray();
+  }
+
+  public static KeyFilter only(List<String> keys) {
+    return new KeyFilter(0, 0, keys);
+  }
+
+  /** Shares cut across partitions: each has keys in all of them. */
+  public static int shareOf(long keyHash, int shares) {
+    return (int) ((keyHash & 0xFFFFFFFFL) * shares >>> 32);
+  }
+
+  public boolean accepts(byte[] key, int offset, int length) {
+    long hash = Keys.hash(key, offset, length);
+    return shares > 0 && shareOf(hash, shares) == share
+        || Arrays.binarySearch(sortedHashes, hash) >= 0
+            && keys.contains(new String(key, offset, length, StandardCharsets.US_ASCII));
+  }
+
+  public boolean isAll() {
+    return shares == 1;
+  }
+
+  public int share() {
+    return share;
+  }
+
+  public int shares() {
+    return shares;
+  }
+
+  public List<String> keys() {
+    return keys;
+  }
+}

@@ -1,0 +1,38 @@
+package io.tidemark.result;
+
+import io.tidemark.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Results of one partition and window, in no particular order, as they are stored and sent. Written
+ * by {@link ResultWriter}, and read by {@link ResultCursor}.
+ *
+ * @param hasPairs false if the pairs were left out for speed; they then read as zero
+ */
+public record ResultBlock(int partition, long window, Stage stage, boolean hasPairs, byte[] bytes) {
+  public ResultCursor cursor() {
+    return new ResultCursor(this);
+  }
+
+  public List<Result> toList() {
+    List<Result> results = new ArrayList<>();
+    for (ResultCursor cursor = cursor(); cursor.next(); ) {
+      results.add(cursor.toResult());
+    }
+    return results;
+  }
+
+  public ResultBlock filter(KeyFilter filter) {
+    if (filter.isAll()) {
+      return this;
+    }
+    Writer kept = new Writer(bytes.length / 4);
+    for (ResultCursor cursor = cursor(); cursor.next(); ) {
+      if (filter.accepts(bytes, cursor.keyOffset(), cursor.keyLength())) {
+        cursor.copyTo(kept);
+      }
+    }
+    return new ResultBlock(partition, window, stage, hasPairs, kept.toBytes());
+  }
+}

@@ -1,0 +1,43 @@
+package io.tidemark.result;
+
+import io.tidemark.wire.Writer;
+
+/**
+ * Writes a {@link ResultBlock}'s bytes: each key's totals, then its pairs if the block has them.
+ */
+public final class ResultWriter {
+  private final Writer out;
+
+  public ResultWriter(int capacity) {
+    out = new Writer(capacity);
+  }
+
+  public void totals(
+      byte[] key,
+      int keyOffset,
+      int keyLength,
+      long count,
+      long sum,
+      long sumLow,
+      long sumHigh,
+      long signals) {
+    out.varint(keyLength)
+        .raw(key, keyOffset, keyLength)
+        .varint(count)
+        .zigzag(sum)
+        .zigzag(sum - sumLow)
+        .zigzag(sumHigh - sum)
+        .varint(signals);
+  }
+
+  public void pairs(long certain, long likely, long possible, long digest) {
+    out.varint(possible);
+    if (possible != 0) {
+      out.varint(likely).varint(certain).int64(digest);
+    }
+  }
+
+  public byte[] toBytes() {
+    return out.toBytes();
+  }
+}

@@ -1,0 +1,55 @@
+package io.tidemark.time;
+
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** All times and durations are microseconds in a {@code long}. */
+public final class Micros {
+  public static final long MILLI = 1_000;
+  public static final long SECOND = 1_000_000;
+
+  /** Before any time, and far enough from overflow to add or subtract a duration. */
+  public static final long BEGINNING = -(1L << 60);
+
+  /** After any time, with the same room. */
+  public static final long NEVER = 1L << 60;
+
+  private static final Pattern DURATION =
+      Pattern.compile("(\\d{1,12})(?:\\.(\\d{1,6}))?(us|ms|s|m|h|d)");
+  private static final String[] UNITS = {"d", "h", "m", "s", "ms", "us"};
+  private static final long[] SIZES = {
+    86_400 * SECOND, 3_600 * SECOND, 60 * SECOND, SECOND, MILLI, 1
+  };
+  private static final long LONGEST = 36_500 * SIZES[0];
+
+  private Micros() {}
+
+  /** Reads a duration such as {@code 10ms}, {@code 1.5s} or {@code 0}. */
+  public static long parse(String text) {
+    if (text.equals("0")) {
+      return 0;
+    }
+    Matcher match = DURATION.matcher(text);
+    if (match.matches()) {
+      long size = SIZES[List.of(UNITS).indexOf(match.group(3))];
+      long whole = Long.parseLong(match.group(1));
+      String fraction = match.group(2) == null ? "" : match.group(2);
+      if (whole <= LONGEST / size) {
+        return whole * size
+            + Long.parseLong((fraction + "000000").substring(0, 6)) * size / 1_000_000;
+      }
+    }
+    throw new IllegalArgumentException(
+        "'" + text + "' is not a duration. Write a number and a unit, such as 10ms, 3s or 2h.");
+  }
+
+  /** The shortest exact text that {@link #parse} reads back. */
+  public static String format(long micros) {
+    int unit = 0;
+    while (micros % SIZES[unit] != 0) {
+      unit++;
+    }
+    return micros == 0 ? "0" : micros / SIZES[unit] + UNITS[unit];
+  }
+}

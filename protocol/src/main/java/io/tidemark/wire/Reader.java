@@ -1,0 +1,110 @@
+package io.tidemark.wire;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * Reads what {@link Writer} wrote. It trusts no length, and fails by {@link MalformedException}.
+ */
+public final class Reader {
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private final byte[] bytes;
+  private final int end;
+  private int position;
+
+  public Reader(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public Reader(byte[] bytes, int offset, int length) {
+    this.bytes = bytes;
+    this.position = offset;
+    this.end = offset + length;
+  }
+
+  /** A byte, as 0 to 255. */
+  public int int8() {
+    return bytes[skip(1)] & 0xFF;
+  }
+
+  public boolean bool() {
+    return int8() != 0;
+  }
+
+  public int int32() {
+    return (int) INT.get(bytes, skip(4));
+  }
+
+  public long int64() {
+    return (long) LONG.get(bytes, skip(8));
+  }
+
+  public long varint() {
+    long value = 0;
+    for (int shift = 0; shift < 64; shift += 7) {
+      int next = int8();
+      value |= (long) (next & 0x7F) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new MalformedException("A number is longer than 10 bytes.");
+  }
+
+  public long zigzag() {
+    long value = varint();
+    return value >>> 1 ^ -(value & 1);
+  }
+
+  /** A varint from 0 up to, but not including, {@code bound}. */
+  public int below(int bound) {
+    long value = varint();
+    if (value < 0 || value >= bound) {
+      throw new MalformedException("Found " + value + " where less than " + bound + " belongs.");
+    }
+    return (int) value;
+  }
+
+  /** A number of items still to come. Each takes a byte at least, so it is safe to allocate. */
+  public int count() {
+    return below(remaining());
+  }
+
+  public byte[] bytes() {
+    int length = count();
+    int start = skip(length);
+    return Arrays.copyOfRange(bytes, start, start + length);
+  }
+
+  public String string() {
+    int length = count();
+    return new String(bytes, skip(length), length, StandardCharsets.UTF_8);
+  }
+
+  /** Steps over {@code length} bytes, and returns where in {@link #array} they start. */
+  public int skip(int length) {
+    if (length < 0 || length > end - position) {
+      throw new MalformedException("The message ends early.");
+    }
+    position += length;
+    return position - length;
+  }
+
+  public byte[] array() {
+    return bytes;
+  }
+
+  public int position() {
+    return position;
+  }
+
+  public int remaining() {
+    return end - position;
+  }
+}

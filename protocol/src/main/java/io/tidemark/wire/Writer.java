@@ -1,0 +1,107 @@
+package io.tidemark.wire;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** Appends little-endian numbers, varints and strings to a growing array. */
+public final class Writer {
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private byte[] bytes;
+  private int size;
+
+  public Writer() {
+    this(64);
+  }
+
+  public Writer(int capacity) {
+    bytes = new byte[capacity];
+  }
+
+  public Writer int8(int value) {
+    reserve(1);
+    bytes[size++] = (byte) value;
+    return this;
+  }
+
+  public Writer bool(boolean value) {
+    return int8(value ? 1 : 0);
+  }
+
+  public Writer int32(int value) {
+    reserve(4);
+    INT.set(bytes, size, value);
+    size += 4;
+    return this;
+  }
+
+  public Writer int64(long value) {
+    reserve(8);
+    LONG.set(bytes, size, value);
+    size += 8;
+    return this;
+  }
+
+  /** Seven bits to a byte: short for small values that are not negative. */
+  public Writer varint(long value) {
+    reserve(10);
+    for (; (value & ~0x7FL) != 0; value >>>= 7) {
+      bytes[size++] = (byte) (value | 0x80);
+    }
+    bytes[size++] = (byte) value;
+    return this;
+  }
+
+  /** Short for small values of either sign. */
+  public Writer zigzag(long value) {
+    return varint(value << 1 ^ value >> 63);
+  }
+
+  public Writer raw(byte[] source, int offset, int length) {
+    reserve(length);
+    System.arraycopy(source, offset, bytes, size, length);
+    size += length;
+    return this;
+  }
+
+  public Writer raw(byte[] source) {
+    return raw(source, 0, source.length);
+  }
+
+  /** The length, then the bytes. */
+  public Writer bytes(byte[] source) {
+    return varint(source.length).raw(source);
+  }
+
+  public Writer string(String value) {
+    return bytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** The live array, valid up to {@link #size} and until the next write. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  private void reserve(int length) {
+    if (length > bytes.length - size) {
+      bytes = Arrays.copyOf(bytes, Math.max(size + length, bytes.length * 2));
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.tidemark.server.runtime;
+
+import java.util.Set;
+
+/** Ways to hurt one node of a simulated cluster. Any thread may call them. */
+public interface FaultControls {
+  void jumpClock(long micros);
+
+  void driftClock(long partsPerMillion);
+
+  void freezeClock();
+
+  /** Sets the half-width that the clock declares. */
+  void widenClock(long micros);
+
+  void resetClock();
+
+  /**
+   * Drops all traffic between this node and those on the other side of {@code victims}. Empty
+   * heals.
+   */
+  void cut(Set<Integer> victims);
+
+  /** Delays all that this node sends to other nodes. 0 heals. */
+  void slow(long micros);
+}

@@ -1,0 +1,28 @@
+package io.tidemark.server.runtime;
+
+import io.tidemark.host.Host;
+import io.tidemark.node.Service;
+import java.util.Set;
+
+/** A running node, as its HTTP and binary front doors see it. */
+public interface NodeContext {
+  Host host();
+
+  /** Only on {@code host().loop()}. */
+  Service service();
+
+  /** Where clients reach a node, such as {@code http://127.0.0.1:7400}. Both protocols use it. */
+  String clientAddress(int node);
+
+  /** What the token, which may be null, allows. Everything, on a cluster without tokens. */
+  Set<Right> rights(String token);
+
+  /** Null unless this is a simulated cluster. */
+  FaultControls faults();
+
+  /** Open connections to other nodes. */
+  int peerConnections();
+
+  /** A peer at a new address takes its place under the same name. Any thread may call it. */
+  void moved(int node, String peerAddress, String clientAddress);
+}

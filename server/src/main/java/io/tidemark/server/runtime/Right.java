@@ -1,0 +1,8 @@
+package io.tidemark.server.runtime;
+
+/** What a token may allow. */
+public enum Right {
+  SEND,
+  READ,
+  ADMINISTER
+}
