@@ -1,0 +1,43 @@
+package io.tidemark.simulator.world;
+
+import java.util.Arrays;
+
+/** A file's bytes. Whatever lies beyond its size is zero. */
+final class Image {
+  private byte[] bytes = new byte[0];
+  private int size;
+
+  int size() {
+    return size;
+  }
+
+  void read(int position, byte[] into, int offset, int length) {
+    System.arraycopy(bytes, position, into, offset, length);
+  }
+
+  void write(int position, byte[] from, int offset, int length) {
+    resize(Math.max(size, position + length));
+    System.arraycopy(from, offset, bytes, position, length);
+  }
+
+  void resize(int newSize) {
+    if (newSize > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(newSize, bytes.length * 2));
+    } else if (newSize < size) {
+      Arrays.fill(bytes, newSize, size, (byte) 0);
+    }
+    size = newSize;
+  }
+
+  void flip(int position, int mask) {
+    if (position < size) {
+      bytes[position] ^= (byte) mask;
+    }
+  }
+
+  Image copy() {
+    Image copy = new Image();
+    copy.write(0, bytes, 0, size);
+    return copy;
+  }
+}

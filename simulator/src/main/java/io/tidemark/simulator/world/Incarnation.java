@@ -1,0 +1,182 @@
+package io.tidemark.simulator.world;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.host.ClockSource;
+import io.tidemark.host.Counters;
+import io.tidemark.host.Disk;
+import io.tidemark.host.Host;
+import io.tidemark.host.Network;
+import io.tidemark.host.Worker;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** One run of a node's process. When it dies, so do its tasks, timers and jobs. */
+final class Incarnation implements Host {
+  private final Machine machine;
+  private final World world;
+  private final SplittableRandom random;
+  private final Counters counters = new Counters();
+  private final Loop loop;
+  private final Map<Integer, Loop> ownerLoops = new HashMap<>();
+  private final Network network;
+  private final long monotonicShift;
+  private final Deque<Runnable> waiting = new ArrayDeque<>();
+  private Program.Receiver receiver;
+  private boolean alive = true;
+  private boolean paused;
+
+  Incarnation(Machine machine) {
+    this.machine = machine;
+    world = machine.world;
+    random = machine.random.split();
+    monotonicShift = random.nextLong(-1L << 40, 1L << 40) - world.now();
+    loop = new SimulatedLoop(this, machine);
+    network =
+        (to, message, payloadBytes) -> {
+          if (alive) {
+            world.network().send(self(), to, message, payloadBytes);
+          }
+        };
+  }
+
+  void open(Program program) {
+    perform(
+        () -> {
+          try {
+            receiver = program.open(this);
+          } catch (IOException e) {
+            halt("It could not open its disk.", e);
+          }
+        });
+  }
+
+  /** Runs some of the node's code: now, or after a pause, or never if the process has died. */
+  void perform(Runnable task) {
+    if (!alive) {
+      return;
+    }
+    if (paused) {
+      waiting.add(task);
+      return;
+    }
+    int outer = world.running();
+    world.running(self());
+    try {
+      task.run();
+    } catch (SimulatedDisk.PowerCut cut) {
+      machine.crash();
+    } catch (RuntimeException e) {
+      halt("It threw " + e, e);
+    } finally {
+      world.running(outer);
+    }
+  }
+
+  Cancellable after(long delayMicros, Runnable task) {
+    Timer timer = new Timer(this, task);
+    world.timeline.at(world.now() + delayMicros, timer);
+    return timer;
+  }
+
+  void receive(int from, byte[] message) {
+    receiver.receive(from, message);
+  }
+
+  long monotonicTime() {
+    return world.now() + monotonicShift;
+  }
+
+  boolean isAlive() {
+    return alive;
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
+  void die() {
+    alive = false;
+    waiting.clear();
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  void resume() {
+    paused = false;
+    while (!paused && !waiting.isEmpty()) {
+      perform(waiting.remove());
+    }
+  }
+
+  @Override
+  public Layout layout() {
+    return world.layout();
+  }
+
+  @Override
+  public int self() {
+    return machine.node();
+  }
+
+  @Override
+  public Loop loop() {
+    return loop;
+  }
+
+  @Override
+  public Loop ownerLoop(int index) {
+    return ownerLoops.computeIfAbsent(index, unused -> new SimulatedLoop(this, machine));
+  }
+
+  @Override
+  public Network network() {
+    return network;
+  }
+
+  @Override
+  public Disk disk() {
+    return machine.disk();
+  }
+
+  @Override
+  public Worker worker(String name, Loop replyOn) {
+    return new SimulatedWorker(name, this, machine.disk(), replyOn);
+  }
+
+  @Override
+  public ClockSource clock() {
+    return () -> machine.clock().read();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public Counters counters() {
+    return counters;
+  }
+
+  @Override
+  public long memoryBudget() {
+    return machine.memoryBudget();
+  }
+
+  @Override
+  public void halt(String reason, Throwable cause) {
+    if (alive) {
+      machine.kill();
+      world.halted(self(), reason, cause);
+    }
+  }
+}

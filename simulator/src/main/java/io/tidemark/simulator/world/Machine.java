@@ -1,0 +1,124 @@
+package io.tidemark.simulator.world;
+
+import io.tidemark.host.ClockSource;
+import io.tidemark.host.Host;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import java.util.SplittableRandom;
+
+/** One node's hardware. Its disk and clock outlive the processes that run on it. */
+public final class Machine {
+  private static final long CLOCK_BOUND = 100 * Micros.MILLI;
+
+  final World world;
+  final SplittableRandom random;
+  private final int node;
+  private final SimulatedDisk disk;
+  private ClockSource clock;
+  private Program program;
+  private Incarnation incarnation;
+  private long memoryBudget = 64L << 20;
+  private long lateness = 200;
+
+  Machine(World world, int node, SplittableRandom random) {
+    this.world = world;
+    this.node = node;
+    this.random = random;
+    disk = new SimulatedDisk(random.split(), world::record);
+    setClock(random.nextLong(-CLOCK_BOUND, CLOCK_BOUND + 1), CLOCK_BOUND, 0);
+  }
+
+  public int node() {
+    return node;
+  }
+
+  public SimulatedDisk disk() {
+    return disk;
+  }
+
+  /** At first it is honest, and within 100 ms of true time. */
+  public ClockSource clock() {
+    return clock;
+  }
+
+  /** Fits another honest clock, whose offset wanders no further than its bound. */
+  public void setClock(long offset, long bound, int driftPpm) {
+    clock = () -> new Stamp(world.now() + offset - bound, world.now() + offset + bound);
+  }
+
+  public void setMemoryBudget(long bytes) {
+    memoryBudget = bytes;
+  }
+
+  /** How busy the machine is: timers and tasks run up to this late. */
+  public void setLateness(long micros) {
+    lateness = micros;
+  }
+
+  public void install(Program program) {
+    this.program = program;
+  }
+
+  /** Opens the program before it returns. Does nothing if the machine is up. */
+  public void start() {
+    if (!isUp()) {
+      world.record(node);
+      incarnation = new Incarnation(this);
+      incarnation.open(program);
+    }
+  }
+
+  /** Ends the process. Unsynced writes stay in the machine's cache, and stay unsynced. */
+  public void kill() {
+    if (isUp()) {
+      world.record(~node);
+      incarnation.die();
+    }
+  }
+
+  /** Cuts the power: each unsynced write is dropped, torn or kept. */
+  public void crash() {
+    kill();
+    disk.losePower();
+  }
+
+  /** Freezes the process. Its timers, jobs and messages wait, while time goes on. */
+  public void pause() {
+    if (isUp()) {
+      incarnation.pause();
+    }
+  }
+
+  public void resume() {
+    if (isUp()) {
+      incarnation.resume();
+    }
+  }
+
+  /** Whether there is a process, paused or not. */
+  public boolean isUp() {
+    return incarnation != null && incarnation.isAlive();
+  }
+
+  public boolean isPaused() {
+    return isUp() && incarnation.isPaused();
+  }
+
+  /** The latest process's host. Work given to its loops dies with that process. */
+  public Host host() {
+    return incarnation;
+  }
+
+  Incarnation incarnation() {
+    return incarnation;
+  }
+
+  long memoryBudget() {
+    return memoryBudget;
+  }
+
+  /** Mostly next to nothing, as on a real loop, and now and then all that is allowed. */
+  long drawLateness() {
+    return random.nextLong(1 + (lateness >> 2 * random.nextInt(4)));
+  }
+}

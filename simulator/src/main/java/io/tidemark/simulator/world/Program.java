@@ -1,0 +1,15 @@
+package io.tidemark.simulator.world;
+
+import io.tidemark.host.Host;
+import java.io.IOException;
+
+/** What a machine runs at each start: a whole node, or just the part that a test is about. */
+public interface Program {
+  /** Takes the messages that arrive, each with its topic's byte first. */
+  interface Receiver {
+    void receive(int from, byte[] message);
+  }
+
+  /** Called on the host's loop. If it throws, the node has halted. */
+  Receiver open(Host host) throws IOException;
+}

@@ -1,0 +1,173 @@
+package io.tidemark.simulator.world;
+
+import io.tidemark.host.Disk;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+
+/** A data folder in memory, with the ways in which a disk goes wrong. */
+public final class SimulatedDisk implements Disk {
+  /** Unwinds the job during which the power failed. Nothing in the node may catch it. */
+  static final class PowerCut extends Error {}
+
+  /** A failure that was asked for, and so a fair reason for a node to halt. */
+  public static final class Failure extends IOException {
+    Failure(String message) {
+      super(message);
+    }
+  }
+
+  private final SplittableRandom random;
+  private final LongConsumer trace;
+  private final NavigableMap<String, SimulatedFile> files = new TreeMap<>();
+  private long capacity = Long.MAX_VALUE;
+  private long delay = Micros.MILLI;
+  private int changesUntilPowerCut;
+  private boolean failNextSync;
+
+  /** An empty disk that belongs to no machine. */
+  public SimulatedDisk(long seed) {
+    this(new SplittableRandom(seed), fact -> {});
+  }
+
+  SimulatedDisk(SplittableRandom random, LongConsumer trace) {
+    this.random = random;
+    this.trace = trace;
+  }
+
+  @Override
+  public File open(String path) {
+    return files.computeIfAbsent(path, unused -> new SimulatedFile(this, new Image()));
+  }
+
+  @Override
+  public List<String> list(String folder) {
+    String prefix = folder.isEmpty() || folder.equals(".") ? "" : folder + "/";
+    return files.subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream()
+        .map(path -> path.substring(prefix.length()).split("/")[0])
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public void delete(String path) {
+    beforeChange();
+    files.remove(path);
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    beforeChange();
+    if (!files.containsKey(from)) {
+      throw new NoSuchFileException(from);
+    }
+    files.put(to, files.remove(from));
+  }
+
+  @Override
+  public long freeBytes() {
+    return capacity == Long.MAX_VALUE ? 1L << 40 : Math.max(0, capacity - usedBytes());
+  }
+
+  @Override
+  public ByteBuffer spill(int bytes) {
+    return ByteBuffer.allocate(bytes);
+  }
+
+  /** Every file's path, sorted. */
+  public List<String> paths() {
+    return List.copyOf(files.keySet());
+  }
+
+  public long usedBytes() {
+    return files.values().stream().mapToLong(SimulatedFile::size).sum();
+  }
+
+  /** Each of a worker's jobs takes up to this long. */
+  public void setDelay(long micros) {
+    delay = micros;
+  }
+
+  /** Shrinks the disk until only this much is free. Writes that need more fail. */
+  public void fill(long freeBytes) {
+    capacity = usedBytes() + freeBytes;
+  }
+
+  public void failNextSync() {
+    failNextSync = true;
+  }
+
+  /** Crashes the machine in the midst of a job, at the nth write, sync or rename from now. */
+  public void cutPowerAtChange(int n) {
+    changesUntilPowerCut = n;
+  }
+
+  /** Makes room again, and calls off the failures that have not struck yet. */
+  public void mend() {
+    capacity = Long.MAX_VALUE;
+    changesUntilPowerCut = 0;
+    failNextSync = false;
+  }
+
+  /** Drops, tears or keeps each write that was not synced. */
+  public void losePower() {
+    files.values().forEach(file -> file.losePower(random));
+  }
+
+  public void wipe() {
+    files.clear();
+  }
+
+  /** A separate disk with just what has been synced: a backup, or evidence for a check. */
+  public SimulatedDisk snapshot() {
+    SimulatedDisk copy = new SimulatedDisk(0);
+    copy.rollBackTo(this);
+    return copy;
+  }
+
+  public void rollBackTo(SimulatedDisk snapshot) {
+    files.clear();
+    snapshot.files.forEach(
+        (path, file) -> files.put(path, new SimulatedFile(this, file.platter().copy())));
+  }
+
+  /** Flips some bits of one byte. */
+  public void corrupt(String path, long position) {
+    files.get(path).flip(Math.toIntExact(position), random.nextInt(1, 256));
+  }
+
+  /** Half of a job's time. */
+  long drawDelay() {
+    return random.nextLong(delay / 2 + 1);
+  }
+
+  void beforeChange() {
+    if (changesUntilPowerCut > 0 && --changesUntilPowerCut == 0) {
+      throw new PowerCut();
+    }
+  }
+
+  void beforeWrite(long growth, long hash) throws Failure {
+    beforeChange();
+    if (growth > freeBytes()) {
+      throw new Failure("No space left on device");
+    }
+    trace.accept(hash);
+  }
+
+  void beforeSync() throws Failure {
+    beforeChange();
+    if (failNextSync) {
+      failNextSync = false;
+      losePower();
+      throw new Failure("Input/output error");
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.tidemark.simulator.world;
+
+import io.tidemark.cluster.Keys;
+import io.tidemark.host.Disk;
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** A file as the process sees it, as the platter has it, and the changes that lie between. */
+final class SimulatedFile implements Disk.File {
+  private static final int SECTOR = 512;
+
+  /** A write, or with no bytes a truncation. */
+  private record Change(int position, byte[] bytes) {}
+
+  private final SimulatedDisk disk;
+  private final Image platter;
+  private final List<Change> unsynced = new ArrayList<>();
+  private Image cache;
+
+  SimulatedFile(SimulatedDisk disk, Image platter) {
+    this.disk = disk;
+    this.platter = platter;
+    cache = platter.copy();
+  }
+
+  @Override
+  public long size() {
+    return cache.size();
+  }
+
+  @Override
+  public void read(long position, byte[] into, int offset, int length) throws EOFException {
+    if (position + length > size()) {
+      throw new EOFException(length + " bytes at " + position + " of " + size());
+    }
+    cache.read((int) position, into, offset, length);
+  }
+
+  @Override
+  public void write(long position, byte[] from, int offset, int length) throws IOException {
+    disk.beforeWrite(position + length - size(), Keys.hash(from, offset, length));
+    cache.write(Math.toIntExact(position), from, offset, length);
+    unsynced.add(new Change((int) position, Arrays.copyOfRange(from, offset, offset + length)));
+  }
+
+  @Override
+  public void truncate(long size) {
+    disk.beforeChange();
+    if (size < size()) {
+      cache.resize((int) size);
+      unsynced.add(new Change((int) size, null));
+    }
+  }
+
+  @Override
+  public void sync() throws IOException {
+    disk.beforeSync();
+    unsynced.forEach(this::apply);
+    unsynced.clear();
+  }
+
+  @Override
+  public void close() {}
+
+  Image platter() {
+    return platter;
+  }
+
+  void flip(int position, int mask) {
+    cache.flip(position, mask);
+    platter.flip(position, mask);
+  }
+
+  /** Loses all the unsynced changes, or none, or treats each by itself. */
+  void losePower(RandomGenerator random) {
+    if (unsynced.isEmpty()) {
+      return;
+    }
+    int luck = random.nextInt(4);
+    for (Change change : unsynced) {
+      int fate = luck < 2 ? luck : random.nextInt(3);
+      if (fate == 1) {
+        apply(change);
+      } else if (fate == 2 && change.bytes != null) {
+        tear(change, random);
+      }
+    }
+    unsynced.clear();
+    cache = platter.copy();
+  }
+
+  private void apply(Change change) {
+    if (change.bytes == null) {
+      platter.resize(change.position);
+    } else {
+      platter.write(change.position, change.bytes, 0, change.bytes.length);
+    }
+  }
+
+  /** Keeps a write's first bytes, or some of its sectors. */
+  private void tear(Change write, RandomGenerator random) {
+    int length = write.bytes.length;
+    if (random.nextBoolean()) {
+      platter.write(write.position, write.bytes, 0, random.nextInt(length + 1));
+      return;
+    }
+    platter.resize(Math.max(platter.size(), write.position + length));
+    int done = 0;
+    while (done < length) {
+      int part = Math.min(length - done, SECTOR - (write.position + done) % SECTOR);
+      if (random.nextBoolean()) {
+        platter.write(write.position + done, write.bytes, done, part);
+      }
+      done += part;
+    }
+  }
+}

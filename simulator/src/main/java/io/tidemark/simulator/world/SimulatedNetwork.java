@@ -1,0 +1,164 @@
+package io.tidemark.simulator.world;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Keys;
+import io.tidemark.host.Network;
+import io.tidemark.time.Cancellable;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** Carries messages between machines. It starts out {@link Weather#CALM}, with nothing cut. */
+public final class SimulatedNetwork {
+  /** Picks out messages, each with its topic's byte first. */
+  public interface Filter {
+    boolean matches(int from, int to, byte[] message);
+  }
+
+  private final World world;
+  private final SplittableRandom random;
+  private final int[] regions;
+  private final long[][] oneWay;
+  private final long[] slowness;
+  private final Traffic[] traffic;
+
+  /** For each sender: when its latest message reaches each peer that it has ever written to. */
+  private final Int2LongOpenHashMap[] lastArrivals;
+
+  private final List<Filter> cuts = new ArrayList<>();
+  private Weather weather = Weather.CALM;
+
+  SimulatedNetwork(World world, SplittableRandom random) {
+    this.world = world;
+    this.random = random;
+    Cluster cluster = world.layout().cluster();
+    regions = IntStream.range(0, cluster.size()).map(cluster::region).toArray();
+    int count = cluster.regions().names().size();
+    oneWay = new long[count][count];
+    for (int from = 0; from < count; from++) {
+      for (int to = 0; to < count; to++) {
+        oneWay[from][to] = cluster.regions().roundTrip(from, to) / 2;
+      }
+    }
+    slowness = new long[cluster.size()];
+    traffic = new Traffic[cluster.size()];
+    lastArrivals = new Int2LongOpenHashMap[cluster.size()];
+    Arrays.setAll(lastArrivals, node -> new Int2LongOpenHashMap());
+    resetTraffic();
+  }
+
+  public void setWeather(Weather weather) {
+    this.weather = weather;
+  }
+
+  /** Drops the messages that match when they arrive, until cancelled or healed. */
+  public Cancellable drop(Filter filter) {
+    cuts.add(filter);
+    return () -> cuts.remove(filter);
+  }
+
+  /** Cuts these nodes off from all others, both ways. They still reach each other. */
+  public Cancellable isolate(int... nodes) {
+    BitSet inside = new BitSet();
+    Arrays.stream(nodes).forEach(inside::set);
+    return drop((from, to, message) -> inside.get(from) != inside.get(to));
+  }
+
+  public Cancellable cutOneWay(int sender, int receiver) {
+    return drop((from, to, message) -> from == sender && to == receiver);
+  }
+
+  /** Delays all that goes to or from the node by this much more. */
+  public void slow(int node, long micros) {
+    slowness[node] = micros;
+  }
+
+  /** Ends all cuts and slowness. The weather stays. */
+  public void heal() {
+    cuts.clear();
+    Arrays.fill(slowness, 0);
+  }
+
+  public Traffic traffic(int node) {
+    return traffic[node];
+  }
+
+  public void resetTraffic() {
+    Arrays.setAll(traffic, node -> new Traffic());
+  }
+
+  /** How many other nodes this one has ever written to. */
+  public int peers(int node) {
+    return lastArrivals[node].size();
+  }
+
+  void send(int from, int to, byte[] message, int payloadBytes) {
+    if (message.length > Network.MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException("A message of " + message.length + " bytes is too long.");
+    }
+    world.record(Keys.hash(message, 0, message.length) + ((long) from << 32) + to);
+    if (from == to) {
+      Incarnation self = world.machine(from).incarnation();
+      self.loop().execute(() -> self.receive(from, message));
+      return;
+    }
+    traffic[from].add(message, payloadBytes);
+    if (!happens(weather.loss())) {
+      do {
+        world.timeline.at(drawArrival(from, to), new Delivery(from, to, message));
+      } while (happens(weather.repeats()));
+    }
+  }
+
+  private long drawArrival(int from, int to) {
+    long arrival = world.now() + oneWay[regions[from]][regions[to]] + slowness[from] + slowness[to];
+    arrival += random.nextLong(weather.jitter() + 1);
+    if (happens(weather.stragglers())) {
+      arrival += random.nextLong(weather.straggle() + 1);
+    }
+    long before = lastArrivals[from].put(to, arrival);
+    if (weather.ordered() && before > arrival) {
+      lastArrivals[from].put(to, before);
+      return before;
+    }
+    return arrival;
+  }
+
+  private boolean happens(double chance) {
+    return chance > 0 && random.nextDouble() < chance;
+  }
+
+  private final class Delivery extends Timeline.Task implements Runnable {
+    private final int from;
+    private final int to;
+    private final byte[] message;
+
+    Delivery(int from, int to, byte[] message) {
+      this.from = from;
+      this.to = to;
+      this.message = message;
+    }
+
+    @Override
+    void happen() {
+      for (Filter cut : cuts) {
+        if (cut.matches(from, to, message)) {
+          return;
+        }
+      }
+      Machine machine = world.machine(to);
+      if (machine.isUp()) {
+        machine.incarnation().perform(this);
+      }
+    }
+
+    @Override
+    public void run() {
+      world.machine(to).incarnation().receive(from, message);
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package io.tidemark.simulator.world;
+
+import io.tidemark.host.Worker;
+import io.tidemark.time.Loop;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+
+/** Runs each job at one instant, somewhere within the time that the disk takes over it. */
+final class SimulatedWorker implements Worker {
+  private final String name;
+  private final Incarnation incarnation;
+  private final SimulatedDisk disk;
+  private final Loop replyOn;
+  private final Deque<Runnable> jobs = new ArrayDeque<>();
+
+  SimulatedWorker(String name, Incarnation incarnation, SimulatedDisk disk, Loop replyOn) {
+    this.name = name;
+    this.incarnation = incarnation;
+    this.disk = disk;
+    this.replyOn = replyOn;
+  }
+
+  @Override
+  public <T> void submit(Job<T> job, Consumer<T> done) {
+    jobs.add(() -> run(job, done));
+    if (jobs.size() == 1) {
+      startNext();
+    }
+  }
+
+  private void startNext() {
+    if (!jobs.isEmpty()) {
+      incarnation.after(disk.drawDelay(), jobs.element());
+    }
+  }
+
+  private <T> void run(Job<T> job, Consumer<T> done) {
+    try {
+      T result = job.run();
+      incarnation.after(disk.drawDelay(), () -> finish(() -> done.accept(result)));
+    } catch (IOException e) {
+      incarnation.halt("A job of " + name + " failed: " + e.getMessage(), e);
+    }
+  }
+
+  private void finish(Runnable reply) {
+    jobs.remove();
+    startNext();
+    replyOn.execute(reply);
+  }
+}

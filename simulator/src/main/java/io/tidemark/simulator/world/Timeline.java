@@ -1,0 +1,103 @@
+package io.tidemark.simulator.world;
+
+/**
+ * Everything that is yet to happen, in order of time and then of arrival. It is a wheel of wheels,
+ * so a task costs the same whether ten wait or a million.
+ */
+final class Timeline {
+  /** Something that happens once. It is its own list node, to keep a message at one object. */
+  abstract static class Task {
+    private long time;
+    private Task next;
+
+    abstract void happen();
+  }
+
+  private static final int BITS = 6;
+  private static final int SLOTS = 1 << BITS;
+  private static final int LEVELS = 11;
+
+  private final Task[] heads = new Task[LEVELS * SLOTS];
+  private final Task[] tails = new Task[LEVELS * SLOTS];
+  private final long[] occupied = new long[LEVELS];
+
+  /** A task lies on the level of the highest digit in which its time differs from this. */
+  private long cursor;
+
+  private long now;
+
+  Timeline(long start) {
+    cursor = start;
+    now = start;
+  }
+
+  long now() {
+    return now;
+  }
+
+  void at(long time, Task task) {
+    task.time = Math.max(time, now);
+    place(task);
+  }
+
+  /** Runs the next task if it is due by {@code limit}. If none is, time moves on to the limit. */
+  boolean step(long limit) {
+    int level = 0;
+    while (level < LEVELS) {
+      if (occupied[level] == 0) {
+        level++;
+        continue;
+      }
+      int slot = Long.numberOfTrailingZeros(occupied[level]);
+      long start = (cursor >>> (level * BITS) & -SLOTS | slot) << (level * BITS);
+      if (start > limit) {
+        break;
+      }
+      cursor = start;
+      if (level == 0) {
+        now = start;
+        takeFirst(slot).happen();
+        return true;
+      }
+      spread(level, slot);
+      level = 0;
+    }
+    now = Math.max(now, limit);
+    return false;
+  }
+
+  private void place(Task task) {
+    int level = (63 - Long.numberOfLeadingZeros(task.time ^ cursor | 1)) / BITS;
+    int slot = (int) (task.time >>> (level * BITS)) & (SLOTS - 1);
+    int index = level * SLOTS + slot;
+    task.next = null;
+    if (heads[index] == null) {
+      heads[index] = task;
+      occupied[level] |= 1L << slot;
+    } else {
+      tails[index].next = task;
+    }
+    tails[index] = task;
+  }
+
+  private Task takeFirst(int slot) {
+    Task task = heads[slot];
+    heads[slot] = task.next;
+    if (task.next == null) {
+      occupied[0] &= ~(1L << slot);
+    }
+    task.next = null;
+    return task;
+  }
+
+  private void spread(int level, int slot) {
+    Task task = heads[level * SLOTS + slot];
+    heads[level * SLOTS + slot] = null;
+    occupied[level] &= ~(1L << slot);
+    while (task != null) {
+      Task next = task.next;
+      place(task);
+      task = next;
+    }
+  }
+}

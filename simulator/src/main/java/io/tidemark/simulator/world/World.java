@@ -1,0 +1,158 @@
+package io.tidemark.simulator.world;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A cluster's machines, the network between them and true time, all on the caller's thread. The
+ * same seed and the same calls give the same history.
+ *
+ * <pre>{@code
+ * World world = new World(seed, Cluster.standard(3, Settings.DEFAULTS));
+ * world.boot(host -> Node.open(host)::receive);
+ * world.network().isolate(0);
+ * world.machine(1).crash();
+ * world.runFor(2 * Micros.SECOND);
+ * }</pre>
+ */
+public final class World {
+  /** True time at the start. */
+  public static final long EPOCH = 1_800_000_000L * Micros.SECOND;
+
+  /** Told when a node halts or throws. By then its process is dead. */
+  public interface HaltListener {
+    void halted(int node, String reason, Throwable cause);
+  }
+
+  final Timeline timeline = new Timeline(EPOCH);
+  private final SplittableRandom random;
+  private final Layout layout;
+  private final List<Machine> machines = new ArrayList<>();
+  private final SimulatedNetwork network;
+  private final Loop outside = new Outside();
+  private HaltListener haltListener = this::fail;
+  private long trace;
+  private int running = -1;
+
+  public World(long seed, Cluster cluster) {
+    random = new SplittableRandom(seed);
+    layout = new Layout(cluster);
+    network = new SimulatedNetwork(this, random.split());
+    for (int node = 0; node < cluster.size(); node++) {
+      machines.add(new Machine(this, node, random.split()));
+    }
+  }
+
+  /** Gives every machine this program, and starts them all. */
+  public void boot(Program program) {
+    machines.forEach(machine -> machine.install(program));
+    machines.forEach(Machine::start);
+  }
+
+  public Layout layout() {
+    return layout;
+  }
+
+  public Machine machine(int node) {
+    return machines.get(node);
+  }
+
+  public List<Machine> machines() {
+    return Collections.unmodifiableList(machines);
+  }
+
+  public SimulatedNetwork network() {
+    return network;
+  }
+
+  /** For the script's own choices. The machines and the network draw from other streams. */
+  public SplittableRandom random() {
+    return random;
+  }
+
+  /** A loop for clients and scripts. It never fails, its timers are exact and its time is true. */
+  public Loop loop() {
+    return outside;
+  }
+
+  /** True time. */
+  public long now() {
+    return timeline.now();
+  }
+
+  public void runFor(long micros) {
+    runUntil(() -> false, micros);
+  }
+
+  /** Asks {@code done} after every task. Returns false if the time ran out first. */
+  public boolean runUntil(BooleanSupplier done, long limitMicros) {
+    long limit = now() + limitMicros;
+    while (!done.getAsBoolean()) {
+      if (!timeline.step(limit)) {
+        return done.getAsBoolean();
+      }
+    }
+    return true;
+  }
+
+  /** Until this is called, a halt is thrown at whoever runs the world. */
+  public void onHalt(HaltListener listener) {
+    haltListener = listener;
+  }
+
+  /** The node whose code is running, or -1. */
+  public int running() {
+    return running;
+  }
+
+  /** A hash of every message, disk write, start and stop so far, and of when each happened. */
+  public long trace() {
+    return trace;
+  }
+
+  /** Adds something that happened to the {@link #trace}. */
+  public void record(long fact) {
+    trace = (Long.rotateLeft(trace, 23) + fact + now()) * 0x9E3779B97F4A7C15L;
+  }
+
+  void running(int node) {
+    running = node;
+  }
+
+  void halted(int node, String reason, Throwable cause) {
+    haltListener.halted(node, reason, cause);
+  }
+
+  private void fail(int node, String reason, Throwable cause) {
+    throw new AssertionError(
+        "Node %d halted %d ms into the run: %s".formatted(node, (now() - EPOCH) / 1000, reason),
+        cause);
+  }
+
+  private final class Outside implements Loop {
+    @Override
+    public long now() {
+      return timeline.now();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      schedule(0, task);
+    }
+
+    @Override
+    public Cancellable schedule(long delayMicros, Runnable task) {
+      Timer timer = new Timer(null, task);
+      timeline.at(now() + Math.min(delayMicros, Micros.NEVER), timer);
+      return timer;
+    }
+  }
+}
