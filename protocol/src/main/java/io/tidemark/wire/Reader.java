@@ -4,7 +4,10 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * Reads what {@link Writer} wrote. It trusts no length, and fails by {@link MalformedException}.
@@ -85,6 +88,29 @@ public final class Reader {
   public String string() {
     int length = count();
     return new String(bytes, skip(length), length, StandardCharsets.UTF_8);
+  }
+
+  /** A varint that fits an int and is not negative. */
+  public int natural() {
+    return below(Integer.MAX_VALUE);
+  }
+
+  /** The constant whose ordinal comes next. */
+  public <E extends Enum<E>> E oneOf(E[] values) {
+    return values[below(values.length)];
+  }
+
+  /** A string, or null. */
+  public String optional() {
+    return bool() ? string() : null;
+  }
+
+  public <T> List<T> list(Function<Reader, T> item) {
+    List<T> items = new ArrayList<>();
+    for (int left = count(); left > 0; left--) {
+      items.add(item.apply(this));
+    }
+    return items;
   }
 
   /** Steps over {@code length} bytes, and returns where in {@link #array} they start. */

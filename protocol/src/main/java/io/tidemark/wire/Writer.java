@@ -5,6 +5,8 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
 
 /** Appends little-endian numbers, varints and strings to a growing array. */
 public final class Writer {
@@ -80,6 +82,18 @@ public final class Writer {
 
   public Writer string(String value) {
     return bytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** A string that may be null. */
+  public Writer optional(String value) {
+    return value == null ? bool(false) : bool(true).string(value);
+  }
+
+  /** The number of items, then each. */
+  public <T> Writer list(Collection<T> items, BiConsumer<Writer, T> item) {
+    varint(items.size());
+    items.forEach(each -> item.accept(this, each));
+    return this;
   }
 
   public int size() {

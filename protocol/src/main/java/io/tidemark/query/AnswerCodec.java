@@ -1,0 +1,165 @@
+package io.tidemark.query;
+
+import io.tidemark.event.Event;
+import io.tidemark.event.EventCursor;
+import io.tidemark.event.EventWriter;
+import io.tidemark.result.Grade;
+import io.tidemark.result.Pair;
+import io.tidemark.result.PairCounts;
+import io.tidemark.result.Result;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
+import io.tidemark.result.Totals;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.List;
+
+/** An {@link Answer} as bytes, between nodes and in the binary protocol alike. */
+public final class AnswerCodec {
+  private static final int BLOCKS = 0;
+  private static final int CHANGES = 1;
+  private static final int ONE_RESULT = 2;
+  private static final int PAIR_PAGE = 3;
+  private static final int FOUND = 4;
+  private static final int NOT_FOUND = 5;
+  private static final int EVENTS = 6;
+  private static final int UNAVAILABLE = 7;
+  private static final int REMOVED = 8;
+  private static final int INVALID = 9;
+
+  private AnswerCodec() {}
+
+  /** Room for the answer and a header, so that large blocks are copied only once. */
+  public static int capacityFor(Answer answer) {
+    List<ResultBlock> blocks = List.of();
+    if (answer instanceof Answer.Blocks finals) {
+      blocks = finals.blocks();
+    } else if (answer instanceof Answer.Changes changes) {
+      blocks = changes.blocks();
+    }
+    return 128 + blocks.stream().mapToInt(block -> 24 + block.bytes().length).sum();
+  }
+
+  public static Writer write(Writer out, Answer answer) {
+    if (answer instanceof Answer.Blocks blocks) {
+      out.int8(BLOCKS)
+          .varint(blocks.owner())
+          .list(blocks.blocks(), AnswerCodec::writeBlock)
+          .int64(blocks.next());
+    } else if (answer instanceof Answer.Changes changes) {
+      out.int8(CHANGES)
+          .varint(changes.owner())
+          .list(changes.blocks(), AnswerCodec::writeBlock)
+          .int64(changes.token());
+    } else if (answer instanceof Answer.OneResult one) {
+      writeResult(out.int8(ONE_RESULT).varint(one.owner()), one.result());
+    } else if (answer instanceof Answer.PairPage page) {
+      out.int8(PAIR_PAGE)
+          .bool(page.isFinal())
+          .list(page.pairs(), AnswerCodec::writePair)
+          .optional(page.next());
+    } else if (answer instanceof Answer.Found found) {
+      writeEvent(out.int8(FOUND), found.event());
+      out.bool(found.isFinal()).bool(found.pairs() != null);
+      if (found.pairs() != null) {
+        writeCounts(out, found.pairs());
+      }
+    } else if (answer instanceof Answer.NotFound) {
+      out.int8(NOT_FOUND);
+    } else if (answer instanceof Answer.Events events) {
+      out.int8(EVENTS).list(events.events(), AnswerCodec::writeEvent);
+    } else if (answer instanceof Answer.Unavailable unavailable) {
+      out.int8(UNAVAILABLE).string(unavailable.detail());
+    } else if (answer instanceof Answer.Removed removed) {
+      out.int8(REMOVED).int64(removed.oldestWindow());
+    } else {
+      out.int8(INVALID).string(((Answer.Invalid) answer).detail());
+    }
+    return out;
+  }
+
+  public static Answer read(Reader in) {
+    int type = in.int8();
+    return switch (type) {
+      case BLOCKS -> new Answer.Blocks(in.natural(), in.list(AnswerCodec::readBlock), in.int64());
+      case CHANGES -> new Answer.Changes(in.natural(), in.list(AnswerCodec::readBlock), in.int64());
+      case ONE_RESULT -> new Answer.OneResult(in.natural(), readResult(in));
+      case PAIR_PAGE ->
+          new Answer.PairPage(in.bool(), in.list(AnswerCodec::readPair), in.optional());
+      case FOUND -> new Answer.Found(readEvent(in), in.bool(), in.bool() ? readCounts(in) : null);
+      case NOT_FOUND -> new Answer.NotFound();
+      case EVENTS -> new Answer.Events(in.list(AnswerCodec::readEvent));
+      case UNAVAILABLE -> new Answer.Unavailable(in.string());
+      case REMOVED -> new Answer.Removed(in.int64());
+      case INVALID -> new Answer.Invalid(in.string());
+      default -> throw new MalformedException("There is no answer of type " + type + ".");
+    };
+  }
+
+  private static void writeBlock(Writer out, ResultBlock block) {
+    out.varint(block.partition())
+        .int64(block.window())
+        .varint(block.stage().ordinal())
+        .bool(block.hasPairs())
+        .bytes(block.bytes());
+  }
+
+  private static ResultBlock readBlock(Reader in) {
+    return new ResultBlock(
+        in.natural(), in.int64(), in.oneOf(Stage.values()), in.bool(), in.bytes());
+  }
+
+  private static void writeResult(Writer out, Result result) {
+    Totals totals = result.totals();
+    out.string(result.key()).int64(result.window()).varint(result.stage().ordinal());
+    out.varint(totals.count())
+        .zigzag(totals.sum())
+        .zigzag(totals.sumLow())
+        .zigzag(totals.sumHigh())
+        .varint(totals.signals());
+    writeCounts(out, result.pairs());
+  }
+
+  private static Result readResult(Reader in) {
+    return new Result(
+        in.string(),
+        in.int64(),
+        in.oneOf(Stage.values()),
+        new Totals(in.varint(), in.zigzag(), in.zigzag(), in.zigzag(), in.varint()),
+        readCounts(in));
+  }
+
+  private static void writeCounts(Writer out, PairCounts counts) {
+    out.varint(counts.certain())
+        .varint(counts.likely())
+        .varint(counts.possible())
+        .int64(counts.digest());
+  }
+
+  private static PairCounts readCounts(Reader in) {
+    return new PairCounts(in.varint(), in.varint(), in.varint(), in.int64());
+  }
+
+  private static void writePair(Writer out, Pair pair) {
+    out.string(pair.authorization()).string(pair.signal()).varint(pair.grade().ordinal());
+  }
+
+  private static Pair readPair(Reader in) {
+    return new Pair(in.string(), in.string(), in.oneOf(Grade.values()));
+  }
+
+  private static void writeEvent(Writer out, Event event) {
+    EventWriter run = new EventWriter(64);
+    run.add(event);
+    out.bytes(run.toBytes());
+  }
+
+  private static Event readEvent(Reader in) {
+    EventCursor cursor = new EventCursor(in.bytes());
+    if (!cursor.next() || cursor.latest() < cursor.earliest()) {
+      throw new MalformedException("An answer's event is missing, or its stamp runs backwards.");
+    }
+    return cursor.toEvent();
+  }
+}

@@ -1,0 +1,28 @@
+package io.tidemark.query;
+
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Stage;
+
+/**
+ * What a {@link Subscription} delivers.
+ *
+ * @param stage how final its finals are: {@code TOTALS_FINAL} comes sooner, {@code FINAL} has pairs
+ * @param provisional whether to deliver results before they reach that stage, too
+ */
+public record Interest(Stage stage, KeyFilter keys, boolean provisional) {
+  public static final Interest ALL_FINALS = new Interest(Stage.FINAL, KeyFilter.ALL, false);
+
+  public Interest {
+    if (stage == Stage.PROVISIONAL) {
+      throw new IllegalArgumentException("The stage must be TOTALS_FINAL or FINAL.");
+    }
+  }
+
+  public Interest withKeys(KeyFilter keys) {
+    return new Interest(stage, keys, provisional);
+  }
+
+  public Interest withProvisional() {
+    return new Interest(stage, keys, true);
+  }
+}

@@ -1,0 +1,92 @@
+package io.tidemark.query;
+
+import io.tidemark.event.Kind;
+import io.tidemark.result.Grade;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Stage;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+
+/** A {@link Query} as bytes, between nodes and in the binary protocol alike. */
+public final class QueryCodec {
+  private static final int FINALS = 0;
+  private static final int CHANGES = 1;
+  private static final int WINDOW = 2;
+  private static final int KEY_RESULT = 3;
+  private static final int PAIRS = 4;
+  private static final int FIND_EVENT = 5;
+  private static final int EVENTS = 6;
+  private static final int BUSIEST = 7;
+
+  private QueryCodec() {}
+
+  public static Writer write(Writer out, Query query) {
+    out.varint(query.partition());
+    if (query instanceof Query.Finals finals) {
+      out.int8(FINALS).int64(finals.from()).varint(finals.stage().ordinal());
+      writeFilter(out, finals.keys());
+    } else if (query instanceof Query.Changes changes) {
+      out.int8(CHANGES).int64(changes.token());
+      writeFilter(out, changes.keys());
+      out.bool(changes.withPairs());
+    } else if (query instanceof Query.Window window) {
+      out.int8(WINDOW).int64(window.window());
+    } else if (query instanceof Query.KeyResult result) {
+      out.int8(KEY_RESULT).string(result.key()).int64(result.window());
+    } else if (query instanceof Query.Pairs pairs) {
+      out.int8(PAIRS).string(pairs.key()).int64(pairs.window()).varint(pairs.grade().ordinal());
+      out.optional(pairs.authorization()).optional(pairs.cursor()).varint(pairs.limit());
+    } else if (query instanceof Query.FindEvent find) {
+      out.int8(FIND_EVENT).string(find.key()).varint(find.kind().ordinal()).string(find.id());
+      out.bool(find.sent() != null);
+      if (find.sent() != null) {
+        out.int64(find.sent());
+      }
+    } else if (query instanceof Query.Events events) {
+      out.int8(EVENTS).string(events.key()).int64(events.window()).varint(events.limit());
+    } else {
+      out.int8(BUSIEST).varint(((Query.Busiest) query).limit());
+    }
+    return out;
+  }
+
+  public static Query read(Reader in) {
+    int partition = in.natural();
+    int type = in.int8();
+    return switch (type) {
+      case FINALS ->
+          new Query.Finals(partition, in.int64(), in.oneOf(Stage.values()), readFilter(in));
+      case CHANGES -> new Query.Changes(partition, in.int64(), readFilter(in), in.bool());
+      case WINDOW -> new Query.Window(partition, in.int64());
+      case KEY_RESULT -> new Query.KeyResult(partition, in.string(), in.int64());
+      case PAIRS ->
+          new Query.Pairs(
+              partition,
+              in.string(),
+              in.int64(),
+              in.oneOf(Grade.values()),
+              in.optional(),
+              in.optional(),
+              in.natural());
+      case FIND_EVENT ->
+          new Query.FindEvent(
+              partition,
+              in.string(),
+              in.oneOf(Kind.values()),
+              in.string(),
+              in.bool() ? in.int64() : null);
+      case EVENTS -> new Query.Events(partition, in.string(), in.int64(), in.natural());
+      case BUSIEST -> new Query.Busiest(partition, in.natural());
+      default -> throw new MalformedException("There is no query of type " + type + ".");
+    };
+  }
+
+  private static void writeFilter(Writer out, KeyFilter filter) {
+    out.varint(filter.share()).varint(filter.shares()).list(filter.keys(), Writer::string);
+  }
+
+  private static KeyFilter readFilter(Reader in) {
+    return new KeyFilter(in.natural(), in.natural(), in.list(Reader::string));
+  }
+}

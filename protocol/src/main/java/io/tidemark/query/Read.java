@@ -1,0 +1,206 @@
+package io.tidemark.query;
+
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** One query on its way round a partition's owners. See {@link Reads#ask}. */
+final class Read implements Cancellable {
+  /** A long wait is asked in slices, so that a lost ask or a dead owner shows. */
+  static final long SLICE = 2 * Micros.SECOND;
+
+  private static final long SILENCE = 500 * Micros.MILLI;
+  private static final long PAUSE = 100 * Micros.MILLI;
+  private static final long GIVE_UP = 4 * Micros.SECOND;
+
+  /** An overdue ask is repeated but not withdrawn: its answer may only be large, or slow. */
+  private static final int OPEN_ASKS = 4;
+
+  private final Reads reads;
+  private final Loop loop;
+  private final Suspects suspects;
+  private final Query query;
+  private final long deadline;
+  private final Consumer<Answer> reply;
+  private final List<Leg> legs;
+
+  /** Any owner but the last one asked answers a token at once, so such a race proves nothing. */
+  private final boolean races;
+
+  private int started;
+  private int opinions;
+  private Answer best;
+  private String trouble = "None answered in time.";
+  private Cancellable hedge = Cancellable.NOTHING;
+  private Cancellable end = Cancellable.NOTHING;
+  private boolean finished;
+
+  Read(Reads reads, Query query, long waitMicros, Consumer<Answer> reply) {
+    this.reads = reads;
+    this.loop = reads.loop();
+    this.suspects = reads.suspects();
+    this.query = query;
+    this.deadline = loop.now() + waitMicros;
+    this.reply = reply;
+    this.races = !(query instanceof Query.Changes);
+    this.legs =
+        reads.owners(query.partition(), races ? suspects::isResting : suspects::contains).stream()
+            .map(node -> new Leg(node))
+            .toList();
+  }
+
+  void start(long dueIn) {
+    if (waitLeft() < Micros.NEVER / 2) {
+      end = loop.schedule(waitLeft() + GIVE_UP, this::settleForLess);
+    }
+    widen(dueIn);
+  }
+
+  /** Asks one more owner. A suspect is never asked alone, so trying it again costs no time. */
+  private void widen(long dueIn) {
+    hedge.cancel();
+    while (started < legs.size()) {
+      Leg leg = legs.get(started++);
+      leg.ask();
+      if (!races || !suspects.contains(leg.node)) {
+        hedge =
+            loop.schedule(Math.max(dueIn, reads.roundTrip(leg.node)) + Reads.HEDGE, () -> widen(0));
+        return;
+      }
+    }
+  }
+
+  private void onAnswer(Leg leg, Answer answer) {
+    if (answer instanceof Answer.Unavailable unavailable) {
+      trouble = reads.layout().cluster().name(leg.node) + ": " + unavailable.detail();
+      onFailure(leg);
+    } else if (Worth.settles(query, answer)) {
+      legs.subList(0, legs.indexOf(leg)).forEach(beaten -> suspects.failed(beaten.node));
+      if (races) {
+        suspects.succeeded(leg.node);
+      }
+      finish(answer);
+      return;
+    } else {
+      best = best == null ? answer : Worth.better(best, answer);
+    }
+    if (waitLeft() > 0) {
+      leg.askAgainSoon();
+    } else if (!leg.done) {
+      onLastWord(leg, !(answer instanceof Answer.Unavailable));
+    }
+  }
+
+  private void onFailure(Leg leg) {
+    suspects.failed(leg.node);
+    if (leg == legs.get(started - 1)) {
+      widen(0);
+    }
+  }
+
+  /** One owner may be cut off without knowing it, so a provisional answer gets a second opinion. */
+  private void onLastWord(Leg leg, boolean isOpinion) {
+    leg.done = true;
+    leg.timer.cancel();
+    if (isOpinion) {
+      opinions++;
+    }
+    Optional<Leg> hope =
+        legs.stream()
+            .filter(other -> !other.done && (opinions == 0 || !suspects.isResting(other.node)))
+            .findFirst();
+    if (opinions == 2 || hope.isEmpty()) {
+      settleForLess();
+    } else if (isOpinion) {
+      if (legs.indexOf(hope.get()) >= started) {
+        widen(0);
+      }
+      end.cancel();
+      end =
+          loop.schedule(
+              reads.roundTrip(hope.get().node) + Reads.HEDGE,
+              () -> {
+                suspects.failed(hope.get().node);
+                settleForLess();
+              });
+    }
+  }
+
+  private void settleForLess() {
+    finish(
+        best != null
+            ? best
+            : new Answer.Unavailable(
+                "No owner of partition %d can answer now; try again. %s"
+                    .formatted(query.partition(), trouble)));
+  }
+
+  private void finish(Answer answer) {
+    cancel();
+    reply.accept(answer);
+  }
+
+  @Override
+  public void cancel() {
+    finished = true;
+    hedge.cancel();
+    end.cancel();
+    legs.forEach(Leg::withdraw);
+  }
+
+  private long waitLeft() {
+    return Math.max(0, deadline - loop.now());
+  }
+
+  /** The asks to one owner. */
+  private final class Leg {
+    private final int node;
+    private final Deque<Cancellable> open = new ArrayDeque<>(OPEN_ASKS);
+    private Cancellable timer = Cancellable.NOTHING;
+    private long askedAt;
+    private boolean done;
+
+    Leg(int node) {
+      this.node = node;
+    }
+
+    void ask() {
+      if (open.size() == OPEN_ASKS) {
+        open.remove().cancel();
+      }
+      long wait = Math.min(waitLeft(), SLICE);
+      askedAt = loop.now();
+      timer = loop.schedule(wait + reads.roundTrip(node) + SILENCE, this::onSilence);
+      // An asker may reply before it returns, and nothing here expects that.
+      open.add(reads.asker().ask(node, query, wait, answer -> loop.execute(() -> deliver(answer))));
+    }
+
+    private void deliver(Answer answer) {
+      if (!finished) {
+        onAnswer(this, answer);
+      }
+    }
+
+    private void onSilence() {
+      onFailure(this);
+      ask();
+    }
+
+    void askAgainSoon() {
+      timer.cancel();
+      timer =
+          loop.schedule(Math.min(waitLeft(), Math.max(0, askedAt + PAUSE - loop.now())), this::ask);
+    }
+
+    void withdraw() {
+      timer.cancel();
+      open.forEach(Cancellable::cancel);
+      open.clear();
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.tidemark.query;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Gets a query answered by whichever of its partition's owners can: the nearest first, and the
+ * others as soon as that one fails or falls silent. Use it only on its loop.
+ */
+public final class Reads {
+  /** How much later than expected an owner may be before the next is asked too. */
+  static final long HEDGE = 250 * Micros.MILLI;
+
+  private final Layout layout;
+  private final int region;
+  private final int self;
+  private final Asker asker;
+  private final Loop loop;
+  private final Suspects suspects;
+
+  /** For a client in {@code region}. */
+  public Reads(Layout layout, int region, Asker asker, Loop loop) {
+    this(layout, region, -1, asker, loop);
+  }
+
+  private Reads(Layout layout, int region, int self, Asker asker, Loop loop) {
+    this.layout = layout;
+    this.region = region;
+    this.self = self;
+    this.asker = asker;
+    this.loop = loop;
+    this.suspects = new Suspects(layout.cluster().size(), loop);
+  }
+
+  /** For a node, which asks itself first when it is an owner. */
+  public static Reads at(int node, Layout layout, Asker asker, Loop loop) {
+    return new Reads(layout, layout.cluster().region(node), node, asker, loop);
+  }
+
+  /**
+   * Replies once, in a later turn: with the first final answer, or after the wait with the better
+   * of two owners' provisional ones, or a few seconds after that with {@link Answer.Unavailable}.
+   */
+  public Cancellable ask(Query query, long waitMicros, Consumer<Answer> reply) {
+    return ask(query, waitMicros, 0, reply);
+  }
+
+  /** The same, for an answer that is not due for {@code dueIn}, so that silence means nothing. */
+  Cancellable ask(Query query, long waitMicros, long dueIn, Consumer<Answer> reply) {
+    Read read = new Read(this, query, waitMicros, reply);
+    read.start(dueIn);
+    return read;
+  }
+
+  public Layout layout() {
+    return layout;
+  }
+
+  Asker asker() {
+    return asker;
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  Suspects suspects() {
+    return suspects;
+  }
+
+  long roundTrip(int node) {
+    Cluster cluster = layout.cluster();
+    return node == self ? 0 : cluster.regions().roundTrip(region, cluster.region(node));
+  }
+
+  /** A partition's owners, nearest first, but with those to be avoided at the end. */
+  List<Integer> owners(int partition, Predicate<Integer> avoided) {
+    return Arrays.stream(layout.owners(partition))
+        .boxed()
+        .sorted(
+            Comparator.<Integer, Boolean>comparing(avoided::test)
+                .thenComparingLong(this::roundTrip))
+        .toList();
+  }
+}

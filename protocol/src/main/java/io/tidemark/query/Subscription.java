@@ -1,0 +1,138 @@
+package io.tidemark.query;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.time.Cancellable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * A stream of results: for each partition, a chain of long polls that any of its owners can answer.
+ * Nothing is pushed, so a paused subscription costs the cluster nothing. Use it only on its loop.
+ */
+public final class Subscription implements Cancellable {
+  /** Called on the loop. It may pause or cancel the subscription. */
+  public interface Listener {
+    /** Once for each partition and window that has results, in window order for each partition. */
+    void onFinal(ResultBlock block, int owner);
+
+    /** Results that have changed. None comes after the final of its partition and window. */
+    default void onProvisional(ResultBlock block, int owner) {}
+
+    /** All partitions' finals for the windows before {@code window} have been delivered. */
+    default void onCompleteBefore(long window) {}
+
+    /** The subscription can't go on: {@link Answer.Removed} or {@link Answer.Invalid}. */
+    void onEnd(Answer why);
+  }
+
+  /** No partition asks further ahead of the slowest, so a listener can collect whole windows. */
+  private static final int LEAD_WINDOWS = 16;
+
+  private final Listener listener;
+  private final long window;
+  private final List<FinalsChain> finals = new ArrayList<>();
+  private final List<ChangesChain> changes = new ArrayList<>();
+  private long completeBefore;
+  private boolean paused;
+  private boolean cancelled;
+
+  /** Starts at once, and calls the listener in later turns. */
+  public Subscription(Reads reads, Interest interest, Position from, Listener listener) {
+    Settings settings = reads.layout().settings();
+    this.listener = listener;
+    this.window = settings.window();
+    this.completeBefore = settings.windowOf(from.window());
+    filtersByPartition(reads.layout(), interest.keys())
+        .forEach(
+            (partition, keys) -> {
+              long next = settings.windowOf(from.next(partition));
+              var chain =
+                  new FinalsChain(
+                      this, reads, new Query.Finals(partition, next, interest.stage(), keys));
+              finals.add(chain);
+              if (interest.provisional()) {
+                changes.add(new ChangesChain(this, reads, chain));
+              }
+            });
+    finals.forEach(FinalsChain::ask);
+    changes.forEach(ChangesChain::ask);
+  }
+
+  /** Stops calling the listener. At most one answer for each chain waits here meanwhile. */
+  public void pause() {
+    paused = true;
+  }
+
+  public void resume() {
+    if (paused) {
+      paused = false;
+      finals.forEach(FinalsChain::wake);
+      changes.forEach(ChangesChain::wake);
+    }
+  }
+
+  /** Counts the block that the listener is being given as delivered. */
+  public Position position() {
+    Map<Integer, Long> ahead = new TreeMap<>();
+    for (FinalsChain chain : finals) {
+      if (chain.next() > completeBefore) {
+        ahead.put(chain.query().partition(), chain.next());
+      }
+    }
+    return new Position(completeBefore, ahead);
+  }
+
+  @Override
+  public void cancel() {
+    cancelled = true;
+    finals.forEach(FinalsChain::cancel);
+    changes.forEach(ChangesChain::cancel);
+  }
+
+  Listener listener() {
+    return listener;
+  }
+
+  boolean isFlowing() {
+    return !paused && !cancelled;
+  }
+
+  boolean mayAskFor(long next) {
+    return isFlowing() && next <= completeBefore + LEAD_WINDOWS * window;
+  }
+
+  void onProgress() {
+    long slowest = finals.stream().mapToLong(FinalsChain::next).min().orElseThrow();
+    if (slowest > completeBefore && isFlowing()) {
+      completeBefore = slowest;
+      listener.onCompleteBefore(slowest);
+    }
+    finals.forEach(FinalsChain::askIfIdle);
+  }
+
+  void end(Answer why) {
+    cancel();
+    listener.onEnd(why);
+  }
+
+  /** The partitions that can have wanted keys, each told only its own names. */
+  private static Map<Integer, KeyFilter> filtersByPartition(Layout layout, KeyFilter keys) {
+    Map<Integer, List<String>> named =
+        keys.keys().stream().collect(Collectors.groupingBy(layout::partitionOf));
+    Map<Integer, KeyFilter> filters = new TreeMap<>();
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      if (keys.shares() > 0 || named.containsKey(partition)) {
+        filters.put(
+            partition,
+            new KeyFilter(keys.share(), keys.shares(), named.getOrDefault(partition, List.of())));
+      }
+    }
+    return filters;
+  }
+}

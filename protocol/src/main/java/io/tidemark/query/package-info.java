@@ -1,0 +1,2 @@
+/** Questions for owners, and how a reader gets them answered while owners fail. */
+package io.tidemark.query;
