@@ -1,0 +1,67 @@
+package io.tidemark.gossip;
+
+import io.tidemark.clock.CheckedClock;
+import io.tidemark.clock.Seats;
+import io.tidemark.host.Host;
+import io.tidemark.host.Topic;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+
+/**
+ * Swaps {@link Progress} and clock samples with a few random peers, at a rate that does not grow
+ * with the cluster. Windows are closed by the frontiers that ride on feeds; this is how a node
+ * learns that its own feed or its own clock is off.
+ */
+public final class Gossip {
+  private static final long PERIOD = 200 * Micros.MILLI;
+  private static final int PING = 0;
+  private static final int PONG = 1;
+
+  private final Host host;
+  private final Seats seats;
+  private final CheckedClock clock;
+  private final Progress progress;
+  private final View view;
+
+  /** Tells answers to this run from answers to an earlier one, whose monotonic time was another. */
+  private final long run;
+
+  public Gossip(Host host, Seats seats, CheckedClock clock, Progress progress) {
+    this.host = host;
+    this.seats = seats;
+    this.clock = clock;
+    this.progress = progress;
+    this.view = new View(host, seats);
+    this.run = host.random().nextLong();
+    host.loop().execute(this::round);
+    host.loop().every(PERIOD, this::round);
+  }
+
+  public void receive(int from, Reader in) {
+    int type = in.below(PONG + 1);
+    long askersRun = in.int64();
+    long askedAt = in.int64();
+    progress.merge(in);
+    if (type == PING) {
+      // Answered even by a node that doubts its clock, or a cold start would deadlock.
+      host.network()
+          .send(from, Readings.write(message(PONG, askersRun, askedAt), host.clock().read()));
+    } else if (askersRun == run && askedAt <= host.loop().now()) {
+      view.answered(from);
+      clock.sample(from, Readings.read(in), askedAt);
+    }
+  }
+
+  private void round() {
+    for (int pings = clock.isChecked() ? 1 : seats.count(); pings > 0; pings--) {
+      host.network().send(view.next(), message(PING, run, host.loop().now()));
+    }
+  }
+
+  private Writer message(int type, long askersRun, long askedAt) {
+    Writer out = Topic.GOSSIP.message().varint(type).int64(askersRun).int64(askedAt);
+    progress.writeTo(out);
+    return out;
+  }
+}

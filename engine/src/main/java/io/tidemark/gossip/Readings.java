@@ -1,0 +1,33 @@
+package io.tidemark.gossip;
+
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+
+/** A clock's reading, or its lack of one, on the wire. */
+final class Readings {
+  private Readings() {}
+
+  static Writer write(Writer out, Stamp reading) {
+    return reading == null
+        ? out.bool(false)
+        : out.bool(true).int64(reading.earliest()).varint(reading.uncertainty());
+  }
+
+  static Stamp read(Reader in) {
+    if (!in.bool()) {
+      return null;
+    }
+    long earliest = in.int64();
+    long width = in.varint();
+    if (earliest < Micros.BEGINNING
+        || earliest > Micros.NEVER
+        || width < 0
+        || width > Micros.NEVER) {
+      throw new MalformedException("A clock's reading is out of range.");
+    }
+    return new Stamp(earliest, earliest + width);
+  }
+}

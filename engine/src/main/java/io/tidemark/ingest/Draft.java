@@ -1,0 +1,87 @@
+package io.tidemark.ingest;
+
+import io.tidemark.cluster.Keys;
+import io.tidemark.event.EventCursor;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipt;
+import io.tidemark.lane.Entry;
+import io.tidemark.lane.Sections;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import io.tidemark.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The next entry of the home lane: stamped events by partition, and who waits for them. */
+final class Draft {
+  /** A submission, and its receipt if all goes well. */
+  record Waiting(Submission submission, Receipt.Saved saved) {}
+
+  private final EventWriter[] partitions;
+  private List<Waiting> waiting = new ArrayList<>();
+  private long lowestEarliest = Micros.NEVER;
+  private long highestEarliest = Micros.BEGINNING;
+  private int bytes;
+
+  Draft(int partitionCount) {
+    partitions = new EventWriter[partitionCount];
+  }
+
+  void add(EventCursor event, long earliest, long latest) {
+    int partition =
+        Keys.partition(
+            Keys.hash(event.array(), event.keyOffset(), event.keyLength()), partitions.length);
+    if (partitions[partition] == null) {
+      partitions[partition] = new EventWriter(64);
+    }
+    partitions[partition].addStamped(event, earliest, latest);
+    lowestEarliest = Math.min(lowestEarliest, earliest);
+    highestEarliest = Math.max(highestEarliest, earliest);
+    bytes += event.bodyLength();
+  }
+
+  void await(Submission submission, Stamp stamp) {
+    waiting.add(new Waiting(submission, new Receipt.Saved(stamp)));
+  }
+
+  boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
+  int bytes() {
+    return bytes;
+  }
+
+  long lowestEarliest() {
+    return lowestEarliest;
+  }
+
+  Entry toEntry(long frontier, long reachBefore) {
+    Writer out = Entry.header(frontier, Math.max(reachBefore, highestEarliest), bytes + bytes / 2);
+    for (int partition = 0; !isEmpty() && partition < partitions.length; partition++) {
+      EventWriter events = partitions[partition];
+      if (events != null && events.count() > 0) {
+        Sections.write(out, partition, events.array(), 0, events.size());
+      }
+    }
+    return new Entry(out.toBytes());
+  }
+
+  /** Starts afresh, and returns who was waiting. */
+  List<Waiting> clear() {
+    if (isEmpty()) {
+      return List.of();
+    }
+    for (EventWriter events : partitions) {
+      if (events != null) {
+        events.clear();
+      }
+    }
+    lowestEarliest = Micros.NEVER;
+    highestEarliest = Micros.BEGINNING;
+    bytes = 0;
+    List<Waiting> taken = waiting;
+    waiting = new ArrayList<>();
+    return taken;
+  }
+}

@@ -1,0 +1,162 @@
+package io.tidemark.ingest;
+
+import io.tidemark.clock.Clock;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.EventCursor;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
+import io.tidemark.event.Refusal;
+import io.tidemark.host.Host;
+import io.tidemark.lane.Lane;
+import io.tidemark.lane.Lanes;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Takes events in: judges each, stamps it, and gives its receipt once the home lane has saved it.
+ */
+public final class Ingest {
+  private static final Receipt.Refused DISK_FULL =
+      new Receipt.Refused(
+          Refusal.DISK_FULL,
+          "This node's disk is full. Send to another node; free some space, or set 'keep'.");
+  private static final Receipt.Refused OVERLOADED =
+      new Receipt.Refused(
+          Refusal.OVERLOADED,
+          "This node is being sent more than the cluster can take. Slow down, and send it again.");
+
+  private final Host host;
+  private final Clock clock;
+  private final Lanes lanes;
+  private final Lane home;
+  private final BooleanSupplier ownersStrained;
+  private final Rules rules;
+  private final Holds holds;
+  private final Draft draft;
+  private final LaneWriter writer;
+
+  public Ingest(Host host, Clock clock, Lanes lanes, BooleanSupplier ownersStrained) {
+    this.host = host;
+    this.clock = clock;
+    this.lanes = lanes;
+    this.home = lanes.get(host.self());
+    this.ownersStrained = ownersStrained;
+    Settings settings = host.layout().settings();
+    rules = new Rules(settings);
+    holds = new Holds(host.loop(), settings.horizon());
+    draft = new Draft(host.layout().partitions());
+    writer =
+        new LaneWriter(
+            host,
+            home,
+            draft,
+            () -> {
+              long passed = clock.passed();
+              return Math.min(passed - settings.grace(), holds.limit(passed));
+            });
+    for (Lane lane : lanes.all()) {
+      if (lane != home) {
+        new LaneWriter(host, lane, new Draft(0), () -> clock.passed() - settings.grace());
+      }
+    }
+  }
+
+  public void submit(byte[] events, int offset, int length, Consumer<Receipts> done) {
+    requireWhole(new EventCursor(events, offset, length));
+    Stamp now = clock.trusted();
+    Receipt.Refused obstacle = obstacle(now);
+    if (obstacle == null && (writer.isBackedUp() || ownersStrained.getAsBoolean())) {
+      obstacle = OVERLOADED;
+    }
+    long frontier = home.leads() ? home.promised() : Micros.BEGINNING;
+    Stamp stamp =
+        now == null || frontier > now.latest()
+            ? null
+            : new Stamp(Math.max(frontier, now.earliest()), now.latest());
+
+    Submission submission = new Submission(host.counters(), done);
+    EventCursor event = new EventCursor(events, offset, length);
+    for (int position = 0; event.next(); position++) {
+      Receipt.Refused refused = judge(event, now, stamp, frontier);
+      if (refused != null) {
+        submission.refuse(position, refused);
+      } else if (obstacle != null) {
+        submission.accept();
+      } else if (event.hasStamp()) {
+        submission.acceptWithOwnStamp(position, new Stamp(event.earliest(), event.latest()));
+        draft.add(event, event.earliest(), event.latest());
+      } else {
+        submission.accept();
+        draft.add(event, stamp.earliest(), stamp.latest());
+      }
+    }
+    if (obstacle != null) {
+      submission.finish(obstacle);
+    } else if (submission.isEmpty()) {
+      submission.finish(new Receipt.Saved(stamp));
+    } else {
+      draft.await(submission, stamp);
+      writer.wake();
+    }
+  }
+
+  /** Returns null once the hold is in place. */
+  public Receipt.Refused hold(String name, long from) {
+    if (!home.leads()) {
+      return LaneWriter.NOT_LEADING;
+    }
+    if (from < home.promised()) {
+      return Rules.frontierPassed("from", Math.max(from, Micros.BEGINNING), home.promised());
+    }
+    if (!holds.place(name, from)) {
+      return new Receipt.Refused(Refusal.OVERLOADED, "This node has too many holds. Lift some.");
+    }
+    return null;
+  }
+
+  public Holds holds() {
+    return holds;
+  }
+
+  /** Why this node takes no events now, overload apart, or null if it does. */
+  public Receipt.Refused obstacle() {
+    return obstacle(clock.trusted());
+  }
+
+  private Receipt.Refused obstacle(Stamp now) {
+    if (now == null) {
+      return new Receipt.Refused(
+          Refusal.CLOCK_UNTRUSTED, clock.doubt() + ". Send to another node.");
+    }
+    if (!home.leads()) {
+      return LaneWriter.NOT_LEADING;
+    }
+    if (home.promised() > now.latest()) {
+      return new Receipt.Refused(
+          Refusal.CLOCK_UNTRUSTED,
+          "This node's clock is %d ms behind its own frontier. Send to another node."
+              .formatted((home.promised() - now.latest()) / Micros.MILLI));
+    }
+    return lanes.diskFull() ? DISK_FULL : null;
+  }
+
+  /** Without a stamp the clock is not trusted, and then no time rule is applied. */
+  private Receipt.Refused judge(EventCursor event, Stamp now, Stamp stamp, long frontier) {
+    Receipt.Refused refused = rules.judgeForm(event);
+    if (refused != null || stamp == null) {
+      return refused;
+    }
+    long earliest = event.hasStamp() ? event.earliest() : stamp.earliest();
+    refused = rules.judgeTimes(event, now, earliest);
+    return refused == null && earliest < frontier
+        ? Rules.frontierPassed("earliest", earliest, frontier)
+        : refused;
+  }
+
+  /** Throws before anything of a broken run is in the draft. */
+  private static void requireWhole(EventCursor event) {
+    while (event.next()) {}
+  }
+}

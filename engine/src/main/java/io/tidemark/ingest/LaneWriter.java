@@ -1,0 +1,99 @@
+package io.tidemark.ingest;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Refusal;
+import io.tidemark.host.Host;
+import io.tidemark.lane.Entry;
+import io.tidemark.lane.Lane;
+import io.tidemark.time.Alarm;
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Appends to one lane while this node leads it: the draft's events, and the frontier after them. It
+ * appends the moment that the frontier can pass a window's end, so batching never delays a final.
+ */
+final class LaneWriter {
+  static final Receipt.Refused NOT_LEADING =
+      new Receipt.Refused(
+          Refusal.UNAVAILABLE,
+          "This node can't reach its replicas, or is still catching up. Send to another node.");
+  private static final Receipt UNKNOWN =
+      new Receipt.Unknown("The replicas did not answer in time. Send it again, to any node.");
+
+  private static final int FULL_ENTRY_BYTES = 1 << 20;
+  private static final long MOST_UNCONFIRMED_BYTES = 32 << 20;
+
+  /** How often to look for a takeover, once the lane has gone quiet. */
+  private static final long WATCH_PERIOD = 20 * Micros.MILLI;
+
+  private final Host host;
+  private final Lane lane;
+  private final Draft draft;
+  private final LongSupplier wantedFrontier;
+  private final long busyPeriod;
+  private final Alarm alarm;
+  private long appendedAt = Micros.BEGINNING;
+  private long committedAt = Micros.BEGINNING;
+  private long unconfirmedBytes;
+
+  LaneWriter(Host host, Lane lane, Draft draft, LongSupplier wantedFrontier) {
+    this.host = host;
+    this.lane = lane;
+    this.draft = draft;
+    this.wantedFrontier = wantedFrontier;
+    // An entry costs four messages and three syncs, which large clusters must spend sparingly.
+    this.busyPeriod = Math.max(4_000, Math.min(10_000, 125L * host.layout().cluster().size()));
+    this.alarm = new Alarm(host.loop(), this::run);
+    lane.onCommit(() -> committedAt = host.loop().now());
+    alarm.ringBy(host.loop().now());
+  }
+
+  boolean isBackedUp() {
+    return unconfirmedBytes > MOST_UNCONFIRMED_BYTES;
+  }
+
+  /** To be called when the draft has grown. */
+  void wake() {
+    if (draft.bytes() >= FULL_ENTRY_BYTES) {
+      run();
+    } else {
+      alarm.ringBy(appendedAt + busyPeriod);
+    }
+  }
+
+  private void run() {
+    long now = host.loop().now();
+    // Another holder may have led, and promised more, since these events were judged.
+    if (!lane.leads() || draft.lowestEarliest() < lane.promised()) {
+      draft.clear().forEach(waiting -> waiting.submission().finish(NOT_LEADING));
+    }
+    if (!lane.leads()) {
+      alarm.ringBy(
+          now + (now - committedAt > 2 * Lane.IDLE_PERIOD ? WATCH_PERIOD : Lane.IDLE_PERIOD));
+      return;
+    }
+    long wanted = wantedFrontier.getAsLong();
+    boolean moving = wanted > lane.promised();
+    append(Math.max(lane.promised(), wanted));
+    appendedAt = now;
+    Settings settings = host.layout().settings();
+    long untilWindowEnd = settings.windowOf(wanted) + settings.window() - wanted;
+    alarm.ringBy(now + (moving ? Math.min(untilWindowEnd, Lane.IDLE_PERIOD) : Lane.IDLE_PERIOD));
+  }
+
+  private void append(long frontier) {
+    Entry entry = draft.toEntry(frontier, lane.reach());
+    List<Draft.Waiting> waiting = draft.clear();
+    int size = entry.bytes().length;
+    unconfirmedBytes += size;
+    lane.append(
+        entry,
+        committed -> {
+          unconfirmedBytes -= size;
+          waiting.forEach(one -> one.submission().finish(committed ? one.saved() : UNKNOWN));
+        });
+  }
+}

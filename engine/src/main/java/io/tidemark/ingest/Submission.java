@@ -1,0 +1,56 @@
+package io.tidemark.ingest;
+
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Counters;
+import io.tidemark.time.Stamp;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** One producer's batch, from when it was judged until its receipts are out. */
+final class Submission {
+  private final Counters counters;
+  private final Consumer<Receipts> done;
+  private final Map<Integer, Receipt> exceptions = new HashMap<>();
+  private int accepted;
+
+  Submission(Counters counters, Consumer<Receipts> done) {
+    this.counters = counters;
+    this.done = done;
+  }
+
+  void accept() {
+    accepted++;
+  }
+
+  void acceptWithOwnStamp(int position, Stamp stamp) {
+    accepted++;
+    exceptions.put(position, new Receipt.Saved(stamp));
+  }
+
+  void refuse(int position, Receipt.Refused refused) {
+    counters.add(refused.refusal(), 1);
+    exceptions.put(position, refused);
+  }
+
+  boolean isEmpty() {
+    return accepted == 0;
+  }
+
+  /** Gives all accepted events the same fate. */
+  void finish(Receipt fate) {
+    if (fate instanceof Receipt.Saved) {
+      counters.add(Counter.EVENTS_SAVED, accepted);
+    } else {
+      exceptions.values().removeIf(receipt -> receipt instanceof Receipt.Saved);
+      if (fate instanceof Receipt.Refused refused) {
+        counters.add(refused.refusal(), accepted);
+      } else {
+        counters.add(Counter.EVENTS_UNKNOWN, accepted);
+      }
+    }
+    done.accept(new Receipts(fate, exceptions));
+  }
+}
