@@ -21,6 +21,7 @@ public interface LaneLog {
   /** For {@code removed() <= number <= last()}. At 0, the term is 0 and the times are BEGINNING. */
   long termAt(long number);
 
+  /** Exact at {@link #removed} and from {@link #committed} on; between them, a lower bound. */
   long frontierAt(long number);
 
   long reachAt(long number);

@@ -1,0 +1,186 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Host;
+import io.tidemark.host.Worker;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * The journal's end, on the node's loop. One batch is on its way to the disk at a time, and the
+ * next collects meanwhile, so batches grow when the disk is busy.
+ */
+final class Appender {
+  static final byte[] NO_BODY = new byte[0];
+
+  /** A segment is closed when it has reached either. */
+  record Limits(long bytes, int records) {}
+
+  private record Waiter(long records, Runnable done) {}
+
+  private final Host host;
+  private final Limits limits;
+  private final Worker writing;
+  private final Worker upkeep;
+  private final SegmentWriter writer;
+  private final Runnable onBatch;
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private List<Header> headers;
+  private List<byte[]> bodies = new ArrayList<>();
+  private long segment;
+  private long end;
+  private long batchStart;
+  private long added;
+  private long synced;
+  private long syncedBytes;
+  private boolean busy;
+  private boolean nextExists;
+
+  Appender(Host host, Replay replay, Limits limits, Worker upkeep, Runnable onBatch) {
+    this.host = host;
+    this.limits = limits;
+    this.upkeep = upkeep;
+    this.onBatch = onBatch;
+    writing = host.worker("journal", host.loop());
+    writer = new SegmentWriter(host.disk());
+    segment = replay.tail();
+    headers = new ArrayList<>(replay.tailScan().headers());
+    end = replay.tailScan().end();
+    batchStart = end;
+    createNext();
+  }
+
+  Header add(
+      Header.Type type,
+      int lane,
+      long number,
+      long term,
+      long frontier,
+      long reach,
+      long committed,
+      byte[] body) {
+    Header header =
+        new Header(
+            segment,
+            end,
+            type,
+            lane,
+            number,
+            term,
+            frontier,
+            reach,
+            committed,
+            Math.toIntExact(end - batchStart),
+            body.length,
+            Header.checksum(body, 0, body.length));
+    headers.add(header);
+    bodies.add(body);
+    end = header.end();
+    added++;
+    return header;
+  }
+
+  void sync(Runnable done) {
+    waiters.add(new Waiter(added, done));
+    if (!busy) {
+      busy = true;
+      host.loop().execute(this::flush);
+    }
+  }
+
+  /** The segment that takes new records. */
+  long segment() {
+    return segment;
+  }
+
+  /** A copy of that segment's headers so far. */
+  List<Header> headers() {
+    return List.copyOf(headers);
+  }
+
+  /** Records added since the start; {@link #synced} counts those of them that are on the disk. */
+  long added() {
+    return added;
+  }
+
+  long synced() {
+    return synced;
+  }
+
+  boolean busy() {
+    return busy;
+  }
+
+  long syncedBytes() {
+    return syncedBytes;
+  }
+
+  private void flush() {
+    if (bodies.isEmpty()) {
+      release();
+      return;
+    }
+    boolean closes = nextExists && (end >= limits.bytes() || headers.size() >= limits.records());
+    if (closes) {
+      add(Header.Type.END, -1, 0, 0, 0, 0, 0, NO_BODY);
+    }
+    List<Header> all = headers;
+    List<Header> batch = List.copyOf(all.subList(all.size() - bodies.size(), all.size()));
+    List<byte[]> batchBodies = bodies;
+    long bytes = end - batchStart;
+    if (closes) {
+      segment++;
+      headers = new ArrayList<>();
+      end = 0;
+      nextExists = false;
+    }
+    bodies = new ArrayList<>();
+    batchStart = end;
+    writing.submit(
+        () -> {
+          writer.write(batch, batchBodies);
+          return null;
+        },
+        nothing -> {
+          synced += batch.size();
+          syncedBytes += bytes;
+          if (closes) {
+            summarize(all);
+          }
+          onBatch.run();
+          release();
+        });
+  }
+
+  private void release() {
+    // Those who ask again while being called back wait for the next turn.
+    for (int left = waiters.size(); left > 0 && waiters.peek().records() <= synced; left--) {
+      waiters.poll().done().run();
+    }
+    busy = !waiters.isEmpty();
+    if (busy) {
+      host.loop().execute(this::flush);
+    }
+  }
+
+  private void summarize(List<Header> closed) {
+    upkeep.submit(
+        () -> {
+          Summary.write(host.disk(), closed.get(0).segment(), closed);
+          return null;
+        },
+        nothing -> createNext());
+  }
+
+  /** Creating a file syncs its folder, which no receipt should wait for. */
+  private void createNext() {
+    String path = Folder.segment(segment + 1);
+    upkeep.submit(
+        () -> {
+          host.disk().open(path).close();
+          return null;
+        },
+        nothing -> nextExists = true);
+  }
+}

@@ -1,0 +1,113 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Disk;
+import io.tidemark.host.Worker;
+import io.tidemark.lane.Entry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * Finds entries on the disk and checks them. Its calls block, and come from one thread at a time.
+ */
+final class ColdReader {
+  private static final int INDEXES_KEPT = 2;
+
+  /** Sound entries in order, and the header of the damaged one that ended them, or null. */
+  record Found(List<Entry> entries, Header damaged) {}
+
+  private final Disk disk;
+  private final Map<Long, List<Header>> indexes = new LinkedHashMap<>();
+
+  ColdReader(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** The headers from {@code after + 1} on, as far as they are listed. It does not block. */
+  static List<Header> listed(
+      LaneIndex lane, long after, long upTo, int maxBytes, Predicate<Header> wanted) {
+    List<Header> headers = new ArrayList<>();
+    long bytes = 0;
+    for (long number = after + 1; number <= upTo && bytes <= maxBytes; number++) {
+      Header header = lane.floor(number);
+      if (header.number() != number || !wanted.test(header)) {
+        break;
+      }
+      headers.add(header);
+      bytes += header.length();
+    }
+    return headers;
+  }
+
+  /** Returns, without blocking, a job that reads from {@code after + 1} on within one segment. */
+  Worker.Job<Found> plan(
+      LaneIndex lane, long after, long upTo, int maxBytes, Predicate<Header> onDisk) {
+    Header run = lane.floor(after + 1);
+    List<Header> listed =
+        listed(lane, after, upTo, maxBytes, h -> h.segment() == run.segment() && onDisk.test(h));
+    if (!listed.isEmpty()) {
+      return () -> read(listed);
+    }
+    long end = Math.min(upTo, lane.endOfRun(run));
+    return () -> read(lookUp(run, after, end, maxBytes));
+  }
+
+  /** Finds unlisted entries in their segment's summary. */
+  private List<Header> lookUp(Header run, long after, long upTo, int maxBytes) throws IOException {
+    TreeMap<Long, Header> byNumber = new TreeMap<>();
+    for (Header header : index(run.segment())) {
+      if (header.type() == Header.Type.ENTRY
+          && header.lane() == run.lane()
+          && header.term() == run.term()
+          && header.number() > after
+          && header.number() <= upTo) {
+        byNumber.put(header.number(), header);
+      }
+    }
+    List<Header> headers = new ArrayList<>();
+    long bytes = 0;
+    for (long number = after + 1; byNumber.containsKey(number) && bytes <= maxBytes; number++) {
+      headers.add(byNumber.get(number));
+      bytes += byNumber.get(number).length();
+    }
+    return headers;
+  }
+
+  /** The headers must all be of one segment. */
+  Found read(List<Header> headers) throws IOException {
+    List<Entry> entries = new ArrayList<>();
+    if (!headers.isEmpty()) {
+      try (Segment segment = new Segment(disk, headers.get(0).segment())) {
+        for (Header header : headers) {
+          byte[] body = segment.read(header);
+          if (body == null) {
+            return new Found(entries, header);
+          }
+          entries.add(new Entry(body));
+        }
+      }
+    }
+    return new Found(entries, null);
+  }
+
+  private List<Header> index(long number) throws IOException {
+    List<Header> index = indexes.remove(number);
+    if (index == null) {
+      index = Summary.index(disk, number);
+    }
+    if (index == null) {
+      try (Segment segment = new Segment(disk, number)) {
+        return segment.scanClosed().headers();
+      }
+    }
+    indexes.put(number, index);
+    if (indexes.size() > INDEXES_KEPT) {
+      indexes.remove(indexes.keySet().iterator().next());
+    }
+    return index;
+  }
+}

@@ -1,0 +1,64 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Disk;
+import io.tidemark.wire.Writer;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The journal's file names, and whole-file operations. Its calls block. */
+final class Folder {
+  static final String NAME = "lanes";
+  static final String SEGMENT = ".log";
+  static final String SUMMARY = ".sum";
+
+  /** An empty file whose name says that the segments before it were removed on purpose. */
+  static final String FIRST = ".first";
+
+  private static final Pattern NUMBERED = Pattern.compile("(\\d{10})(\\.[a-z]+)");
+
+  private Folder() {}
+
+  static String path(long segment, String suffix) {
+    return String.format(Locale.ROOT, "%s/%010d%s", NAME, segment, suffix);
+  }
+
+  static String segment(long number) {
+    return path(number, SEGMENT);
+  }
+
+  static TreeSet<Long> numbers(List<String> names, String suffix) {
+    TreeSet<Long> numbers = new TreeSet<>();
+    for (String name : names) {
+      Matcher match = NUMBERED.matcher(name);
+      if (match.matches() && match.group(2).equals(suffix)) {
+        numbers.add(Long.parseLong(match.group(1)));
+      }
+    }
+    return numbers;
+  }
+
+  /** After a crash the file has its old content or its new. */
+  static void replace(Disk disk, String path, Writer content) throws IOException {
+    String draft = path + ".new";
+    try (Disk.File file = disk.open(draft)) {
+      file.truncate(0);
+      file.write(0, content.array(), 0, content.size());
+      file.sync();
+    }
+    disk.rename(draft, path);
+  }
+
+  static void removeBefore(Disk disk, long first) throws IOException {
+    disk.open(path(first, FIRST)).close();
+    List<String> names = disk.list(NAME);
+    for (String suffix : List.of(SEGMENT, SUMMARY, FIRST)) {
+      for (long number : numbers(names, suffix).headSet(first)) {
+        disk.delete(path(number, suffix));
+      }
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Network;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.zip.CRC32C;
+
+/**
+ * What stands before each record in a segment. Only entries have a body. The header's checksum
+ * covers its place as well, so it is valid nowhere else.
+ *
+ * @param committed the lane's committed mark when the record was made
+ * @param intoBatch bytes since the start of its write. All before those had been synced
+ */
+record Header(
+    long segment,
+    long offset,
+    Type type,
+    int lane,
+    long number,
+    long term,
+    long frontier,
+    long reach,
+    long committed,
+    int intoBatch,
+    int length,
+    int bodyChecksum) {
+
+  static final int VERSION = 1;
+  static final int BYTES = 62;
+
+  /** The order is part of the format. */
+  enum Type {
+    ENTRY,
+    /** Entries after {@code number} are void. */
+    TRUNCATE,
+    /** All entries are void, and the lane goes on after {@code number}. */
+    RESTART,
+    /** Entries up to {@code number} have expired. */
+    REMOVE,
+    /** In {@code term}, this node voted for node {@code number}. */
+    VOTE,
+    /** Carries only the committed mark. */
+    MARK,
+    /** Closes a segment. */
+    END
+  }
+
+  private static final Type[] TYPES = Type.values();
+
+  /** The header that belongs at that place, or null if these bytes are none. */
+  static Header parse(byte[] bytes, int at, long segment, long offset) {
+    if (bytes.length - at < BYTES || bytes[at] != VERSION) {
+      return null;
+    }
+    Reader in = new Reader(bytes, at + 1, BYTES - 1);
+    int type = in.int8();
+    if (type >= TYPES.length) {
+      return null;
+    }
+    Header header =
+        new Header(
+            segment,
+            offset,
+            TYPES[type],
+            in.int32(),
+            in.int64(),
+            in.int64(),
+            in.int64(),
+            in.int64(),
+            in.int64(),
+            in.int32(),
+            in.int32(),
+            in.int32());
+    boolean sound =
+        in.int32() == header.seal(bytes, at)
+            && header.intoBatch >= 0
+            && header.length >= 0
+            && header.length <= Network.MAX_MESSAGE_BYTES;
+    return sound ? header : null;
+  }
+
+  static int checksum(byte[] bytes, int offset, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, offset, length);
+    return (int) crc.getValue();
+  }
+
+  Writer writeTo(Writer out) {
+    int start = out.size();
+    out.int8(VERSION).int8(type.ordinal()).int32(lane).int64(number).int64(term);
+    out.int64(frontier).int64(reach).int64(committed);
+    out.int32(intoBatch).int32(length).int32(bodyChecksum);
+    return out.int32(seal(out.array(), start));
+  }
+
+  boolean describes(byte[] body) {
+    return body.length == length && checksum(body, 0, length) == bodyChecksum;
+  }
+
+  long end() {
+    return offset + BYTES + length;
+  }
+
+  long batchStart() {
+    return offset - intoBatch;
+  }
+
+  /** Whether both are entries of one run: the same term, in the same segment. */
+  boolean sharesRunWith(Header other) {
+    return segment == other.segment && term == other.term;
+  }
+
+  private int seal(byte[] bytes, int at) {
+    return checksum(bytes, at, BYTES - 4)
+        ^ Long.hashCode((segment << 32 ^ offset) * 0x9E3779B97F4A7C15L);
+  }
+}

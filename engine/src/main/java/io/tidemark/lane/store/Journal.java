@@ -1,0 +1,177 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Host;
+import io.tidemark.host.Worker;
+import io.tidemark.lane.Entry;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Reader;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's lanes in one append-only row of segment files, so that one write and one sync serve them
+ * all. After a crash or damage it may be older than it was, but never wrong.
+ */
+public final class Journal implements LaneStore {
+  private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
+  private static final Appender.Limits SEGMENT_LIMITS = new Appender.Limits(64 << 20, 1 << 14);
+  private static final long MAX_CACHE_BYTES = 128 << 20;
+  private static final long FULL_BELOW_BYTES = 256 << 20;
+  private static final long ROOMY_ABOVE_BYTES = 320 << 20;
+  private static final long LOOK_AFTER_BYTES = 8 << 20;
+  private static final long TEND_PERIOD = 500 * Micros.MILLI;
+
+  private final Host host;
+  private final Worker upkeep;
+  private final Appender appender;
+  private final EntryCache cache;
+  private final Repair repair;
+  private final Map<Integer, LaneIndex> indexes;
+  private final Map<Integer, JournalLog> logs = new TreeMap<>();
+  private long firstSegment;
+  private long addedAtLastTend;
+  private long bytesAtLastLook;
+  private boolean looking;
+  private boolean diskFull;
+
+  /**
+   * Blocks while it reads the folder.
+   *
+   * @throws UnusableFolderException if the folder is another node's, or has other settings
+   */
+  public static Journal open(Host host) throws IOException {
+    return open(host, SEGMENT_LIMITS.bytes());
+  }
+
+  /** With segments of another size. */
+  public static Journal open(Host host, long segmentBytes) throws IOException {
+    new SavedCluster(host.layout().cluster(), host.self()).claim(host.disk());
+    Replay replay = new Replay(host.disk(), host.layout().lanesHeldBy(host.self()));
+    Recovery.run(host, replay);
+    return new Journal(host, replay, new Appender.Limits(segmentBytes, SEGMENT_LIMITS.records()));
+  }
+
+  private Journal(Host host, Replay replay, Appender.Limits limits) throws IOException {
+    this.host = host;
+    indexes = replay.lanes();
+    firstSegment = replay.first();
+    upkeep = host.worker("journal-upkeep", host.loop());
+    appender = new Appender(host, replay, limits, upkeep, this::afterBatch);
+    cache = new EntryCache(Math.min(MAX_CACHE_BYTES, host.memoryBudget() / 8));
+    repair = new Repair(host, upkeep, this::log, indexes);
+    var shared =
+        new JournalLog.Shared(appender, cache, upkeep, new ColdReader(host.disk()), repair::want);
+    indexes.forEach((lane, index) -> logs.put(lane, new JournalLog(lane, index, shared)));
+    for (int lane : logs.keySet()) {
+      dropWhatCannotBeRepaired(lane);
+    }
+    noteFreeBytes(host.disk().freeBytes());
+    host.loop().every(TEND_PERIOD, this::tend);
+    new Scrub(host, upkeep, appender, repair, () -> firstSegment, replay.missing()).beginPass();
+  }
+
+  @Override
+  public LaneLog log(int lane) {
+    return logs.get(lane);
+  }
+
+  @Override
+  public void sync(Runnable done) {
+    appender.sync(done);
+  }
+
+  @Override
+  public void receive(int from, Reader message) {
+    repair.receive(from, message);
+  }
+
+  @Override
+  public boolean diskFull() {
+    return diskFull;
+  }
+
+  @Override
+  public void removeBefore(long time) {
+    long needed = logs.values().stream().mapToLong(log -> log.neededFrom(time)).min().orElseThrow();
+    long first = Math.min(needed, appender.segment());
+    if (first > firstSegment) {
+      firstSegment = first;
+      logs.values().forEach(log -> log.leaveSegmentsBefore(first));
+      sync(
+          () ->
+              upkeep.submit(
+                  () -> {
+                    Folder.removeBefore(host.disk(), first);
+                    return null;
+                  },
+                  nothing -> lookAtFreeSpace()));
+    }
+  }
+
+  /**
+   * An entry that may not be committed may exist nowhere else, so nobody must wait for its repair.
+   */
+  private void dropWhatCannotBeRepaired(int lane) throws IOException {
+    LaneIndex index = indexes.get(lane);
+    LaneLog log = log(lane);
+    if (!index.hasItsStart()) {
+      log.truncateAfter(log.removed());
+    }
+    ColdReader cold = new ColdReader(host.disk());
+    for (long number = log.committed() + 1; number <= log.last(); number++) {
+      Header header = index.floor(number);
+      List<Entry> entry = cold.read(List.of(header)).entries();
+      if (!entry.isEmpty()) {
+        cache.put(header, entry.get(0), 0);
+        cache.trim(0);
+      } else if (host.layout().cluster().replicas() > 1) {
+        LOG.warn(
+            "Entry {} of lane {} is damaged. The lane is fetched again from there.", number, lane);
+        log.truncateAfter(number - 1);
+      }
+    }
+  }
+
+  private void afterBatch() {
+    cache.trim(appender.synced());
+    if (appender.syncedBytes() - bytesAtLastLook > LOOK_AFTER_BYTES) {
+      lookAtFreeSpace();
+    }
+  }
+
+  private void tend() {
+    indexes.values().forEach(index -> index.thinBefore(appender.segment() - 1));
+    if (appender.added() == addedAtLastTend) {
+      logs.values().forEach(JournalLog::saveMark);
+    }
+    if (appender.synced() < appender.added() && !appender.busy()) {
+      sync(() -> {});
+    }
+    addedAtLastTend = appender.added();
+    lookAtFreeSpace();
+  }
+
+  private void lookAtFreeSpace() {
+    if (!looking) {
+      looking = true;
+      bytesAtLastLook = appender.syncedBytes();
+      upkeep.submit(host.disk()::freeBytes, this::noteFreeBytes);
+    }
+  }
+
+  private void noteFreeBytes(long free) {
+    looking = false;
+    boolean full = free < (diskFull ? ROOMY_ABOVE_BYTES : FULL_BELOW_BYTES);
+    if (full && !diskFull) {
+      LOG.warn(
+          "The disk has {} MB free. Events are refused until it has {} MB; free some, or set keep.",
+          free >> 20,
+          ROOMY_ABOVE_BYTES >> 20);
+    }
+    diskFull = full;
+  }
+}

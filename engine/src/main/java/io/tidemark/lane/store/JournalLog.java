@@ -1,0 +1,181 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Worker;
+import io.tidemark.lane.Entry;
+import io.tidemark.lane.Lane;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One lane's view of the journal. Every change is a record, applied just as a replay would. */
+final class JournalLog implements LaneLog {
+  /** What all of a journal's lanes have in common. */
+  record Shared(
+      Appender appender,
+      EntryCache cache,
+      Worker reading,
+      ColdReader cold,
+      Consumer<Header> onDamage) {}
+
+  private final int lane;
+  private final LaneIndex index;
+  private final Shared shared;
+  private long savedMark;
+
+  JournalLog(int lane, LaneIndex index, Shared shared) {
+    this.lane = lane;
+    this.index = index;
+    this.shared = shared;
+    savedMark = index.committed();
+  }
+
+  @Override
+  public long removed() {
+    return index.removed();
+  }
+
+  @Override
+  public long last() {
+    return index.last();
+  }
+
+  @Override
+  public long termAt(long number) {
+    return floor(number).term();
+  }
+
+  @Override
+  public long frontierAt(long number) {
+    return floor(number).frontier();
+  }
+
+  @Override
+  public long reachAt(long number) {
+    return floor(number).reach();
+  }
+
+  @Override
+  public void append(long term, Entry entry) {
+    Header header =
+        record(Header.Type.ENTRY, last() + 1, term, entry.frontier(), entry.reach(), entry.bytes());
+    shared.cache().put(header, entry, shared.appender().added());
+  }
+
+  @Override
+  public void truncateAfter(long number) {
+    if (number < last()) {
+      recordAt(Header.Type.TRUNCATE, number);
+    }
+  }
+
+  @Override
+  public void restartAfter(long number, long term, long frontier, long reach) {
+    record(Header.Type.RESTART, number, term, frontier, reach, Appender.NO_BODY);
+  }
+
+  @Override
+  public long term() {
+    return index.term();
+  }
+
+  @Override
+  public int votedFor() {
+    return index.votedFor();
+  }
+
+  @Override
+  public void vote(long term, int votedFor) {
+    record(Header.Type.VOTE, votedFor, term, 0, 0, Appender.NO_BODY);
+  }
+
+  @Override
+  public long committed() {
+    return index.committed();
+  }
+
+  @Override
+  public void committed(long number) {
+    index.commit(number);
+  }
+
+  @Override
+  public void read(long after, long upTo, int maxBytes, Consumer<List<Entry>> done) {
+    long end = Math.min(upTo, last());
+    if (after < removed() || after >= end) {
+      done.accept(List.of());
+      return;
+    }
+    EntryCache cache = shared.cache();
+    List<Header> cached = ColdReader.listed(index, after, end, maxBytes, h -> cache.get(h) != null);
+    if (cached.isEmpty()) {
+      readFromDisk(after, end, maxBytes, done);
+    } else {
+      done.accept(cached.stream().map(cache::get).toList());
+    }
+  }
+
+  @Override
+  public Lane.Start seek(long time) {
+    return index.seek(time);
+  }
+
+  /** The committed mark rides on every record. This is for a lane that has gone quiet. */
+  void saveMark() {
+    if (savedMark != committed()) {
+      recordAt(Header.Type.MARK, last());
+    }
+  }
+
+  /** The oldest segment with an entry that must outlast {@code time}. */
+  long neededFrom(long time) {
+    long expired =
+        index
+            .lastWhere(
+                entry ->
+                    entry.reach() < time
+                        && entry.frontier() < time
+                        && entry.number() <= committed())
+            .number();
+    return expired == last() ? Long.MAX_VALUE : floor(expired + 1).segment();
+  }
+
+  /** Records again whatever would be lost with the segments before this one. */
+  void leaveSegmentsBefore(long segment) {
+    recordAt(Header.Type.REMOVE, index.lastWhere(entry -> entry.segment() < segment).number());
+    vote(term(), votedFor());
+  }
+
+  private void readFromDisk(long after, long upTo, int maxBytes, Consumer<List<Entry>> done) {
+    shared
+        .reading()
+        .submit(
+            shared.cold().plan(index, after, upTo, maxBytes, h -> shared.cache().get(h) == null),
+            found -> {
+              if (found.damaged() != null) {
+                shared.onDamage().accept(found.damaged());
+              }
+              done.accept(found.entries());
+            });
+  }
+
+  private Header floor(long number) {
+    if (number < removed() || number > last()) {
+      throw new IllegalArgumentException(
+          "Lane %d has entries %d to %d, not %d.".formatted(lane, removed(), last(), number));
+    }
+    return index.floor(number);
+  }
+
+  private void recordAt(Header.Type type, long number) {
+    Header at = floor(number);
+    record(type, number, at.term(), at.frontier(), at.reach(), Appender.NO_BODY);
+  }
+
+  private Header record(
+      Header.Type type, long number, long term, long frontier, long reach, byte[] body) {
+    savedMark = committed();
+    Header header =
+        shared.appender().add(type, lane, number, term, frontier, reach, savedMark, body);
+    index.apply(header);
+    return header;
+  }
+}

@@ -1,0 +1,170 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.host.Disk;
+import io.tidemark.lane.Entry;
+import io.tidemark.lane.Lane;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Reads a data folder's lanes as they were when it was opened, in bounded memory. It changes
+ * nothing, so the node may be running. Its calls block.
+ */
+public final class JournalReader {
+  private static final int READ_BYTES = 1 << 20;
+  private static final int MAX_DAMAGE_LISTED = 100;
+
+  private final SavedCluster saved;
+  private final Map<Integer, LaneIndex> lanes;
+  private final ColdReader cold;
+  private final List<String> damage = new ArrayList<>();
+  private final List<Long> missing;
+
+  /**
+   * @throws UnusableFolderException if the folder does not say whose it is
+   */
+  public static JournalReader open(Disk disk) throws IOException {
+    return new JournalReader(
+        disk,
+        SavedCluster.read(disk)
+            .orElseThrow(
+                () ->
+                    new UnusableFolderException(
+                        "The file lanes/cluster is missing or damaged. Is this a node's data folder?")));
+  }
+
+  private JournalReader(Disk disk, SavedCluster saved) throws IOException {
+    this.saved = saved;
+    Replay replay = new Replay(disk, new Layout(saved.cluster()).lanesHeldBy(saved.node()));
+    lanes = replay.lanes();
+    cold = new ColdReader(disk);
+    missing = replay.missing();
+    missing.forEach(number -> note(Folder.segment(number) + " is missing"));
+    Set<Long> summaries = Folder.numbers(disk.list(Folder.NAME), Folder.SUMMARY);
+    for (long number = replay.first(); number < replay.tail(); number++) {
+      if (summaries.contains(number)
+          && (Summary.outline(disk, number) == null || Summary.index(disk, number) == null)) {
+        note(Folder.path(number, Folder.SUMMARY) + " is damaged");
+      }
+    }
+    if (replay.tailScan().damaged()) {
+      note(
+          Folder.segment(replay.tail())
+              + " is damaged or missing from byte "
+              + replay.tailScan().end());
+    }
+  }
+
+  public Cluster cluster() {
+    return saved.cluster();
+  }
+
+  /** The number of the node that wrote the folder. */
+  public int node() {
+    return saved.node();
+  }
+
+  public int[] lanes() {
+    return lanes.keySet().stream().mapToInt(lane -> lane).toArray();
+  }
+
+  /** As {@link LaneLog#removed}; the next five are likewise. */
+  public long removed(int lane) {
+    return lanes.get(lane).removed();
+  }
+
+  public long last(int lane) {
+    return lanes.get(lane).last();
+  }
+
+  public long committed(int lane) {
+    return lanes.get(lane).committed();
+  }
+
+  public long termAt(int lane, long number) {
+    return lanes.get(lane).floor(number).term();
+  }
+
+  public long frontierAt(int lane, long number) {
+    return lanes.get(lane).floor(number).frontier();
+  }
+
+  public long reachAt(int lane, long number) {
+    return lanes.get(lane).floor(number).reach();
+  }
+
+  /** As {@link Lane#seek}. */
+  public Lane.Start seek(int lane, long time) {
+    return lanes.get(lane).seek(time);
+  }
+
+  /** The lane's entries after that number, or after those removed, up to its last. */
+  public Cursor entries(int lane, long after) {
+    return new Cursor(lane, Math.max(after, removed(lane)));
+  }
+
+  /** What was found wrong so far, in words. Entries are checked as cursors pass them. */
+  public List<String> damage() {
+    return List.copyOf(damage);
+  }
+
+  private void note(String what) {
+    if (damage.size() < MAX_DAMAGE_LISTED && !damage.contains(what)) {
+      damage.add(what);
+    }
+  }
+
+  /** Steps through one lane. */
+  public final class Cursor {
+    private final int lane;
+    private final Deque<Entry> ahead = new ArrayDeque<>();
+    private long number;
+    private Entry entry;
+
+    private Cursor(int lane, long after) {
+      this.lane = lane;
+      this.number = after;
+    }
+
+    public boolean next() throws IOException {
+      if (number >= last(lane)) {
+        return false;
+      }
+      Header run = lanes.get(lane).floor(number + 1);
+      if (ahead.isEmpty() && run.type() == Header.Type.ENTRY && !missing.contains(run.segment())) {
+        ahead.addAll(
+            cold.plan(lanes.get(lane), number, last(lane), READ_BYTES, header -> true)
+                .run()
+                .entries());
+      }
+      number++;
+      entry = ahead.poll();
+      if (entry == null) {
+        note(
+            "entry %d of lane %s is damaged in %s"
+                .formatted(number, cluster().name(lane), Folder.segment(run.segment())));
+      }
+      return true;
+    }
+
+    public long number() {
+      return number;
+    }
+
+    public long term() {
+      return termAt(lane, number);
+    }
+
+    /** Null if it is damaged. */
+    public Entry entry() {
+      return entry;
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.lane.Lane;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * What a lane's records add up to. It lists every recent entry, but of older ones only the first
+ * and last of each run: an unlisted entry has the term and segment of the listed one before it.
+ */
+final class LaneIndex {
+  private static final Header ORIGIN =
+      new Header(
+          0, 0, Header.Type.RESTART, 0, 0, 0, Micros.BEGINNING, Micros.BEGINNING, 0, 0, 0, 0);
+
+  private final List<Header> listed = new ArrayList<>();
+  private Header base = ORIGIN;
+  private int thinned;
+  private long last;
+  private long committed;
+  private long term;
+  private int votedFor = -1;
+
+  void apply(Header record) {
+    switch (record.type()) {
+      case ENTRY -> {
+        listed.add(record);
+        last = record.number();
+      }
+      case TRUNCATE -> {
+        drop(countUpTo(record.number()), listed.size());
+        last = record.number();
+      }
+      case RESTART -> {
+        drop(0, listed.size());
+        base = record;
+        last = record.number();
+      }
+      case REMOVE -> {
+        drop(0, countUpTo(record.number()));
+        base = record;
+        last = Math.max(last, record.number());
+      }
+      case VOTE -> {
+        term = record.term();
+        votedFor = (int) record.number();
+      }
+      case MARK, END -> {}
+    }
+    commit(record.committed());
+  }
+
+  void commit(long number) {
+    committed = Math.max(removed(), Math.min(last, Math.max(committed, number)));
+  }
+
+  /** Forgets the committed entries inside runs, in segments before {@code segment}. */
+  void thinBefore(long segment) {
+    int kept = Math.max(1, thinned);
+    int next = kept;
+    for (; next < listed.size() - 1; next++) {
+      Header entry = listed.get(next);
+      if (entry.segment() >= segment || entry.number() >= committed) {
+        break;
+      }
+      if (!entry.sharesRunWith(listed.get(kept - 1))
+          || !entry.sharesRunWith(listed.get(next + 1))) {
+        listed.set(kept++, entry);
+      }
+    }
+    if (kept < next) {
+      listed.subList(kept, next).clear();
+    }
+    thinned = kept;
+  }
+
+  /** That entry's header, or the nearest listed before it, or the last removed entry's. */
+  Header floor(long number) {
+    return at(countUpTo(number));
+  }
+
+  /** The last listed entry that passes a test which, once failed, fails for all later ones. */
+  Header lastWhere(Predicate<Header> test) {
+    return at(countWhile(test));
+  }
+
+  long endOfRun(Header run) {
+    int count = countWhile(entry -> entry.number() <= run.number() || entry.sharesRunWith(run));
+    return count == listed.size() ? last : listed.get(count).number() - 1;
+  }
+
+  Lane.Start seek(long time) {
+    Header start = lastWhere(entry -> entry.reach() < time && entry.number() <= committed);
+    return new Lane.Start(start.number(), start.reach());
+  }
+
+  /** Whether this record is an entry that still counts. */
+  boolean holds(Header record) {
+    return record.type() == Header.Type.ENTRY
+        && record.number() > removed()
+        && record.number() <= last
+        && floor(record.number()).sharesRunWith(record);
+  }
+
+  /** False if the segments with its first entries are gone, though they never expired. */
+  boolean hasItsStart() {
+    return last == removed() || (!listed.isEmpty() && listed.get(0).number() == removed() + 1);
+  }
+
+  long removed() {
+    return base.number();
+  }
+
+  long last() {
+    return last;
+  }
+
+  long committed() {
+    return committed;
+  }
+
+  long term() {
+    return term;
+  }
+
+  int votedFor() {
+    return votedFor;
+  }
+
+  private Header at(int count) {
+    return count == 0 ? base : listed.get(count - 1);
+  }
+
+  private void drop(int from, int to) {
+    listed.subList(from, to).clear();
+    thinned = Math.min(thinned, from);
+  }
+
+  private int countUpTo(long number) {
+    // Recent entries are all listed, so most are found by counting back from the end.
+    long guess = listed.size() - (last - number);
+    if (guess >= 1 && guess <= listed.size() && listed.get((int) guess - 1).number() == number) {
+      return (int) guess;
+    }
+    return countWhile(entry -> entry.number() <= number);
+  }
+
+  private int countWhile(Predicate<Header> test) {
+    int low = 0;
+    int high = listed.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (test.test(listed.get(middle))) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

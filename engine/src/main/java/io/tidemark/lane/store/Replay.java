@@ -1,0 +1,119 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Disk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Reads a journal's state from its summaries and its newest segment, and changes nothing. */
+final class Replay {
+  private final Disk disk;
+  private final TreeSet<Long> segments;
+  private final TreeSet<Long> summaries;
+  private final long first;
+  private final Map<Integer, LaneIndex> lanes = new TreeMap<>();
+  private final List<Long> unsummarized = new ArrayList<>();
+  private final List<Long> missing = new ArrayList<>();
+  private long tail;
+  private Segment.Scan tailScan = new Segment.Scan(List.of(), false);
+
+  Replay(Disk disk, int[] lanesHeld) throws IOException {
+    this.disk = disk;
+    List<String> names = disk.list(Folder.NAME);
+    segments = Folder.numbers(names, Folder.SEGMENT);
+    summaries = Folder.numbers(names, Folder.SUMMARY);
+    TreeSet<Long> firsts = Folder.numbers(names, Folder.FIRST);
+    first = firsts.isEmpty() ? 1 : firsts.last();
+    for (int lane : lanesHeld) {
+      lanes.put(lane, new LaneIndex());
+    }
+    long newest = newestWritten();
+    tail = first;
+    while (tail <= newest && replay(tail, newest)) {
+      tail++;
+    }
+  }
+
+  Map<Integer, LaneIndex> lanes() {
+    return lanes;
+  }
+
+  long first() {
+    return first;
+  }
+
+  /** The segment in which the journal goes on. If it is damaged, nothing after that counts. */
+  long tail() {
+    return tail;
+  }
+
+  Segment.Scan tailScan() {
+    return tailScan;
+  }
+
+  /** Closed segments whose summary is not yet written, or is damaged. */
+  List<Long> unsummarized() {
+    return unsummarized;
+  }
+
+  /** Closed segments of which only the summary is left. */
+  List<Long> missing() {
+    return missing;
+  }
+
+  private long newestWritten() throws IOException {
+    long summarized = summaries.isEmpty() ? 0 : summaries.last();
+    for (long number : segments.tailSet(summarized, false).descendingSet()) {
+      try (Segment segment = new Segment(disk, number)) {
+        if (segment.file().size() > 0) {
+          return number;
+        }
+      }
+    }
+    return summarized;
+  }
+
+  /** Returns whether the segment was whole and closed. */
+  private boolean replay(long number, long newest) throws IOException {
+    List<Header> headers = null;
+    if (summaries.contains(number)) {
+      headers = number >= newest - 1 ? Summary.index(disk, number) : Summary.outline(disk, number);
+    }
+    if (headers == null) {
+      Segment.Scan scan = scan(number, number < newest || summaries.contains(number));
+      headers = scan.headers();
+      if (!scan.closed()) {
+        tailScan = scan;
+        apply(headers);
+        return false;
+      }
+      unsummarized.add(number);
+    } else if (!segments.contains(number)) {
+      missing.add(number);
+    }
+    apply(headers);
+    lanes.values().forEach(lane -> lane.thinBefore(newest - 1));
+    return true;
+  }
+
+  private Segment.Scan scan(long number, boolean wasClosed) throws IOException {
+    if (!segments.contains(number)) {
+      return new Segment.Scan(List.of(), true);
+    }
+    try (Segment segment = new Segment(disk, number)) {
+      return wasClosed ? segment.scanClosed() : segment.scanOpen();
+    }
+  }
+
+  private void apply(List<Header> headers) {
+    for (Header header : headers) {
+      LaneIndex lane = lanes.get(header.lane());
+      if (lane != null) {
+        lane.apply(header);
+      }
+    }
+  }
+}

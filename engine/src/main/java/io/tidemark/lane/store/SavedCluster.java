@@ -1,0 +1,121 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Member;
+import io.tidemark.cluster.Regions;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Disk;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Whose folder this is. The logs mean nothing under other settings or another list of nodes. */
+record SavedCluster(Cluster cluster, int node) {
+  private static final String FILE = "cluster";
+  private static final String PATH = Folder.NAME + "/" + FILE;
+  private static final int MAX_BYTES = 16 << 20;
+
+  /** Empty if the file is missing or damaged. */
+  static Optional<SavedCluster> read(Disk disk) throws IOException {
+    if (!disk.list(Folder.NAME).contains(FILE)) {
+      return Optional.empty();
+    }
+    try (Disk.File file = disk.open(PATH)) {
+      byte[] bytes = new byte[(int) Math.min(file.size(), MAX_BYTES)];
+      file.read(0, bytes, 0, bytes.length);
+      Reader in = new Reader(bytes);
+      boolean sound = in.int32() == Header.checksum(bytes, 4, bytes.length - 4);
+      return sound ? Optional.of(decode(in)) : Optional.empty();
+    } catch (MalformedException | IllegalArgumentException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Makes the folder this node's, unless it is another's. */
+  void claim(Disk disk) throws IOException {
+    Optional<SavedCluster> saved = read(disk);
+    saved.ifPresent(this::requireSameAs);
+    if (!saved.equals(Optional.of(this))) {
+      byte[] body = encode();
+      Folder.replace(
+          disk, PATH, new Writer().int32(Header.checksum(body, 0, body.length)).raw(body));
+    }
+  }
+
+  private void requireSameAs(SavedCluster saved) {
+    Map<String, String> theirs = saved.facts();
+    facts()
+        .forEach(
+            (name, value) -> {
+              if (!value.equals(theirs.get(name))) {
+                throw new UnusableFolderException(
+                    "%s is %s, but the data folder was written with %s. Change it back, or use an empty folder."
+                        .formatted(name, value, theirs.get(name)));
+              }
+            });
+  }
+
+  private Map<String, String> facts() {
+    Map<String, String> facts = new LinkedHashMap<>();
+    facts.put("The node's name", cluster.name(node));
+    cluster.settings().binding().forEach((name, value) -> facts.put("The setting " + name, value));
+    facts.put("The number of nodes", String.valueOf(cluster.size()));
+    for (int i = 0; i < cluster.size(); i++) {
+      facts.put(
+          "Member " + (i + 1),
+          cluster.name(i) + " in " + cluster.regions().names().get(cluster.region(i)));
+    }
+    facts.put("The list of regions", cluster.regions().names().toString());
+    facts.put("round_trip_ms", cluster.regions().roundTripMs().toString());
+    return facts;
+  }
+
+  private byte[] encode() {
+    Writer out = new Writer().int8(Header.VERSION);
+    Map<String, String> settings = cluster.settings().toMap();
+    out.varint(settings.size());
+    settings.forEach((name, value) -> out.string(name).string(value));
+    out.varint(cluster.regions().names().size());
+    cluster.regions().names().forEach(out::string);
+    cluster.regions().roundTripMs().forEach(row -> row.forEach(out::int32));
+    out.varint(cluster.size());
+    cluster.members().forEach(member -> out.string(member.name()).varint(member.region()));
+    return out.varint(node).toBytes();
+  }
+
+  private static SavedCluster decode(Reader in) {
+    int version = in.int8();
+    if (version != Header.VERSION) {
+      throw new UnusableFolderException(
+          "The data folder has format %d, and this program reads format %d. Run the release that wrote it."
+              .formatted(version, Header.VERSION));
+    }
+    Map<String, String> settings = new LinkedHashMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      settings.put(in.string(), in.string());
+    }
+    List<String> regions = several(in.count(), in::string);
+    List<List<Integer>> roundTrips =
+        several(regions.size(), () -> several(regions.size(), in::int32));
+    List<Member> members =
+        several(in.count(), () -> new Member(in.string(), in.below(regions.size())));
+    return new SavedCluster(
+        new Cluster(members, new Regions(regions, roundTrips), Settings.of(settings)),
+        in.below(members.size()));
+  }
+
+  private static <T> List<T> several(int count, Supplier<T> next) {
+    List<T> items = new ArrayList<>();
+    while (items.size() < count) {
+      items.add(next.get());
+    }
+    return items;
+  }
+}

@@ -1,0 +1,136 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Counter;
+import io.tidemark.host.Disk;
+import io.tidemark.host.Host;
+import io.tidemark.host.Worker;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the whole journal again and again, from new to old, so that damage is mended while other
+ * copies are sound. The first pass after a start is brisk, and later ones are slow.
+ */
+final class Scrub {
+  private static final Logger LOG = LoggerFactory.getLogger(Scrub.class);
+  private static final int STEP_BYTES = 4 << 20;
+  private static final long BRISK_PAUSE = 50 * Micros.MILLI;
+  private static final long SLOW_PAUSE = 2 * Micros.SECOND;
+  private static final long BETWEEN_PASSES = 30 * Micros.SECOND;
+
+  private final Host host;
+  private final Worker upkeep;
+  private final Appender appender;
+  private final Repair repair;
+  private final LongSupplier firstSegment;
+
+  /** Segments that are known to need it, and go before their turn. */
+  private final Deque<Long> urgent;
+
+  private long pause = BRISK_PAUSE;
+  private long nextSegment;
+
+  Scrub(
+      Host host,
+      Worker upkeep,
+      Appender appender,
+      Repair repair,
+      LongSupplier firstSegment,
+      List<Long> missing) {
+    this.host = host;
+    this.upkeep = upkeep;
+    this.appender = appender;
+    this.repair = repair;
+    this.firstSegment = firstSegment;
+    urgent = new ArrayDeque<>(missing);
+  }
+
+  void beginPass() {
+    List<Header> newest = appender.headers();
+    nextSegment = appender.segment() - 1;
+    appender.sync(() -> check(newest, 0));
+  }
+
+  private void nextSegment() {
+    long number = urgent.isEmpty() ? nextSegment-- : urgent.poll();
+    if (number >= firstSegment.getAsLong()) {
+      upkeep.submit(() -> headersOf(number), headers -> check(headers, 0));
+    } else {
+      pause = SLOW_PAUSE;
+      host.loop().schedule(BETWEEN_PASSES, this::beginPass);
+    }
+  }
+
+  private void check(List<Header> headers, int from) {
+    if (from == headers.size() || headers.get(from).segment() < firstSegment.getAsLong()) {
+      nextSegment();
+      return;
+    }
+    int to = from;
+    while (to < headers.size()
+        && headers.get(to).offset() < headers.get(from).offset() + STEP_BYTES) {
+      to++;
+    }
+    int end = to;
+    upkeep.submit(
+        () -> damagedAmong(headers.subList(from, end)),
+        damaged -> {
+          damaged.forEach(repair::want);
+          host.loop().schedule(pause, () -> check(headers, end));
+        });
+  }
+
+  /** Mends the headers at once, and returns the records whose bodies are damaged. */
+  private List<Header> damagedAmong(List<Header> headers) throws IOException {
+    List<Header> damaged = new ArrayList<>();
+    try (Segment segment = new Segment(host.disk(), headers.get(0).segment())) {
+      boolean mended = false;
+      for (Header header : headers) {
+        if (segment.read(header) == null) {
+          segment.rewrite(header, Appender.NO_BODY);
+          mended = true;
+          if (segment.read(header) == null) {
+            damaged.add(header);
+          } else if (header.type() == Header.Type.ENTRY) {
+            host.counters().add(Counter.ENTRIES_REPAIRED, 1);
+          }
+        }
+      }
+      if (mended) {
+        segment.file().sync();
+      }
+    }
+    return damaged;
+  }
+
+  /** A closed segment's headers. If its summary is damaged, that is written anew. */
+  private List<Header> headersOf(long number) throws IOException {
+    Disk disk = host.disk();
+    List<Header> headers = Summary.index(disk, number);
+    if (headers != null && Summary.outline(disk, number) != null) {
+      return headers;
+    }
+    if (headers == null) {
+      try (Segment segment = new Segment(disk, number)) {
+        Segment.Scan scan = segment.scanClosed();
+        if (scan.damaged()) {
+          LOG.error(
+              "{} and its summary are both damaged. Restart this node to fetch it again.",
+              Folder.segment(number));
+          disk.delete(Folder.path(number, Folder.SUMMARY));
+          return scan.headers();
+        }
+        headers = scan.headers();
+      }
+    }
+    Summary.write(disk, number, headers);
+    return headers;
+  }
+}

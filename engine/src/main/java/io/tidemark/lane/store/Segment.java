@@ -1,0 +1,124 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Disk;
+import io.tidemark.wire.Writer;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One open segment file: headers and bodies, back to back. Its calls block. */
+final class Segment implements Closeable {
+  private static final int SEARCH_BYTES = 1 << 18;
+
+  /**
+   * @param headers the records that count, from the start
+   * @param damaged whether they end at a record that was once synced, and not at a torn write
+   */
+  record Scan(List<Header> headers, boolean damaged) {
+    long end() {
+      return headers.isEmpty() ? 0 : headers.get(headers.size() - 1).end();
+    }
+
+    boolean closed() {
+      return !headers.isEmpty() && headers.get(headers.size() - 1).type() == Header.Type.END;
+    }
+  }
+
+  private final long number;
+  private final Disk.File file;
+
+  Segment(Disk disk, long number) throws IOException {
+    this.number = number;
+    this.file = disk.open(Folder.segment(number));
+  }
+
+  /** The record's body, or null if any of the record is damaged. */
+  byte[] read(Header header) throws IOException {
+    if (!header.equals(headerAt(header.offset())) || header.end() > file.size()) {
+      return null;
+    }
+    byte[] body = new byte[header.length()];
+    file.read(header.offset() + Header.BYTES, body, 0, body.length);
+    return header.describes(body) ? body : null;
+  }
+
+  void rewrite(Header header, byte[] body) throws IOException {
+    Writer out = header.writeTo(new Writer(Header.BYTES + body.length)).raw(body);
+    file.write(header.offset(), out.array(), 0, out.size());
+  }
+
+  /** Reads the headers of a segment that is known to have been synced to its end. */
+  Scan scanClosed() throws IOException {
+    List<Header> headers = new ArrayList<>();
+    walk(0, headers);
+    return new Scan(headers, !new Scan(headers, false).closed());
+  }
+
+  /**
+   * Reads the headers of the newest segment. A batch is written only when the one before it is
+   * synced. So a fault is a torn write if it lies in the last batch, and damage if a later follows.
+   */
+  Scan scanOpen() throws IOException {
+    List<Header> headers = new ArrayList<>();
+    long end = walk(0, headers);
+    while (syncedBeyond(end)) {
+      // Beside a running node, the gap may have been filled meanwhile.
+      long further = walk(end, headers);
+      if (further == end) {
+        return new Scan(headers, true);
+      }
+      end = further;
+    }
+    long lastBatch = headers.isEmpty() ? 0 : headers.get(headers.size() - 1).batchStart();
+    for (int i = 0; i < headers.size(); i++) {
+      if (headers.get(i).offset() >= lastBatch && read(headers.get(i)) == null) {
+        return new Scan(headers.subList(0, i), false);
+      }
+    }
+    return new Scan(headers, false);
+  }
+
+  Disk.File file() {
+    return file;
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private long walk(long from, List<Header> into) throws IOException {
+    long end = from;
+    for (Header header = headerAt(end); header != null; header = headerAt(end)) {
+      into.add(header);
+      end = header.end();
+    }
+    return end;
+  }
+
+  private Header headerAt(long offset) throws IOException {
+    byte[] bytes = new byte[Header.BYTES];
+    try {
+      file.read(offset, bytes, 0, bytes.length);
+    } catch (java.io.EOFException e) {
+      return null;
+    }
+    return Header.parse(bytes, 0, number, offset);
+  }
+
+  private boolean syncedBeyond(long position) throws IOException {
+    long size = file.size();
+    for (long start = position; start < size; start += SEARCH_BYTES) {
+      byte[] bytes = new byte[(int) Math.min(SEARCH_BYTES + Header.BYTES, size - start)];
+      file.read(start, bytes, 0, bytes.length);
+      for (int at = 0; at < bytes.length; at++) {
+        Header header = Header.parse(bytes, at, number, start + at);
+        if (header != null && header.batchStart() > position) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,61 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Disk;
+import io.tidemark.wire.Writer;
+import java.io.IOException;
+import java.util.List;
+
+/** Writes and syncs batches at the journal's end. It belongs to the writing worker. */
+final class SegmentWriter {
+  private static final int BUFFER_BYTES = 1 << 20;
+  private static final int SMALL_BATCH_BYTES = 16 << 10;
+  private static final byte[] ZEROS = new byte[256 << 10];
+
+  private final Disk disk;
+  private final Writer buffer = new Writer();
+  private Disk.File file;
+  private long size;
+
+  SegmentWriter(Disk disk) {
+    this.disk = disk;
+  }
+
+  void write(List<Header> headers, List<byte[]> bodies) throws IOException {
+    Header first = headers.get(0);
+    Header last = headers.get(headers.size() - 1);
+    if (file == null) {
+      file = disk.open(Folder.segment(first.segment()));
+      size = first.offset();
+    }
+    for (int i = 0; i < headers.size(); i++) {
+      Header header = headers.get(i);
+      header.writeTo(buffer).raw(bodies.get(i));
+      if (buffer.size() >= BUFFER_BYTES || i == headers.size() - 1) {
+        file.write(header.end() - buffer.size(), buffer.array(), 0, buffer.size());
+        buffer.clear();
+      }
+    }
+    boolean closes = last.type() == Header.Type.END;
+    if (last.end() > size) {
+      size = last.end();
+      if (!closes && last.end() - first.offset() < SMALL_BATCH_BYTES) {
+        writeAhead();
+      }
+    }
+    file.sync();
+    if (closes) {
+      file.close();
+      file = null;
+    }
+  }
+
+  /**
+   * A sync that grows the file must also commit the file system's own journal. Zeros written ahead
+   * spare the next small batches that. For large ones, writing twice would cost more.
+   */
+  private void writeAhead() throws IOException {
+    int length = (int) Math.min(ZEROS.length, size / 8);
+    file.write(size, ZEROS, 0, length);
+    size += length;
+  }
+}

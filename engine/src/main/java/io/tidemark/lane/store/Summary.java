@@ -1,0 +1,108 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Disk;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * The file beside a closed segment. Its outline is the few headers that a start needs. Its index is
+ * a second copy of all of them, by which entries are found and the segment can be rebuilt.
+ *
+ * <pre>
+ * outlineBytes:int32  (offset:int64 header)*  header*
+ * </pre>
+ */
+final class Summary {
+  private static final int MAX_BYTES = 64 << 20;
+
+  private Summary() {}
+
+  static void write(Disk disk, long segment, List<Header> headers) throws IOException {
+    List<Header> outline = outlineOf(headers);
+    Writer out = new Writer((headers.size() + 2 * outline.size()) * Header.BYTES);
+    out.int32(outline.size() * (8 + Header.BYTES));
+    outline.forEach(header -> header.writeTo(out.int64(header.offset())));
+    headers.forEach(header -> header.writeTo(out));
+    Folder.replace(disk, Folder.path(segment, Folder.SUMMARY), out);
+  }
+
+  /** Null if it is damaged. */
+  static List<Header> outline(Disk disk, long segment) throws IOException {
+    return read(disk, segment, true);
+  }
+
+  /** Null if it is damaged. */
+  static List<Header> index(Disk disk, long segment) throws IOException {
+    return read(disk, segment, false);
+  }
+
+  private static List<Header> read(Disk disk, long segment, boolean outline) throws IOException {
+    try (Disk.File file = disk.open(Folder.path(segment, Folder.SUMMARY))) {
+      long size = file.size();
+      if (size < 4 || size > MAX_BYTES) {
+        return null;
+      }
+      byte[] prefix = new byte[4];
+      file.read(0, prefix, 0, 4);
+      int outlineBytes = new Reader(prefix).int32();
+      if (outlineBytes < 0 || outlineBytes > size - 4) {
+        return null;
+      }
+      byte[] bytes = new byte[outline ? outlineBytes : (int) size - 4 - outlineBytes];
+      file.read(outline ? 4 : 4 + outlineBytes, bytes, 0, bytes.length);
+      return parse(new Reader(bytes), segment, outline);
+    }
+  }
+
+  private static List<Header> parse(Reader in, long segment, boolean withOffsets) {
+    List<Header> headers = new ArrayList<>();
+    long next = 0;
+    while (in.remaining() >= Header.BYTES + (withOffsets ? 8 : 0)) {
+      long offset = withOffsets ? in.int64() : next;
+      Header header = Header.parse(in.array(), in.skip(Header.BYTES), segment, offset);
+      if (header == null) {
+        return null;
+      }
+      headers.add(header);
+      if (header.type() == Header.Type.END) {
+        return headers;
+      }
+      next = header.end();
+    }
+    return null;
+  }
+
+  /** Leaves out the committed entries in the middle of a run. */
+  private static List<Header> outlineOf(List<Header> headers) {
+    Map<Integer, List<Header>> byLane =
+        headers.stream().collect(Collectors.groupingBy(Header::lane));
+    List<Header> outline = new ArrayList<>();
+    for (List<Header> lane : byLane.values()) {
+      long committed = lane.get(lane.size() - 1).committed();
+      for (int i = 0; i < lane.size(); i++) {
+        boolean inner =
+            i > 0
+                && i < lane.size() - 1
+                && continues(lane.get(i - 1), lane.get(i))
+                && continues(lane.get(i), lane.get(i + 1));
+        if (!inner || lane.get(i).number() >= committed) {
+          outline.add(lane.get(i));
+        }
+      }
+    }
+    outline.sort(Comparator.comparingLong(Header::offset));
+    return outline;
+  }
+
+  private static boolean continues(Header first, Header second) {
+    return first.type() == Header.Type.ENTRY
+        && second.type() == Header.Type.ENTRY
+        && first.sharesRunWith(second);
+  }
+}
