@@ -1,0 +1,85 @@
+package io.tidemark.server.http;
+
+import static io.tidemark.server.runtime.Right.ADMINISTER;
+import static io.tidemark.server.runtime.Right.READ;
+import static io.tidemark.server.runtime.Right.SEND;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.AttributeKey;
+import io.tidemark.server.runtime.NodeContext;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+
+/** Every HTTP call, and the right that it needs. {@code openapi.yaml} describes them. */
+public final class HttpApi {
+  private static final AttributeKey<Router> ROUTER = AttributeKey.valueOf(HttpApi.class, "router");
+  private static final int LONGEST_HEAD = 64 << 10;
+  private static final int STALLED_BODY_SECONDS = 30;
+
+  private HttpApi() {}
+
+  /** Makes a connection speak HTTP. */
+  public static void install(ChannelPipeline pipeline, NodeContext node) {
+    HttpDecoderConfig limits =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(LONGEST_HEAD)
+            .setMaxHeaderSize(LONGEST_HEAD)
+            .setMaxChunkSize(1 << 20);
+    Channel channel = pipeline.channel();
+    pipeline.addLast(
+        new IdleStateHandler(STALLED_BODY_SECONDS, 0, 0),
+        new HttpServerCodec(limits),
+        new HttpConnection(routerOf(Objects.requireNonNullElse(channel.parent(), channel), node)));
+  }
+
+  /** A node's connections share one router, which lives as long as its listening socket. */
+  private static Router routerOf(Channel listener, NodeContext node) {
+    synchronized (listener.attr(ROUTER)) {
+      if (listener.attr(ROUTER).get() == null) {
+        boolean loopbackOnly =
+            listener.localAddress() instanceof InetSocketAddress address
+                && address.getAddress().isLoopbackAddress();
+        listener.attr(ROUTER).set(new Router(routes(node), new Guard(node, loopbackOnly)));
+      }
+      return listener.attr(ROUTER).get();
+    }
+  }
+
+  private static List<Route> routes(NodeContext node) {
+    Engine engine = new Engine(node);
+    TimeToFinal timeToFinal = new TimeToFinal(engine);
+    IngestCalls ingest = new IngestCalls(engine);
+    ReadCalls read = new ReadCalls(engine);
+    StatusCalls status = new StatusCalls(node, engine, timeToFinal);
+    AdminCalls admin = new AdminCalls(node);
+    return List.of(
+        Route.of("POST /v1/events", SEND, ingest::events).withLargeBody(),
+        Route.of("PUT /v1/holds/{name}", SEND, ingest::placeHold),
+        Route.of("DELETE /v1/holds/{name}", SEND, ingest::liftHold),
+        Route.of("GET /v1/windows/{window}", READ, read::window),
+        Route.of("GET /v1/windows/{window}/keys/{key}", READ, read::result),
+        Route.of("GET /v1/windows/{window}/keys/{key}/pairs", READ, read::pairs),
+        Route.of("GET /v1/windows/{window}/keys/{key}/events", READ, read::events),
+        Route.of("GET /v1/keys/{key}/events/{id}", READ, read::event),
+        Route.of("GET /v1/busiest", READ, read::busiest),
+        Route.of("GET /v1/results", READ, call -> ResultStream.open(engine, call)),
+        Route.of("GET /v1/status", READ, status::status),
+        Route.of("GET /v1/cluster", READ, status::cluster),
+        Route.of("GET /metrics", READ, new Metrics(node, engine, timeToFinal)::scrape),
+        Route.of("GET /healthz", null, status::health),
+        Route.of("GET /readyz", null, status::readiness),
+        Route.of("PUT /v1/nodes/{name}/address", ADMINISTER, admin::move),
+        Route.of("POST /v1/nodes/{name}/faults/{fault}", ADMINISTER, admin::passOn),
+        Route.of("POST /v1/faults/clock", ADMINISTER, admin::clock),
+        Route.of("POST /v1/faults/cut", ADMINISTER, admin::cut),
+        Route.of("POST /v1/faults/slow", ADMINISTER, admin::slow),
+        Route.of("GET /", null, call -> WebFiles.get("index.html")),
+        Route.of("GET /openapi.yaml", null, call -> WebFiles.get("openapi.yaml")),
+        Route.of("GET /page/{file}", null, call -> WebFiles.get(call.name("file"))));
+  }
+}
