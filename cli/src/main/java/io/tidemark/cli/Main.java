@@ -1,0 +1,59 @@
+package io.tidemark.cli;
+
+import io.tidemark.cli.operate.DownCommand;
+import io.tidemark.cli.operate.FaultCommand;
+import io.tidemark.cli.operate.StartCommand;
+import io.tidemark.cli.operate.UpCommand;
+import io.tidemark.server.runtime.SetupException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The command line. It exits with 0 if all went well, 1 if not, and 2 if it was misspelt. */
+@Command(
+    name = "tidemark",
+    description = "Windowed totals and time joins that agree across nodes with imperfect clocks.",
+    subcommands = {
+      UpCommand.class,
+      StartCommand.class,
+      DownCommand.class,
+      FaultCommand.class,
+    },
+    footer = {
+      "  bench     Runs a workload on a new cluster, and checks every answer.",
+      "  simulate  Runs the deterministic simulation.",
+      "%nStart with: tidemark demo"
+    })
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Shows this help.")
+  private boolean help;
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  public static CommandLine commandLine() {
+    return new CommandLine(new Main())
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command));
+  }
+
+  /** The user's mistakes get their message alone. Ours get a stack trace. */
+  private static int explain(Exception failure, CommandLine command) throws Exception {
+    if (failure instanceof SetupException || failure instanceof IllegalArgumentException) {
+      command.getErr().println(failure.getMessage());
+    } else if (failure instanceof IOException || failure instanceof UncheckedIOException) {
+      command.getErr().println(failure);
+    } else {
+      throw failure;
+    }
+    return 1;
+  }
+}

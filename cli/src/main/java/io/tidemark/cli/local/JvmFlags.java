@@ -1,0 +1,98 @@
+package io.tidemark.cli.local;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The flags of every JVM that runs nodes. {@code TIDEMARK_JAVA_OPTS} adds to and overrides them.
+ */
+public final class JvmFlags {
+  private static final long GIB = 1024;
+
+  /** More processes than this, and start-up time and memory matter more than speed. */
+  private static final int CROWD = 64;
+
+  private JvmFlags() {}
+
+  /** Prints the flags for a node with a machine to itself, for the launcher. */
+  public static void main(String[] args) {
+    System.out.println(String.join(" ", forNodes(1, 1)));
+  }
+
+  /** For a process of {@code nodes} nodes, on a machine that it shares among {@code processes}. */
+  static List<String> forNodes(int nodes, int processes) {
+    List<String> flags = new ArrayList<>();
+    flags.add("-Dtidemark.processes=" + processes);
+    flags.add("--enable-native-access=ALL-UNNAMED");
+    if (Runtime.version().feature() >= 23) {
+      flags.add("--sun-misc-unsafe-memory-access=allow");
+    }
+    flags.addAll(
+        List.of(
+            "-XX:-UsePerfData",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-Dio.netty.leakDetection.level=disabled"));
+    long heap = heapMib(nodes, processes);
+    flags.add("-Xmx" + heap + "m");
+    flags.addAll(processes > CROWD ? frugal() : fast(heap, processes));
+    String extra = System.getenv().getOrDefault("TIDEMARK_JAVA_OPTS", "").strip();
+    if (!extra.isEmpty()) {
+      if (extra.matches(".*-XX:\\+Use\\w+GC\\b.*")) {
+        flags.removeIf(flag -> flag.matches("-XX:\\+Use\\w+GC"));
+      }
+      flags.addAll(List.of(extra.split("\\s+")));
+    }
+    return flags;
+  }
+
+  /**
+   * A share of 30 GiB, or 2 GiB a node if that is more; but all heaps fit in 60% of the machine.
+   */
+  private static long heapMib(int nodes, int processes) {
+    var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    long affordable = (system.getTotalMemorySize() >> 20) * 6 / 10 / processes;
+    return Math.max(96, Math.min(affordable, Math.max(30 * GIB / processes, 2 * GIB * nodes)));
+  }
+
+  private static List<String> frugal() {
+    return List.of(
+        "-XX:+UseSerialGC",
+        "-Xms32m",
+        "-Xss512k",
+        "-XX:TieredStopAtLevel=1",
+        "-XX:CICompilerCount=1");
+  }
+
+  private static List<String> fast(long heap, int processes) {
+    int cores = Math.max(1, Runtime.getRuntime().availableProcessors() / processes);
+    List<String> flags =
+        new ArrayList<>(
+            List.of(
+                "-XX:+UseG1GC",
+                "-XX:MaxGCPauseMillis=20",
+                "-Xms" + Math.min(heap, GIB) + "m",
+                "-XX:MetaspaceSize=128m",
+                "-XX:ParallelGCThreads=" + Math.min(8, cores + 1),
+                "-XX:ConcGCThreads=" + (cores + 7) / 8,
+                "-XX:CICompilerCount=" + Math.min(4, cores + 1)));
+    if (hugePagesOnRequest()) {
+      flags.add("-XX:+UseTransparentHugePages");
+    }
+    return flags;
+  }
+
+  /** The JVM warns if it is asked for huge pages that the kernel does not give. */
+  private static boolean hugePagesOnRequest() {
+    try {
+      return !Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
+          .contains("[never]");
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

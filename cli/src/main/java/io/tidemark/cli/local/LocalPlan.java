@@ -1,0 +1,136 @@
+package io.tidemark.cli.local;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.server.runtime.Address;
+import io.tidemark.server.runtime.ClockSpec;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.NodeEntry;
+import io.tidemark.server.runtime.Security;
+import io.tidemark.server.runtime.SetupException;
+import io.tidemark.server.security.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/** Turns a {@link LocalSpec}, and what its folder already holds, into a cluster file. */
+final class LocalPlan {
+  private final LocalSpec spec;
+  private final Path dir;
+  private final ClusterFile before;
+  private final Cluster cluster;
+
+  /** Refuses, before anything is touched, a spec that does not fit the folder's cluster. */
+  LocalPlan(LocalSpec spec, Path dir) {
+    this.spec = spec;
+    this.dir = dir;
+    Path path = dir.resolve(ClusterFile.NAME);
+    before = Files.exists(path) ? ClusterFile.read(path) : null;
+    cluster = before == null ? newCluster() : sameCluster();
+  }
+
+  /** Call it while the cluster is stopped, because it checks that the ports are free. */
+  ClusterFile file() throws IOException {
+    List<NodeEntry> nodes = nodes(firstPort());
+    Security security = before == null ? null : before.security();
+    if (security == null && spec.secure) {
+      security = new Credentials(dir).create(cluster, nodes);
+    }
+    String id = before == null ? UUID.randomUUID().toString() : before.id();
+    boolean wan = spec.wan != null ? spec.wan : before != null && before.wan();
+    return new ClusterFile(id, cluster, nodes, true, wan, 0, security);
+  }
+
+  /** For each node, its process. A process fills up from one region, so its end is survivable. */
+  int[] processes() {
+    int[] processOf = new int[cluster.size()];
+    int[] sharing =
+        IntStream.range(0, cluster.size())
+            .filter(node -> !spec.alone.contains(node))
+            .boxed()
+            .sorted(Comparator.comparingInt(cluster::region))
+            .mapToInt(node -> node)
+            .toArray();
+    int next = 0;
+    for (int node : new TreeSet<>(spec.alone)) {
+      processOf[node] = next++;
+    }
+    for (int i = 0; i < sharing.length; i++) {
+      processOf[sharing[i]] = next + i / Math.max(1, spec.perProcess);
+    }
+    return processOf;
+  }
+
+  private Cluster newCluster() {
+    if (spec.nodes == 0) {
+      throw new SetupException(
+          "There is no cluster in " + dir + " yet. Give its size with --nodes.");
+    }
+    return Cluster.standard(spec.nodes, Settings.of(spec.settings));
+  }
+
+  private Cluster sameCluster() {
+    Cluster old = before.cluster();
+    if (!before.simulated()) {
+      throw new SetupException(
+          dir + " describes a real cluster. Run its nodes with `tidemark node`.");
+    }
+    if (spec.nodes != 0 && spec.nodes != old.size()) {
+      throw differs("--nodes", spec.nodes, old.size());
+    }
+    Map<String, String> values = old.settings().toMap();
+    values.putAll(spec.settings);
+    Settings settings = Settings.of(values);
+    old.settings()
+        .binding()
+        .forEach(
+            (name, was) -> {
+              if (!was.equals(settings.binding().get(name))) {
+                throw differs("The setting " + name, settings.binding().get(name), was);
+              }
+            });
+    return new Cluster(old.members(), old.regions(), settings);
+  }
+
+  private SetupException differs(String what, Object now, Object was) {
+    return new SetupException(
+        "%s is %s, but the cluster in %s was made with %s. Leave it at %4$s, or use a new --dir."
+            .formatted(what, now, dir, was));
+  }
+
+  private int firstPort() {
+    int count = 2 * cluster.size();
+    if (spec.port == 0 && before == null) {
+      return Ports.findFree(count);
+    }
+    int first = spec.port != 0 ? spec.port : before.node(0).client().port();
+    Ports.requireFree(first, count);
+    return first;
+  }
+
+  private List<NodeEntry> nodes(int port) {
+    int size = cluster.size();
+    List<ClockSpec> clocks =
+        spec.clocks != null
+            ? spec.clocks
+            : before == null
+                ? ClockSpec.standard(size)
+                : before.nodes().stream().map(NodeEntry::simulatedClock).toList();
+    return IntStream.range(0, size)
+        .mapToObj(
+            node ->
+                new NodeEntry(
+                    Address.loopback(port + size + node),
+                    Address.loopback(port + node),
+                    null,
+                    dir.resolve("data").resolve(cluster.name(node)),
+                    clocks.get(node)))
+        .toList();
+  }
+}

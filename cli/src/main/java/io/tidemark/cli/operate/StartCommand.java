@@ -1,0 +1,26 @@
+package io.tidemark.cli.operate;
+
+import io.tidemark.cli.local.LocalCluster;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "start",
+    description = "Starts a stopped node's process again, without waiting for it to be ready.",
+    footer = {"%nExample:", "  tidemark start --dir /tmp/six london-0"})
+public final class StartCommand implements Runnable {
+  @Mixin private DirOption dir;
+
+  @Parameters(paramLabel = "NODE", description = "The node's name.")
+  private String name;
+
+  @Override
+  public void run() {
+    LocalCluster local = dir.open();
+    int node = local.file().numberOf(name);
+    String state = local.startNode(node) ? "is starting" : "was running already";
+    System.err.printf(
+        "%s %s, as process %d. Its log is %s.%n", name, state, local.pid(node), local.log(node));
+  }
+}

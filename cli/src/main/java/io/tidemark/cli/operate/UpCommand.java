@@ -1,0 +1,109 @@
+package io.tidemark.cli.operate;
+
+import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.cli.local.LocalSpec;
+import io.tidemark.server.runtime.Right;
+import io.tidemark.server.runtime.Security;
+import io.tidemark.server.runtime.SetupException;
+import io.tidemark.server.security.Credentials;
+import java.io.PrintWriter;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "up",
+    description = "Starts a local cluster with simulated clocks, or restarts the one in D.",
+    footer = {
+      "%nExamples:",
+      "  tidemark up --dir /tmp/six --nodes 6 --set grace=3s --detach",
+      "  tidemark up --dir /tmp/big --nodes 400 --per-process 25 --wan"
+    })
+public final class UpCommand implements Callable<Integer> {
+  private static final int LISTED = 12;
+
+  @Spec private CommandSpec command;
+  @Mixin private DirOption dir;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "How many nodes, in six regions.")
+  private Integer nodes;
+
+  @Option(
+      names = "--per-process",
+      paramLabel = "K",
+      description = "Nodes to a process. Default: 1.")
+  private Integer perProcess;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "The first of 2N ports: N for clients, then N for peers. Default: free ones.")
+  private Integer port;
+
+  @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Overrides a setting.")
+  private Map<String, String> settings = new LinkedHashMap<>();
+
+  @Option(names = "--wan", negatable = true, description = "Delays traffic between regions.")
+  private Boolean wan;
+
+  @Option(names = "--secure", description = "Uses TLS and tokens.")
+  private boolean secure;
+
+  @Option(names = "--detach", description = "Returns when all are ready, and leaves them running.")
+  private boolean detach;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    PrintWriter err = command.commandLine().getErr();
+    LocalCluster local = LocalCluster.start(spec());
+    try {
+      local.awaitReady(new Progress(err, local.cluster().size()));
+    } catch (SetupException e) {
+      local.stop();
+      throw e;
+    }
+    describe(local, err);
+    if (!detach) {
+      while (!local.pids().isEmpty()) {
+        Thread.sleep(500);
+      }
+      local.release();
+      err.println("Every node has stopped.");
+    }
+    return 0;
+  }
+
+  private LocalSpec spec() {
+    var spec = new LocalSpec(dir.path).settings(settings).secure(secure).detached(detach);
+    Optional.ofNullable(nodes).ifPresent(spec::nodes);
+    Optional.ofNullable(perProcess).ifPresent(spec::perProcess);
+    Optional.ofNullable(port).ifPresent(spec::port);
+    Optional.ofNullable(wan).ifPresent(spec::wan);
+    return spec;
+  }
+
+  private void describe(LocalCluster local, PrintWriter err) {
+    int size = local.cluster().size();
+    for (int node = 0; node < Math.min(size, LISTED); node++) {
+      err.printf("  %-14s %s%n", local.cluster().name(node), local.address(node));
+    }
+    if (size > LISTED) {
+      err.printf("  and %d more in %s%n", size - LISTED, dir.path.resolve("nodes.json"));
+    }
+    Security security = local.file().security();
+    String credentials =
+        security == null
+            ? ""
+            : "--cacert %s --oauth2-bearer $(cat %s) "
+                .formatted(
+                    security.authority(), new Credentials(local.dir()).tokenFile(Right.READ));
+    err.printf("Try:  curl %s%s/v1/status%n", credentials, local.address(0));
+    err.println(detach ? "Stop: ./tidemark down --dir " + dir.path : "Stop: Ctrl-C");
+  }
+}

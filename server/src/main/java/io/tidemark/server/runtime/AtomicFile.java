@@ -1,0 +1,29 @@
+package io.tidemark.server.runtime;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/** Small files that a reader, or a restart, sees whole or not at all. */
+public final class AtomicFile {
+  private AtomicFile() {}
+
+  public static void write(Path path, String text) throws IOException {
+    Path draft =
+        path.resolveSibling("." + path.getFileName() + "." + ProcessHandle.current().pid());
+    Files.writeString(draft, text);
+    sync(draft);
+    Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+    sync(path.toAbsolutePath().getParent());
+  }
+
+  /** Syncs a file, or a folder's list of names. */
+  static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

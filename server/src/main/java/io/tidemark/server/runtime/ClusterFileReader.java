@@ -1,0 +1,163 @@
+package io.tidemark.server.runtime;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Member;
+import io.tidemark.cluster.Regions;
+import io.tidemark.cluster.Settings;
+import io.tidemark.time.Micros;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** Turns TOML into a {@link ClusterFile}. Fails by {@link IllegalArgumentException}. */
+final class ClusterFileReader {
+  private ClusterFileReader() {}
+
+  static ClusterFile parse(String text, Path folder) {
+    var top =
+        new TomlTable(
+            tree(text),
+            "at the top",
+            "format",
+            "id",
+            "simulated",
+            "wan",
+            "clock_bound",
+            "settings",
+            "regions",
+            "security",
+            "node");
+    if (top.number("format") != ClusterFile.FORMAT) {
+      throw top.bad("format", "must be " + ClusterFile.FORMAT + " for this version of Tidemark");
+    }
+    Settings settings =
+        Settings.of(top.has("settings") ? top.table("settings").asText() : Map.of());
+    Regions regions =
+        top.has("regions")
+            ? regions(top.table("regions", "names", "round_trip_ms"))
+            : Regions.STANDARD;
+    boolean simulated = top.flag("simulated");
+    if (top.flag("wan") && !simulated) {
+      throw top.bad("wan", "needs simulated = true");
+    }
+    List<Member> members = new ArrayList<>();
+    List<NodeEntry> nodes = new ArrayList<>();
+    for (TomlTable node :
+        top.tables("node", "name", "region", "peer", "client", "listen", "data", "clock")) {
+      members.add(member(node, regions));
+      nodes.add(entry(node, folder, simulated));
+    }
+    requireDistinctAddresses(nodes);
+    return new ClusterFile(
+        top.text("id"),
+        new Cluster(List.copyOf(members), regions, settings),
+        List.copyOf(nodes),
+        simulated,
+        top.flag("wan"),
+        Micros.parse(top.text("clock_bound", "0")),
+        top.has("security")
+            ? security(top.table("security", "certificates", "token"), folder)
+            : null);
+  }
+
+  private static JsonNode tree(String text) {
+    try {
+      return new TomlMapper().readTree(text);
+    } catch (JacksonException e) {
+      String line = e.getLocation() == null ? "" : " near line " + e.getLocation().getLineNr();
+      throw new IllegalArgumentException(
+          "It is not TOML" + line + ": " + e.getOriginalMessage(), e);
+    }
+  }
+
+  private static Regions regions(TomlTable table) {
+    List<List<Integer>> roundTrips = new ArrayList<>();
+    for (JsonNode row : table.list("round_trip_ms")) {
+      List<Integer> times = new ArrayList<>();
+      for (JsonNode time : row) {
+        if (!time.isInt() || time.asInt() < 0) {
+          throw table.bad("round_trip_ms", "has " + time + " where whole milliseconds belong");
+        }
+        times.add(time.asInt());
+      }
+      roundTrips.add(times);
+    }
+    return new Regions(table.list("names").stream().map(JsonNode::asText).toList(), roundTrips);
+  }
+
+  private static Member member(TomlTable node, Regions regions) {
+    String name = node.text("name");
+    if (!name.matches("[A-Za-z0-9][\\w.-]{0,62}") || name.equals("ca")) {
+      throw node.bad("name", "must be 1 to 63 letters, digits, dots and dashes, and not 'ca'");
+    }
+    int region = regions.names().indexOf(node.text("region"));
+    if (region < 0) {
+      throw node.bad("region", "must be one of " + regions.names());
+    }
+    return new Member(name, region);
+  }
+
+  private static NodeEntry entry(TomlTable node, Path folder, boolean simulated) {
+    if (node.has("clock") != simulated) {
+      throw node.bad("clock", simulated ? "is missing" : "needs simulated = true");
+    }
+    return new NodeEntry(
+        Address.parse(node.text("peer")),
+        Address.parse(node.text("client")),
+        node.text("listen", null),
+        folder.resolve(node.text("data")).normalize(),
+        simulated
+            ? clock(node.table("clock", "offset_us", "bound_us", "drift_ppm", "max_offset_us"))
+            : null);
+  }
+
+  private static ClockSpec clock(TomlTable clock) {
+    return new ClockSpec(
+        clock.number("offset_us"),
+        clock.number("bound_us"),
+        clock.number("drift_ppm"),
+        clock.number("max_offset_us"));
+  }
+
+  private static void requireDistinctAddresses(List<NodeEntry> nodes) {
+    Set<Address> seen = new HashSet<>();
+    for (NodeEntry node : nodes) {
+      for (Address address : List.of(node.peer(), node.client())) {
+        if (!seen.add(address)) {
+          throw new IllegalArgumentException(
+              address + " is used twice. Each node needs two ports of its own.");
+        }
+      }
+    }
+  }
+
+  private static Security security(TomlTable table, Path folder) {
+    return new Security(
+        folder.resolve(table.text("certificates")).normalize(),
+        table.tables("token", "name", "sha256", "rights").stream()
+            .map(ClusterFileReader::token)
+            .toList());
+  }
+
+  private static Security.Token token(TomlTable token) {
+    if (!token.text("sha256").matches("[0-9a-fA-F]{64}")) {
+      throw token.bad("sha256", "must be 64 hexadecimal digits");
+    }
+    Set<Right> rights = EnumSet.noneOf(Right.class);
+    for (JsonNode right : token.list("rights")) {
+      if (!right.asText().matches("send|read|administer")) {
+        throw token.bad("rights", "has " + right + "; the rights are send, read and administer");
+      }
+      rights.add(Right.valueOf(right.asText().toUpperCase(Locale.ROOT)));
+    }
+    return new Security.Token(token.text("name"), token.text("sha256"), rights);
+  }
+}

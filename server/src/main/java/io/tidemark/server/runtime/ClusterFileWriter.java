@@ -1,0 +1,108 @@
+package io.tidemark.server.runtime;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.time.Micros;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** Writes a {@link ClusterFile} in sections, for people to edit. */
+final class ClusterFileWriter {
+  private final StringBuilder text = new StringBuilder();
+  private final Path folder;
+
+  private ClusterFileWriter(Path folder) {
+    this.folder = folder.normalize();
+  }
+
+  static String format(ClusterFile file, Path folder) {
+    var out = new ClusterFileWriter(folder);
+    out.top(file);
+    out.section("[settings]");
+    file.cluster().settings().toMap().forEach(out::put);
+    out.section("[regions]");
+    out.put("names", file.cluster().regions().names());
+    out.put("round_trip_ms", file.cluster().regions().roundTripMs());
+    if (file.security() != null) {
+      out.security(file.security());
+    }
+    for (int node = 0; node < file.cluster().size(); node++) {
+      out.node(file.cluster(), node, file.node(node));
+    }
+    return out.text.toString();
+  }
+
+  private void top(ClusterFile file) {
+    text.append("# A Tidemark cluster. docs/deployment.md explains each key.\n");
+    put("format", ClusterFile.FORMAT);
+    put("id", file.id());
+    if (file.simulated()) {
+      put("simulated", true);
+      put("wan", file.wan());
+    }
+    if (file.clockBound() > 0) {
+      put("clock_bound", Micros.format(file.clockBound()));
+    }
+  }
+
+  private void security(Security security) {
+    section("[security]");
+    put("certificates", security.folder());
+    for (Security.Token token : security.tokens()) {
+      section("[[security.token]]");
+      put("name", token.name());
+      put("sha256", token.sha256());
+      put(
+          "rights",
+          token.rights().stream()
+              .sorted()
+              .map(right -> right.name().toLowerCase(Locale.ROOT))
+              .toList());
+    }
+  }
+
+  private void node(Cluster cluster, int node, NodeEntry entry) {
+    section("[[node]]");
+    put("name", cluster.name(node));
+    put("region", cluster.regions().names().get(cluster.region(node)));
+    put("peer", entry.peer());
+    put("client", entry.client());
+    put("listen", entry.listen());
+    put("data", entry.data());
+    put("clock", entry.simulatedClock());
+  }
+
+  private void section(String header) {
+    text.append('\n').append(header).append('\n');
+  }
+
+  private void put(String key, Object value) {
+    if (value != null) {
+      text.append(key).append(" = ").append(literal(value)).append('\n');
+    }
+  }
+
+  private String literal(Object value) {
+    if (value instanceof Number || value instanceof Boolean) {
+      return value.toString();
+    }
+    if (value instanceof List<?> list) {
+      return list.stream().map(this::literal).collect(Collectors.joining(", ", "[", "]"));
+    }
+    if (value instanceof ClockSpec clock) {
+      return String.format(
+          Locale.ROOT,
+          "{ offset_us = %d, bound_us = %d, drift_ppm = %d, max_offset_us = %d }",
+          clock.offset(),
+          clock.bound(),
+          clock.driftPpm(),
+          clock.maxOffset());
+    }
+    // Relative paths let the whole folder be moved or copied.
+    Object shown =
+        value instanceof Path path && path.startsWith(folder) ? folder.relativize(path) : value;
+    return TextNode.valueOf(shown.toString()).toString();
+  }
+}

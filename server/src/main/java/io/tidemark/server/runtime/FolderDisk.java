@@ -1,0 +1,155 @@
+package io.tidemark.server.runtime;
+
+import io.tidemark.host.Disk;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A node's data folder on a real disk. Only {@link #lock} keeps other processes out. */
+public final class FolderDisk implements Disk {
+  /**
+   * The JDK copies each transfer through a direct buffer of its size, which the thread then keeps.
+   * Small transfers keep those buffers small, and in the processor's cache.
+   */
+  private static final int TRANSFER_BYTES = 256 << 10;
+
+  private final Path root;
+
+  public FolderDisk(Path root) {
+    this.root = root.toAbsolutePath();
+  }
+
+  /** Claims the folder until the result is closed or the process ends. Null if another has it. */
+  public Closeable lock() throws IOException {
+    createFolder(root);
+    FileChannel channel =
+        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (channel.tryLock() == null) {
+      channel.close();
+      return null;
+    }
+    return channel;
+  }
+
+  @Override
+  public File open(String path) throws IOException {
+    Path file = root.resolve(path);
+    if (!Files.exists(file)) {
+      createFolder(file.getParent());
+      FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE).close();
+      AtomicFile.sync(file.getParent());
+    }
+    // An auditor's copy may be read-only.
+    return new OpenFile(
+        Files.isWritable(file)
+            ? FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)
+            : FileChannel.open(file, StandardOpenOption.READ));
+  }
+
+  @Override
+  public List<String> list(String folder) throws IOException {
+    try (Stream<Path> files = Files.list(root.resolve(folder))) {
+      return files.map(file -> file.getFileName().toString()).sorted().toList();
+    } catch (NoSuchFileException e) {
+      return List.of();
+    }
+  }
+
+  @Override
+  public void delete(String path) throws IOException {
+    Path file = root.resolve(path);
+    if (Files.deleteIfExists(file)) {
+      AtomicFile.sync(file.getParent());
+    }
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    Path target = root.resolve(to);
+    createFolder(target.getParent());
+    Files.move(root.resolve(from), target, StandardCopyOption.ATOMIC_MOVE);
+    AtomicFile.sync(target.getParent());
+  }
+
+  @Override
+  public long freeBytes() throws IOException {
+    return root.toFile().getUsableSpace();
+  }
+
+  @Override
+  public ByteBuffer spill(int bytes) throws IOException {
+    Path file = Files.createTempFile(root, "spill", null);
+    try (FileChannel channel =
+        FileChannel.open(
+            file,
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE)) {
+      return channel.map(FileChannel.MapMode.READ_WRITE, 0, bytes);
+    }
+  }
+
+  private static void createFolder(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      createFolder(folder.getParent());
+      Files.createDirectories(folder);
+      AtomicFile.sync(folder.getParent());
+    }
+  }
+
+  private record OpenFile(FileChannel channel) implements File {
+    @Override
+    public long size() throws IOException {
+      return channel.size();
+    }
+
+    @Override
+    public void read(long position, byte[] into, int offset, int length) throws IOException {
+      for (int done = 0; done < length; ) {
+        int count =
+            channel.read(
+                ByteBuffer.wrap(into, offset + done, Math.min(length - done, TRANSFER_BYTES)),
+                position + done);
+        if (count < 0) {
+          throw new EOFException("The file ends before byte " + (position + length) + ".");
+        }
+        done += count;
+      }
+    }
+
+    @Override
+    public void write(long position, byte[] from, int offset, int length) throws IOException {
+      for (int done = 0; done < length; ) {
+        done +=
+            channel.write(
+                ByteBuffer.wrap(from, offset + done, Math.min(length - done, TRANSFER_BYTES)),
+                position + done);
+      }
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      channel.truncate(size);
+    }
+
+    /** fdatasync, which covers the file's size but not its times. */
+    @Override
+    public void sync() throws IOException {
+      channel.force(false);
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+  }
+}

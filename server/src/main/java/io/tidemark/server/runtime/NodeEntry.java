@@ -1,0 +1,14 @@
+package io.tidemark.server.runtime;
+
+import java.nio.file.Path;
+
+/**
+ * What the cluster file says of one node, besides its name and region.
+ *
+ * @param peer where other nodes reach it
+ * @param client where clients reach it
+ * @param listen the host that it binds both ports to; null for the hosts of those addresses
+ * @param simulatedClock null for the real clock
+ */
+public record NodeEntry(
+    Address peer, Address client, String listen, Path data, ClockSpec simulatedClock) {}

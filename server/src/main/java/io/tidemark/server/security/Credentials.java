@@ -1,0 +1,94 @@
+package io.tidemark.server.security;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.server.runtime.NodeEntry;
+import io.tidemark.server.runtime.Right;
+import io.tidemark.server.runtime.Security;
+import io.tidemark.server.runtime.SetupException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/** A cluster's secrets in a folder: certificates in {@code tls/}, and tokens in {@code tokens/}. */
+public final class Credentials {
+  private final Path folder;
+
+  public Credentials(Path folder) {
+    this.folder = folder.toAbsolutePath().normalize();
+  }
+
+  /** Makes an authority, a certificate for each node, and a token for each right. */
+  public Security create(Cluster cluster, List<NodeEntry> nodes) throws IOException {
+    List<Security.Token> tokens = new ArrayList<>();
+    for (Right right : Right.values()) {
+      String token = Tokens.generate();
+      writeSecret(tokenFile(right), token + "\n");
+      Set<Right> rights =
+          right == Right.ADMINISTER ? EnumSet.allOf(Right.class) : EnumSet.of(right);
+      tokens.add(
+          new Security.Token(nameOf(right), HexFormat.of().formatHex(Tokens.hash(token)), rights));
+    }
+    var security = new Security(folder.resolve("tls"), tokens);
+    Authority authority = Authority.create(security);
+    for (int node = 0; node < nodes.size(); node++) {
+      authority.issue(cluster.name(node), nodes.get(node).client().host());
+    }
+    return security;
+  }
+
+  /** The token for {@link Right#ADMINISTER} has the other rights too. */
+  public Path tokenFile(Right right) {
+    return folder.resolve("tokens").resolve(nameOf(right) + ".token");
+  }
+
+  public String token(Right right) {
+    try {
+      return Files.readString(tokenFile(right)).strip();
+    } catch (IOException e) {
+      throw new SetupException("Can't read the token " + tokenFile(right) + ".", e);
+    }
+  }
+
+  /** For a client that trusts only the authority in a PEM file. */
+  public static SSLContext trusting(Path authority) {
+    try (InputStream pem = Files.newInputStream(authority)) {
+      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+      trusted.load(null, null);
+      trusted.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(trusted);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context;
+    } catch (IOException | GeneralSecurityException e) {
+      throw new SetupException("Can't read a certificate from " + authority + ".", e);
+    }
+  }
+
+  /** The file is its owner's alone from the moment that it exists. */
+  static void writeSecret(Path path, String text) throws IOException {
+    Files.createDirectories(path.getParent());
+    Files.deleteIfExists(path);
+    Files.createFile(
+        path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(path, text);
+  }
+
+  private static String nameOf(Right right) {
+    return right.name().toLowerCase(Locale.ROOT);
+  }
+}
