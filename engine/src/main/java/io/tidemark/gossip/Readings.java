@@ -7,16 +7,16 @@ import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 
 /** A clock's reading, or its lack of one, on the wire. */
-final class Readings {
+public final class Readings {
   private Readings() {}
 
-  static Writer write(Writer out, Stamp reading) {
+  public static Writer write(Writer out, Stamp reading) {
     return reading == null
         ? out.bool(false)
         : out.bool(true).int64(reading.earliest()).varint(reading.uncertainty());
   }
 
-  static Stamp read(Reader in) {
+  public static Stamp read(Reader in) {
     if (!in.bool()) {
       return null;
     }

@@ -9,7 +9,8 @@ public enum Topic {
   ROUTE,
   GOSSIP,
   QUERY,
-  DIGEST;
+  DIGEST,
+  SURVEY;
 
   public Writer message() {
     return message(64);

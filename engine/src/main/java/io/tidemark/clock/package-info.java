@@ -1,0 +1,2 @@
+/** A node's clock, and its check against the peers'. */
+package io.tidemark.clock;

@@ -1,0 +1,2 @@
+/** What nodes tell a few random peers: progress by row and column, and the time. */
+package io.tidemark.gossip;

@@ -1,0 +1,2 @@
+/** A node's own replicated log, as its users see it. */
+package io.tidemark.lane;

@@ -1,0 +1,2 @@
+/** The parts, put together. */
+package io.tidemark.node;

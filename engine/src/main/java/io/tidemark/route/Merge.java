@@ -1,0 +1,241 @@
+package io.tidemark.route;
+
+import io.tidemark.clock.Clock;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Partitions;
+import io.tidemark.host.Host;
+import io.tidemark.lane.Lane;
+import io.tidemark.lane.Sections;
+import io.tidemark.route.stream.Credit;
+import io.tidemark.route.stream.Follow;
+import io.tidemark.route.stream.Follower;
+import io.tidemark.route.stream.Mark;
+import io.tidemark.route.stream.Streams;
+import io.tidemark.time.Alarm;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Writer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Follows all the lanes of a row, and turns them into rounds that carry the row's lowest frontier.
+ */
+final class Merge {
+  private static final int FULL_ROUND_BYTES = 1 << 20;
+  private static final long FAR_BEHIND = Micros.SECOND;
+  private static final byte[] EMPTY = {};
+
+  /** Where the rounds go. */
+  interface Drain {
+    void take(Round round);
+
+    boolean hasRoom();
+
+    Credit credit(long bytes);
+  }
+
+  private final Host host;
+  private final Clock clock;
+  private final Partitions partitions;
+  private final long from;
+  private final Drain drain;
+  private final List<Source> sources = new ArrayList<>();
+  private final Writer[] pending;
+  private final Alarm alarm;
+  private final long openedAt;
+  private int pendingBytes;
+  private long flushedAt;
+  private long flushedFrontier = Micros.BEGINNING;
+  private long reach = Micros.BEGINNING;
+  private long skippedReach = Micros.BEGINNING;
+  private long removedBefore = Micros.BEGINNING;
+
+  /**
+   * Starts each lane after its entry in {@code positions}, or at {@code from} where that is
+   * nowhere.
+   */
+  Merge(
+      Host host,
+      Clock clock,
+      Streams streams,
+      int row,
+      Partitions partitions,
+      long from,
+      long[] positions,
+      Drain drain) {
+    this.host = host;
+    this.clock = clock;
+    this.partitions = partitions;
+    this.from = from;
+    this.drain = drain;
+    pending =
+        IntStream.range(0, partitions.size()).mapToObj(i -> new Writer()).toArray(Writer[]::new);
+    alarm = new Alarm(host.loop(), this::flush);
+    openedAt = flushedAt = host.loop().now();
+    int[] lanes = host.layout().row(row);
+    for (int i = 0; i < lanes.length; i++) {
+      Source source = new Source(lanes[i], positions[i]);
+      source.follower =
+          streams.follow(
+              source, host.layout().holders(lanes[i]), Pace.windowBytes(2 * lanes.length));
+      sources.add(source);
+    }
+    alarm.ringBy(openedAt + Lane.IDLE_PERIOD);
+  }
+
+  static long[] nowhere(Layout layout, int row) {
+    long[] positions = new long[layout.row(row).length];
+    Arrays.fill(positions, Follow.NOWHERE);
+    return positions;
+  }
+
+  /** The last entry taken from each lane, including what has not been flushed yet. */
+  long[] positions() {
+    long[] positions = new long[sources.size()];
+    Arrays.setAll(positions, i -> sources.get(i).position);
+    return positions;
+  }
+
+  boolean isPositioned() {
+    return sources.stream().allMatch(source -> source.position != Follow.NOWHERE);
+  }
+
+  /** The highest {@code earliest} in the entries from before this merge began. */
+  long skippedReach() {
+    return skippedReach;
+  }
+
+  boolean hasSeenEvents() {
+    return reach != Micros.BEGINNING;
+  }
+
+  /** The highest frontier of any lane. */
+  long newest() {
+    long newest = Micros.BEGINNING;
+    for (Source source : sources) {
+      newest = Math.max(newest, source.frontier);
+    }
+    return newest;
+  }
+
+  void grant() {
+    sources.forEach(source -> source.follower.grant());
+  }
+
+  void close() {
+    alarm.cancel();
+    sources.forEach(source -> source.follower.close());
+  }
+
+  void flush() {
+    byte[][] events = new byte[pending.length][];
+    for (int i = 0; i < pending.length; i++) {
+      events[i] = pending[i].size() == 0 ? EMPTY : pending[i].toBytes();
+      pending[i].clear();
+    }
+    pendingBytes = 0;
+    flushedAt = host.loop().now();
+    flushedFrontier = frontier();
+    alarm.cancel();
+    alarm.ringBy(flushedAt + Lane.IDLE_PERIOD);
+    drain.take(new Round(mark(), partitions.first(), events, reach, flushedAt));
+  }
+
+  private long frontier() {
+    long frontier = Micros.NEVER;
+    for (Source source : sources) {
+      frontier = Math.min(frontier, source.frontier);
+    }
+    return frontier;
+  }
+
+  private Mark mark() {
+    long farBehind = clock.passed() - host.layout().settings().grace() - FAR_BEHIND;
+    boolean settledIn = flushedAt - openedAt > FAR_BEHIND;
+    boolean current = true;
+    boolean stale = false;
+    int[] laggards = Mark.NOBODY;
+    for (Source source : sources) {
+      boolean silent = !source.follower.isFed() && (settledIn || source.position != Follow.NOWHERE);
+      current &= source.current || silent && source.position == Follow.NOWHERE;
+      stale |= silent;
+      if (source.frontier < farBehind && (silent || source.current)) {
+        laggards = Arrays.copyOf(laggards, laggards.length + 1);
+        laggards[laggards.length - 1] = source.lane;
+      }
+    }
+    return new Mark(flushedFrontier, 0, Micros.BEGINNING, removedBefore, current, stale, laggards);
+  }
+
+  /** One lane, from whichever of its holders. */
+  private final class Source implements Follower.Listener {
+    private final int lane;
+    private Follower follower;
+    private long position;
+    private long frontier = Micros.BEGINNING;
+    private boolean current;
+
+    Source(int lane, long position) {
+      this.lane = lane;
+      this.position = position;
+    }
+
+    @Override
+    public Follow request() {
+      return new Follow(Follow.Source.LANE, lane, partitions, from, position);
+    }
+
+    @Override
+    public boolean starts(Mark first) {
+      if (position == Follow.NOWHERE) {
+        position = first.position();
+        skippedReach = Math.max(skippedReach, first.reach());
+      }
+      // Two holders that were asked for a time may start at different entries.
+      return first.position() <= position || first.removedBefore() != Micros.BEGINNING;
+    }
+
+    @Override
+    public void take(Mark mark, Sections events) {
+      if (mark.position() < position) {
+        return;
+      }
+      while (mark.position() > position && events.next()) {
+        if (partitions.contains(events.partition())) {
+          pending[events.partition() - partitions.first()].raw(
+              events.array(), events.offset(), events.length());
+          pendingBytes += events.length();
+        }
+      }
+      boolean endsWindow = Pace.endsWindow(host.layout(), frontier, mark.frontier());
+      position = mark.position();
+      frontier = Math.max(frontier, mark.frontier());
+      current = mark.current();
+      reach = Math.max(reach, mark.reach());
+      removedBefore = Math.max(removedBefore, mark.removedBefore());
+      if (pendingBytes >= FULL_ROUND_BYTES
+          || endsWindow && Pace.endsWindow(host.layout(), flushedFrontier, frontier())) {
+        flush();
+      } else if (pendingBytes > 0) {
+        alarm.ringBy(flushedAt + Pace.tick(host.layout()));
+      }
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return drain.hasRoom();
+    }
+
+    @Override
+    public Credit credit(long bytes) {
+      return drain.credit(bytes);
+    }
+
+    @Override
+    public long expectedFrontier() {
+      return Micros.BEGINNING;
+    }
+  }
+}

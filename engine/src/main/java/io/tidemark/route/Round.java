@@ -1,0 +1,33 @@
+package io.tidemark.route;
+
+import io.tidemark.cluster.Partitions;
+import io.tidemark.lane.Sections;
+import io.tidemark.route.stream.Mark;
+import io.tidemark.route.stream.Outlet;
+import io.tidemark.wire.Writer;
+import java.util.Arrays;
+
+/**
+ * What a merge gathered in one tick.
+ *
+ * @param events a run for each of the merge's partitions, from {@code firstPartition} on
+ * @param reach the highest {@code earliest} in this round and all before it
+ */
+record Round(Mark mark, int firstPartition, byte[][] events, long reach, long madeAt) {
+  /** Returns how many bytes of events that was. */
+  int sendTo(Outlet outlet, Partitions wanted, Writer scratch) {
+    scratch.clear();
+    for (int partition = wanted.first(); partition < wanted.end(); partition++) {
+      byte[] run = events[partition - firstPartition];
+      if (run.length > 0) {
+        Sections.write(scratch, partition, run, 0, run.length);
+      }
+    }
+    outlet.send(mark, scratch);
+    return scratch.size();
+  }
+
+  int bytes() {
+    return Arrays.stream(events).mapToInt(run -> run.length).sum();
+  }
+}

@@ -1,0 +1,71 @@
+package io.tidemark.route;
+
+import io.tidemark.clock.Clock;
+import io.tidemark.gossip.Progress;
+import io.tidemark.host.Host;
+import io.tidemark.lane.Lanes;
+import io.tidemark.route.stream.Follow;
+import io.tidemark.route.stream.Outlet;
+import io.tidemark.route.stream.Streams;
+import io.tidemark.wire.Reader;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A node's three parts in getting events to their owners: lane holder, relay and owner. */
+public final class Routes implements Feeds.Opener {
+  private record Crossing(int row, int column) {}
+
+  private final Host host;
+  private final Clock clock;
+  private final Progress progress;
+  private final Streams streams;
+  private final Map<Integer, Taps> taps = new HashMap<>();
+  private final Map<Crossing, Relay> relays = new HashMap<>();
+
+  public Routes(Host host, Clock clock, Lanes lanes, Progress progress) {
+    this.host = host;
+    this.clock = clock;
+    this.progress = progress;
+    this.streams = new Streams(host, this::serve);
+    lanes.all().forEach(lane -> taps.put(lane.id(), new Taps(host, lane)));
+  }
+
+  @Override
+  public Feeds open(long from, FeedSink sink) {
+    return new RowFeeds(host, clock, streams, progress, from, sink);
+  }
+
+  public void receive(int from, Reader message) {
+    streams.receive(from, message);
+  }
+
+  /** Whether some owners of this node's events can't keep up, so that it should take in less. */
+  public boolean ownersStrained() {
+    return taps.get(host.self()).isStrained();
+  }
+
+  private Outlet.Filler serve(Follow request, Outlet outlet) {
+    if (request.kind() == Follow.Source.LANE) {
+      Taps lane = taps.get(request.source());
+      return lane == null ? null : lane.open(request, outlet);
+    }
+    if (!request.partitions().equals(host.layout().ownedBy(outlet.follower()))) {
+      return null;
+    }
+    Crossing crossing = new Crossing(request.source(), host.layout().columnOf(outlet.follower()));
+    return relays
+        .computeIfAbsent(
+            crossing,
+            at ->
+                new Relay(
+                    host,
+                    clock,
+                    streams,
+                    progress,
+                    at.row(),
+                    at.column(),
+                    request.from(),
+                    () -> relays.remove(at)))
+        .serve(request, outlet);
+  }
+}

@@ -1,0 +1,151 @@
+package io.tidemark.route;
+
+import io.tidemark.lane.Entry;
+import io.tidemark.lane.Lane;
+import io.tidemark.lane.Sections;
+import io.tidemark.route.stream.Follow;
+import io.tidemark.route.stream.Mark;
+import io.tidemark.route.stream.Outlet;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Writer;
+import java.util.List;
+
+/**
+ * Sends one relay its part of a lane's committed entries, in order. A backlog waits on the disk.
+ */
+final class Tap implements Outlet.Filler {
+  private static final int READ_BYTES = 1 << 20;
+
+  private final Taps taps;
+  private final Lane lane;
+  private final Follow request;
+  private final Outlet outlet;
+  private long position = Follow.NOWHERE;
+  private long frontier = Micros.BEGINNING;
+  private long reach = Micros.BEGINNING;
+  private long removedBefore = Micros.BEGINNING;
+  private boolean reading;
+  private boolean pumping;
+  private boolean unreadable;
+  private boolean closed;
+
+  Tap(Taps taps, Lane lane, Follow request, Outlet outlet) {
+    this.taps = taps;
+    this.lane = lane;
+    this.request = request;
+    this.outlet = outlet;
+  }
+
+  /** Sends all that is committed and allowed. */
+  void pump() {
+    // A copy that is still catching up would take its own short log for the present.
+    if (pumping || position == Follow.NOWHERE && !lane.caughtUp()) {
+      return;
+    }
+    if (position == Follow.NOWHERE) {
+      start();
+    }
+    pumping = true;
+    unreadable = false;
+    while (!reading
+        && !unreadable
+        && !closed
+        && position < lane.committed()
+        && outlet.hasCredit()
+        && frontier < outlet.credit().limit()) {
+      reading = true;
+      lane.read(position, READ_BYTES, this::send);
+    }
+    pumping = false;
+  }
+
+  /** Tells a relay that gets nothing else whether the lane is still moving. */
+  void beat(long quietSince) {
+    if (position != Follow.NOWHERE && outlet.sentAt() <= quietSince) {
+      outlet.send(mark());
+    }
+  }
+
+  private void start() {
+    Lane.Start oldest = lane.seek(Micros.BEGINNING);
+    if (request.after() == Follow.NOWHERE) {
+      Lane.Start start = lane.seek(request.from());
+      // One entry more than is needed, so that even a stuck lane tells its frontier.
+      position = Math.max(oldest.after(), start.after() - 1);
+      reach = start.reach();
+    } else {
+      position = request.after();
+    }
+    if (request.after() == Follow.NOWHERE
+        ? reach >= request.from() && reach != Micros.BEGINNING
+        : position < oldest.after()) {
+      skipTo(oldest);
+    }
+    outlet.send(mark());
+  }
+
+  private void skipTo(Lane.Start oldest) {
+    position = Math.max(position, oldest.after());
+    reach = Math.max(reach, oldest.reach());
+    removedBefore = oldest.reach() + 1;
+  }
+
+  private void send(List<Entry> entries) {
+    reading = false;
+    if (closed) {
+      return;
+    }
+    if (entries.isEmpty()) {
+      Lane.Start oldest = lane.seek(Micros.BEGINNING);
+      if (position < oldest.after()) {
+        skipTo(oldest);
+      } else {
+        unreadable = true;
+      }
+      return;
+    }
+    Writer out = taps.scratch();
+    for (Entry entry : entries) {
+      Sections sections = entry.sections();
+      while (sections.next() && sections.partition() < request.partitions().end()) {
+        if (sections.partition() >= request.partitions().first()) {
+          sections.copyTo(out);
+        }
+      }
+    }
+    Entry last = entries.get(entries.size() - 1);
+    position += entries.size();
+    frontier = last.frontier();
+    reach = last.reach();
+    outlet.send(mark(), out);
+    pump();
+  }
+
+  private Mark mark() {
+    return new Mark(
+        frontier,
+        position,
+        reach,
+        removedBefore,
+        position >= lane.committed(),
+        unreadable || taps.isStale(),
+        Mark.NOBODY);
+  }
+
+  boolean isStrained() {
+    return outlet.credit().strained();
+  }
+
+  @Override
+  public void credited() {
+    if (position < taps.pumpedUpTo()) {
+      pump();
+    }
+  }
+
+  @Override
+  public void closed() {
+    closed = true;
+    taps.remove(this);
+  }
+}

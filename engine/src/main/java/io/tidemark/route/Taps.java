@@ -1,0 +1,93 @@
+package io.tidemark.route;
+
+import io.tidemark.host.Host;
+import io.tidemark.lane.Entry;
+import io.tidemark.lane.Lane;
+import io.tidemark.route.stream.Follow;
+import io.tidemark.route.stream.Outlet;
+import io.tidemark.time.Alarm;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The taps on one lane copy. They run together: each tick, and when a window's end is promised. */
+final class Taps {
+  private static final long BEAT_PERIOD = 80 * Micros.MILLI;
+
+  private final Host host;
+  private final Lane lane;
+  private final long tick;
+  private final Alarm alarm;
+  private final List<Tap> taps = new ArrayList<>();
+  private final Writer scratch = new Writer();
+  private long frontier = Micros.BEGINNING;
+  private long committedAt = Micros.BEGINNING;
+  private long pumpedAt = Micros.BEGINNING;
+  private long pumpedUpTo;
+
+  Taps(Host host, Lane lane) {
+    this.host = host;
+    this.lane = lane;
+    this.tick = Pace.tick(host.layout());
+    this.alarm = new Alarm(host.loop(), this::pump);
+    lane.onCommit(this::committed);
+  }
+
+  Tap open(Follow request, Outlet outlet) {
+    Tap tap = new Tap(this, lane, request, outlet);
+    taps.add(tap);
+    tap.pump();
+    alarm.ringBy(host.loop().now() + Lane.IDLE_PERIOD);
+    return tap;
+  }
+
+  private void committed() {
+    committedAt = host.loop().now();
+    if (!taps.isEmpty()) {
+      alarm.ringBy(pumpedAt + tick);
+      lane.read(lane.committed() - 1, 1, entries -> entries.forEach(this::promised));
+    }
+  }
+
+  private void promised(Entry entry) {
+    if (Pace.endsWindow(host.layout(), frontier, entry.frontier())) {
+      alarm.ringBy(host.loop().now());
+    }
+    frontier = Math.max(frontier, entry.frontier());
+  }
+
+  private void pump() {
+    pumpedAt = host.loop().now();
+    pumpedUpTo = lane.committed();
+    for (Tap tap : taps) {
+      tap.pump();
+      tap.beat(pumpedAt - BEAT_PERIOD);
+    }
+    if (!taps.isEmpty()) {
+      alarm.ringBy(pumpedAt + 2 * Lane.IDLE_PERIOD);
+    }
+  }
+
+  /** Whether commits have stopped. A cut-off leader must not pass for a healthy one. */
+  boolean isStale() {
+    return host.loop().now() - committedAt > 3 * Lane.IDLE_PERIOD / 2;
+  }
+
+  boolean isStrained() {
+    return taps.stream().anyMatch(Tap::isStrained);
+  }
+
+  long pumpedUpTo() {
+    return pumpedUpTo;
+  }
+
+  Writer scratch() {
+    scratch.clear();
+    return scratch;
+  }
+
+  void remove(Tap tap) {
+    taps.remove(tap);
+  }
+}

@@ -1,0 +1,191 @@
+package io.tidemark.route.stream;
+
+import io.tidemark.host.Counter;
+import io.tidemark.host.Host;
+import io.tidemark.lane.Sections;
+import io.tidemark.time.Micros;
+import java.util.Arrays;
+
+/**
+ * Keeps one source's events coming, from whichever of its servers is on time. When one is late it
+ * asks the next as well, and lets go only once a better one has proved itself: events that come
+ * twice do no harm, so there is no hand-over to get wrong, and a wrong suspicion costs only bytes.
+ */
+public final class Follower {
+  /** Senders speak every 100 ms or so. This much later than usual, a stream counts as late. */
+  public static final long PATIENCE = 350 * Micros.MILLI;
+
+  /** A relay that has lost one of its lanes gets time to find it again. */
+  private static final long RELAY_PATIENCE = 1_500 * Micros.MILLI;
+
+  private static final long REOPEN_AFTER = 800 * Micros.MILLI;
+  private static final long PROBATION = 1_500 * Micros.MILLI;
+
+  /** A stream whose frontier is this close to the best one's is as good. */
+  private static final long NEAR = 250 * Micros.MILLI;
+
+  /** What uses the events. */
+  public interface Listener {
+    /** What to ask a server for, as of now. */
+    Follow request();
+
+    /** Looks at a stream's first mark, and says whether the stream joins on without a gap. */
+    boolean starts(Mark first);
+
+    void take(Mark mark, Sections events);
+
+    boolean hasRoom();
+
+    Credit credit(long bytes);
+
+    /** A frontier that a sound stream should have passed by now, from what others say. */
+    long expectedFrontier();
+  }
+
+  private final Host host;
+  private final Streams streams;
+  private final Listener listener;
+  private final Follow.Source kind;
+  private final int[] servers;
+  private final long windowBytes;
+  private final Inlet[] inlets;
+  private final boolean[] retried;
+  private Inlet favourite;
+  private long favouriteSince;
+
+  /** The servers come in order of preference. */
+  Follower(Host host, Streams streams, Listener listener, int[] servers, long windowBytes) {
+    this.host = host;
+    this.streams = streams;
+    this.listener = listener;
+    this.kind = listener.request().kind();
+    this.servers = servers;
+    this.windowBytes = windowBytes;
+    inlets = new Inlet[servers.length];
+    retried = new boolean[servers.length];
+    open(0);
+  }
+
+  /** The newest mark of the stream that is furthest on, or null if all are silent. */
+  public Mark best() {
+    long now = host.loop().now();
+    Mark best = null;
+    for (Inlet inlet : inlets) {
+      if (inlet != null
+          && inlet.isHeard()
+          && inlet.silence(now) <= REOPEN_AFTER
+          && (best == null || inlet.mark().frontier() > best.frontier())) {
+        best = inlet.mark();
+      }
+    }
+    return best;
+  }
+
+  /** Whether some server has been heard from, on time and in good health. */
+  public boolean isFed() {
+    long now = host.loop().now();
+    for (Inlet inlet : inlets) {
+      if (inlet != null && inlet.isHeard() && !inlet.mark().stale() && !isLate(inlet, now)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public void grant() {
+    for (Inlet inlet : inlets) {
+      if (inlet != null) {
+        inlet.grant();
+      }
+    }
+  }
+
+  public void close() {
+    closeFrom(0);
+    streams.forget(this);
+  }
+
+  void review(long now) {
+    boolean anyOnTime = false;
+    for (int rank = 0; rank < inlets.length; rank++) {
+      Inlet inlet = inlets[rank];
+      anyOnTime |= inlet != null && !isLate(inlet, now) && (inlet.isHeard() || !retried[rank]);
+      if (inlet != null && inlet.silence(now) > REOPEN_AFTER) {
+        reopen(inlet);
+      }
+    }
+    if (anyOnTime) {
+      settle(now);
+    } else {
+      favourite = null;
+      widen();
+    }
+  }
+
+  /** A lane's other holders are asked all at once, as any of them may take over. */
+  private void widen() {
+    for (int rank = 1; rank < inlets.length; rank++) {
+      if (inlets[rank] == null) {
+        open(rank);
+        host.counters().add(Counter.FEED_DETOURS, 1);
+        if (kind == Follow.Source.ROW) {
+          return;
+        }
+      }
+    }
+  }
+
+  /** Lets the stand-ins go that rank below a stream which has done well for a while. */
+  private void settle(long now) {
+    Mark best = best();
+    for (int rank = 0; best != null && rank < inlets.length; rank++) {
+      Inlet inlet = inlets[rank];
+      if (inlet != null
+          && inlet.isHeard()
+          && !isLate(inlet, now)
+          && inlet.mark().frontier() >= best.frontier() - NEAR) {
+        if (inlet != favourite) {
+          favourite = inlet;
+          favouriteSince = now;
+        } else if (now - favouriteSince > PROBATION) {
+          closeFrom(rank + 1);
+        }
+        return;
+      }
+    }
+    favourite = null;
+  }
+
+  private boolean isLate(Inlet inlet, long now) {
+    return inlet.isLate(now, kind == Follow.Source.ROW ? RELAY_PATIENCE : PATIENCE)
+        || inlet.mark().current() && inlet.mark().frontier() < listener.expectedFrontier();
+  }
+
+  void reopen(Inlet broken) {
+    int rank = Arrays.asList(inlets).indexOf(broken);
+    close(rank);
+    open(rank);
+    // A server that failed once no longer gets the benefit of the doubt while it is being asked.
+    retried[rank] = !broken.isHeard() || broken.silence(host.loop().now()) > PATIENCE;
+  }
+
+  private void open(int rank) {
+    retried[rank] = false;
+    inlets[rank] = new Inlet(host, this, listener, servers[rank], windowBytes);
+    streams.add(inlets[rank]);
+  }
+
+  private void closeFrom(int first) {
+    for (int rank = first; rank < inlets.length; rank++) {
+      close(rank);
+    }
+  }
+
+  private void close(int rank) {
+    if (inlets[rank] != null) {
+      streams.remove(inlets[rank]);
+      inlets[rank].close();
+      inlets[rank] = null;
+    }
+  }
+}

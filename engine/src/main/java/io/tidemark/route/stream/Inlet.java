@@ -1,0 +1,142 @@
+package io.tidemark.route.stream;
+
+import io.tidemark.host.Host;
+import io.tidemark.lane.Sections;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+
+/**
+ * The receiving end of a stream. It passes messages on only in an unbroken sequence, which is what
+ * makes a frontier proof that the events before it have arrived.
+ */
+final class Inlet {
+  private static final long CREDIT_PERIOD = 700 * Micros.MILLI;
+
+  /** A limit is worth a message of its own only once the stream is this close to it. */
+  private static final long NEAR_LIMIT = 1_500 * Micros.MILLI;
+
+  private final Host host;
+  private final Follower follower;
+  private final Follower.Listener listener;
+  private final int server;
+  private final long stream;
+  private final long windowBytes;
+
+  private int opening;
+  private long expected;
+  private long receivedBytes;
+  private Credit credit;
+  private long creditedAt;
+  private Mark mark = Mark.NOTHING_YET;
+
+  /** Our time less the sender's, for the quickest message so far. No clock is involved. */
+  private long quickest = Micros.NEVER;
+
+  private long heardAt;
+  private long freshAt;
+  private long soundAt;
+
+  Inlet(Host host, Follower follower, Follower.Listener listener, int server, long windowBytes) {
+    this.host = host;
+    this.follower = follower;
+    this.listener = listener;
+    this.server = server;
+    this.windowBytes = windowBytes;
+    stream = host.random().nextLong();
+    long openedAt = host.loop().now();
+    creditedAt = openedAt;
+    heardAt = freshAt = soundAt = openedAt + host.layout().cluster().roundTrip(host.self(), server);
+    credit = listener.credit(windowBytes);
+    Writer out = Streams.message(Streams.FOLLOW, stream);
+    listener.request().writeTo(out);
+    credit.writeTo(out);
+    host.network().send(server, out);
+  }
+
+  void receive(Reader in) {
+    int itsOpening = in.int32();
+    long number = in.varint();
+    long sentAt = in.varint() * Micros.MILLI;
+    Mark newer = Mark.read(in, host.layout().cluster().size());
+    if (number < expected) {
+      return;
+    }
+    if (number > expected
+        || number > 0 && itsOpening != opening
+        || number == 0 && !listener.starts(newer)) {
+      follower.reopen(this);
+      return;
+    }
+    opening = itsOpening;
+    expected++;
+    receivedBytes += in.remaining();
+    time(sentAt, newer, in.remaining() > 0);
+    mark = newer;
+    listener.take(newer, new Sections(in.array(), in.position(), in.remaining()));
+    if (credit.bytes() - receivedBytes < windowBytes / 2) {
+      grant();
+    }
+  }
+
+  private void time(long sentAt, Mark newer, boolean hasEvents) {
+    long now = host.loop().now();
+    // Creeps up a little, since two monotonic clocks do not run at quite the same speed.
+    quickest = Math.min(now - sentAt, quickest + Math.max(0, now - heardAt) / 1_000);
+    heardAt = now;
+    // A backlog queues on the way, which is no fault of the sender.
+    freshAt = hasEvents && !newer.current() ? now : sentAt + quickest;
+    if (!newer.stale()) {
+      soundAt = freshAt;
+    }
+  }
+
+  /** Sends credit if there is news worth a message, or the stream needs keeping alive. */
+  void grant() {
+    long now = host.loop().now();
+    Credit next =
+        listener.credit(listener.hasRoom() ? receivedBytes + windowBytes : credit.bytes());
+    if (now - creditedAt >= CREDIT_PERIOD
+        || next.bytes() - credit.bytes() >= windowBytes / 2
+        || next.limit() > credit.limit() && mark.frontier() > credit.limit() - NEAR_LIMIT
+        || next.strained() != credit.strained()) {
+      credit = next;
+      creditedAt = now;
+      Writer out = Streams.message(Streams.CREDIT, stream);
+      credit.writeTo(out);
+      host.network().send(server, out);
+    }
+  }
+
+  void close() {
+    host.network().send(server, Streams.message(Streams.CLOSE, stream));
+  }
+
+  void lost() {
+    follower.reopen(this);
+  }
+
+  boolean isLate(long now, long stalePatience) {
+    return now - freshAt > Follower.PATIENCE || now - soundAt > stalePatience;
+  }
+
+  boolean isHeard() {
+    return expected > 0;
+  }
+
+  long silence(long now) {
+    return now - heardAt;
+  }
+
+  Mark mark() {
+    return mark;
+  }
+
+  long stream() {
+    return stream;
+  }
+
+  int server() {
+    return server;
+  }
+}

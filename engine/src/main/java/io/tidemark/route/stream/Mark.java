@@ -1,0 +1,75 @@
+package io.tidemark.route.stream;
+
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.Arrays;
+
+/**
+ * Where a stream stands, once a message's events have been taken.
+ *
+ * @param frontier all events before this have been sent
+ * @param position from a lane: the last entry covered
+ * @param reach from a lane: the highest {@code earliest} up to that entry
+ * @param removedBefore events before this were asked for, but {@code keep} has removed some
+ * @param current the sender has no backlog for this stream
+ * @param stale the sender is not itself hearing from all that it depends on
+ * @param laggards from a relay: the lanes that are silent or far behind the clock
+ */
+public record Mark(
+    long frontier,
+    long position,
+    long reach,
+    long removedBefore,
+    boolean current,
+    boolean stale,
+    int[] laggards) {
+  public static final int[] NOBODY = {};
+
+  /** Says only that the sender is there. */
+  public static final Mark NOTHING_YET =
+      new Mark(Micros.BEGINNING, 0, Micros.BEGINNING, Micros.BEGINNING, false, false, NOBODY);
+
+  private static final int CURRENT = 1;
+  private static final int STALE = 2;
+  private static final int POSITIONED = 4;
+  private static final int REMOVED = 8;
+
+  void writeTo(Writer out) {
+    boolean removed = removedBefore != Micros.BEGINNING;
+    out.int8(
+            (current ? CURRENT : 0)
+                | (stale ? STALE : 0)
+                | (position > 0 ? POSITIONED : 0)
+                | (removed ? REMOVED : 0))
+        .int64(frontier);
+    if (position > 0) {
+      out.varint(position).zigzag(reach - frontier);
+    }
+    if (removed) {
+      out.int64(removedBefore);
+    }
+    out.varint(laggards.length);
+    for (int lane : laggards) {
+      out.varint(lane);
+    }
+  }
+
+  static Mark read(Reader in, int lanes) {
+    int flags = in.int8();
+    long frontier = in.int64();
+    long position = (flags & POSITIONED) != 0 ? in.varint() : 0;
+    long reach = (flags & POSITIONED) != 0 ? frontier + in.zigzag() : Micros.BEGINNING;
+    long removedBefore = (flags & REMOVED) != 0 ? in.int64() : Micros.BEGINNING;
+    int[] laggards = new int[in.count()];
+    Arrays.setAll(laggards, i -> in.below(lanes));
+    return new Mark(
+        frontier,
+        position,
+        reach,
+        removedBefore,
+        (flags & CURRENT) != 0,
+        (flags & STALE) != 0,
+        laggards);
+  }
+}

@@ -1,0 +1,128 @@
+package io.tidemark.route.stream;
+
+import io.tidemark.host.Host;
+import io.tidemark.host.Topic;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * All of a node's streams, in both directions: their messages, and the one timer that minds them.
+ */
+public final class Streams {
+  static final int FOLLOW = 0;
+  static final int FEED = 1;
+  static final int CREDIT = 2;
+  static final int CLOSE = 3;
+  static final int GONE = 4;
+
+  private static final long REVIEW_PERIOD = 50 * Micros.MILLI;
+
+  /** What a node does when it is asked for a stream. */
+  public interface Server {
+    /** Returns what will fill the outlet, or null if this node can't serve it now. */
+    Outlet.Filler serve(Follow request, Outlet outlet);
+  }
+
+  private final Host host;
+  private final Server server;
+  private final Long2ObjectMap<Inlet> inlets = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<Outlet> outlets = new Long2ObjectOpenHashMap<>();
+  private final Set<Follower> followers = new LinkedHashSet<>();
+  private long reviewedAt;
+  private boolean skipped;
+
+  public Streams(Host host, Server server) {
+    this.host = host;
+    this.server = server;
+    reviewedAt = host.loop().now();
+    host.loop().every(REVIEW_PERIOD, this::review);
+  }
+
+  /** Follows a source, with at most {@code windowBytes} on the way from each of its servers. */
+  public Follower follow(Follower.Listener listener, int[] servers, long windowBytes) {
+    Follower follower = new Follower(host, this, listener, servers, windowBytes);
+    followers.add(follower);
+    return follower;
+  }
+
+  public void receive(int from, Reader in) {
+    int type = in.below(GONE + 1);
+    long stream = in.int64();
+    if (type == FEED || type == GONE) {
+      Inlet inlet = inlets.get(stream);
+      if (inlet == null || inlet.server() != from) {
+        return;
+      }
+      if (type == FEED) {
+        inlet.receive(in);
+      } else if (inlet.isHeard()) {
+        inlet.lost();
+      }
+      return;
+    }
+    Outlet outlet = outlets.get(stream);
+    if (outlet == null && type == FOLLOW) {
+      open(from, stream, Follow.read(in, host.layout()), Credit.read(in));
+    } else if (outlet == null && type == CREDIT) {
+      host.network().send(from, message(GONE, stream));
+    } else if (outlet != null && type == CREDIT) {
+      outlet.take(Credit.read(in));
+    } else if (outlet != null && type == CLOSE) {
+      outlets.remove(stream).close();
+    }
+  }
+
+  private void open(int from, long stream, Follow request, Credit credit) {
+    Outlet outlet = new Outlet(host, from, stream, credit);
+    Outlet.Filler filler = server.serve(request, outlet);
+    if (filler != null) {
+      outlet.fillBy(filler);
+      outlets.put(stream, outlet);
+    }
+  }
+
+  private void review() {
+    long now = host.loop().now();
+    // If this node was the one that stood still, what waits in its sockets gets a turn first.
+    skipped = !skipped && now - reviewedAt > 3 * REVIEW_PERIOD;
+    reviewedAt = now;
+    for (Follower follower : followers) {
+      if (!skipped) {
+        follower.review(now);
+      }
+      follower.grant();
+    }
+    if (!skipped) {
+      closeAbandoned(now);
+    }
+  }
+
+  private void closeAbandoned(long now) {
+    List<Outlet> abandoned = new ArrayList<>();
+    outlets.values().removeIf(outlet -> outlet.isAbandoned(now) && abandoned.add(outlet));
+    abandoned.forEach(Outlet::close);
+  }
+
+  static Writer message(int type, long stream) {
+    return Topic.ROUTE.message().varint(type).int64(stream);
+  }
+
+  void add(Inlet inlet) {
+    inlets.put(inlet.stream(), inlet);
+  }
+
+  void remove(Inlet inlet) {
+    inlets.remove(inlet.stream());
+  }
+
+  void forget(Follower follower) {
+    followers.remove(follower);
+  }
+}

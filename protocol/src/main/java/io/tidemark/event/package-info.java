@@ -1,0 +1,2 @@
+/** Events, their format, and their receipts. */
+package io.tidemark.event;

@@ -1,0 +1,2 @@
+/** Totals and pairs, one by one and in blocks. */
+package io.tidemark.result;

@@ -1,0 +1,2 @@
+/** Stamps, durations, and the loop that protocol code runs on. */
+package io.tidemark.time;

@@ -1,0 +1,2 @@
+/** Bytes in and out. */
+package io.tidemark.wire;
