@@ -48,7 +48,7 @@ final class Pipeline {
     this.follower = follower;
     this.term = term;
     this.committed = committed;
-    sent = log.last() - 1;
+    sent = committed.getAsLong();
     sentAt = host.loop().now();
   }
 

@@ -179,7 +179,8 @@ final class RaftLane implements Lane {
   private void onPreVoted(int from, int term, boolean granted, int voterTerm) {
     if (!granted && voterTerm > log.term()) {
       library.node().toFollower(voterTerm);
-    } else {
+    } else if (term == log.term() + 1) {
+      // It would also count a late grant from an earlier term, and depose the leader just elected.
       library.node().handle(Messages.preVoted(id, from, term, granted));
     }
   }

@@ -1,0 +1,156 @@
+package io.tidemark.simulator.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Host;
+import io.tidemark.host.Topic;
+import io.tidemark.lane.Entry;
+import io.tidemark.lane.Lane;
+import io.tidemark.lane.Lanes;
+import io.tidemark.lane.store.Journal;
+import io.tidemark.lane.store.LaneStore;
+import io.tidemark.simulator.world.Program;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Reader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Lanes on real journals in a simulated world, and nothing above them. Whoever leads appends
+ * numbered entries, and every holder's committed entries are held against the first that anyone
+ * saw.
+ */
+final class LaneRig {
+  private static final long APPEND_PERIOD = 20 * Micros.MILLI;
+
+  final World world;
+
+  /** How long each confirmed append at a lane's home took. */
+  final List<Long> confirmTimes = new ArrayList<>();
+
+  private final BiFunction<Host, LaneStore, Lanes> replication;
+  private final Lanes[] lanes;
+  private final long[][] checked;
+  private final List<Map<Long, byte[]>> history = new ArrayList<>();
+  private final List<Set<Long>> confirmed = new ArrayList<>();
+  private long serial;
+
+  LaneRig(long seed, int nodes, int replicas, BiFunction<Host, LaneStore, Lanes> replication) {
+    this.replication = replication;
+    world =
+        new World(seed, Cluster.standard(nodes, Settings.of(Map.of("replicas", "" + replicas))));
+    lanes = new Lanes[nodes];
+    checked = new long[nodes][nodes];
+    for (int lane = 0; lane < nodes; lane++) {
+      history.add(new TreeMap<>());
+      confirmed.add(new HashSet<>());
+    }
+    world.boot(this::open);
+  }
+
+  Lane lane(int node, int lane) {
+    return lanes[node].get(lane);
+  }
+
+  int confirmed(int lane) {
+    return confirmed.get(lane).size();
+  }
+
+  boolean atRest() {
+    return IntStream.range(0, lanes.length)
+        .allMatch(
+            node ->
+                lane(node, node).leads() && lanes[node].all().stream().allMatch(Lane::caughtUp));
+  }
+
+  /**
+   * Every lane goes on under its home, and every holder has every entry that was ever confirmed.
+   */
+  void assertRecovers() {
+    assertThat(world.runUntil(this::atRest, 30 * Micros.SECOND))
+        .as("every lane is back home")
+        .isTrue();
+    for (int lane = 0; lane < lanes.length; lane++) {
+      assertComplete(lane);
+    }
+  }
+
+  private void assertComplete(int lane) {
+    Set<Long> expected = new HashSet<>(confirmed.get(lane));
+    long beyond = lane(lane, lane).committed() + 10;
+    BooleanSupplier spread =
+        () ->
+            Arrays.stream(world.layout().holders(lane))
+                .allMatch(node -> checked[node][lane] >= beyond);
+    assertThat(world.runUntil(spread, 10 * Micros.SECOND))
+        .as("lane %d goes on everywhere", lane)
+        .isTrue();
+    history.get(lane).values().forEach(bytes -> expected.remove(new Entry(bytes).frontier()));
+    assertThat(expected).as("confirmed entries that lane %d lost", lane).isEmpty();
+  }
+
+  private Program.Receiver open(Host host) throws IOException {
+    Lanes opened = replication.apply(host, Journal.open(host));
+    lanes[host.self()] = opened;
+    Arrays.fill(checked[host.self()], 0);
+    for (Lane lane : opened.all()) {
+      host.loop().every(APPEND_PERIOD, () -> append(host, lane));
+      host.loop().every(Lane.IDLE_PERIOD, () -> check(host.self(), lane));
+    }
+    return (from, message) -> {
+      Reader in = new Reader(message);
+      opened.receive(Topic.values()[in.int8()], from, in);
+    };
+  }
+
+  /** The frontier doubles as the entry's name. */
+  private void append(Host host, Lane lane) {
+    if (lane.leads()) {
+      long name = ++serial;
+      long start = world.now();
+      lane.append(
+          new Entry(Entry.header(name, name, 0).toBytes()),
+          committed -> {
+            if (committed) {
+              confirmed.get(lane.id()).add(name);
+              if (host.self() == lane.id()) {
+                confirmTimes.add(world.now() - start);
+              }
+            }
+          });
+    }
+  }
+
+  private void check(int node, Lane lane) {
+    long after = checked[node][lane.id()];
+    if (after >= lane.committed()) {
+      return;
+    }
+    lane.read(
+        after,
+        1 << 20,
+        entries -> {
+          long number = after;
+          for (Entry entry : entries) {
+            byte[] first = history.get(lane.id()).putIfAbsent(++number, entry.bytes());
+            if (first != null && !Arrays.equals(first, entry.bytes())) {
+              throw new AssertionError(
+                  "Node %d has another entry %d in lane %d.".formatted(node, number, lane.id()));
+            }
+          }
+          checked[node][lane.id()] = Math.max(checked[node][lane.id()], number);
+        });
+  }
+}
