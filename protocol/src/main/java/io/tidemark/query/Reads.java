@@ -64,6 +64,11 @@ public final class Reads {
     return layout;
   }
 
+  /** The owner that is asked first while all are well. */
+  public int nearestOwner(int partition) {
+    return owners(partition, node -> false).get(0);
+  }
+
   Asker asker() {
     return asker;
   }

@@ -1,0 +1,99 @@
+package io.tidemark.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/** How a {@link TidemarkClient} finds its cluster, and how it behaves. Read once, on connecting. */
+public final class ClientConfig {
+  final List<String> seeds;
+  String region;
+  String token;
+  SSLContext tls;
+  boolean simulateDistance;
+  int maxBytesInFlight = 64 << 20;
+  Duration linger = Duration.ofMillis(2);
+  Duration deadline = Duration.ofSeconds(25);
+
+  /** Takes the addresses of one or more nodes, such as {@code http://127.0.0.1:7400}. */
+  public ClientConfig(List<String> seeds) {
+    if (seeds.isEmpty()) {
+      throw new IllegalArgumentException("Give the address of at least one node.");
+    }
+    this.seeds = List.copyOf(seeds);
+  }
+
+  /** Where this client is. By default, in the region of the first seed that answers. */
+  public ClientConfig region(String name) {
+    region = name;
+    return this;
+  }
+
+  public ClientConfig token(String token) {
+    this.token = token;
+    return this;
+  }
+
+  /** For {@code https} addresses. By default, the JVM's own. */
+  public ClientConfig tls(SSLContext context) {
+    tls = context;
+    return this;
+  }
+
+  /** Trusts only the authorities in a PEM file, such as the cluster's own. */
+  public ClientConfig trust(Path certificates) throws IOException {
+    try (InputStream in = Files.newInputStream(certificates)) {
+      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+      trusted.load(null, null);
+      for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+        trusted.setCertificateEntry("authority-" + trusted.size(), each);
+      }
+      var managers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      managers.init(trusted);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, managers.getTrustManagers(), null);
+      return tls(context);
+    } catch (GeneralSecurityException e) {
+      throw new IOException(
+          certificates + " is not a PEM file of certificates: " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * For tests on one machine: delays traffic each way by half the round trip to a node's region.
+   */
+  public ClientConfig simulateDistance(boolean simulate) {
+    simulateDistance = simulate;
+    return this;
+  }
+
+  /** How much may be without a receipt before senders have to wait. 64 MiB by default. */
+  public ClientConfig maxBytesInFlight(int bytes) {
+    if (bytes < 1024) {
+      throw new IllegalArgumentException("maxBytesInFlight is " + bytes + "; give at least 1024.");
+    }
+    maxBytesInFlight = bytes;
+    return this;
+  }
+
+  /** How long an event waits for others to share its batch. 2 ms by default. */
+  public ClientConfig linger(Duration linger) {
+    this.linger = linger;
+    return this;
+  }
+
+  /** How long an event is resent. 25 s by default; nodes refuse it after their horizon anyway. */
+  public ClientConfig deadline(Duration deadline) {
+    this.deadline = deadline;
+    return this;
+  }
+}

@@ -1,0 +1,190 @@
+package io.tidemark.client;
+
+import io.tidemark.binary.Frame;
+import io.tidemark.binary.ReceiptCodec;
+import io.tidemark.event.EventCursor;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
+import io.tidemark.event.Refusal;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Sends one batch, and what is left of it again, until each of its events has an outcome. */
+final class Delivery {
+  private static final long PATIENCE = 500 * Micros.MILLI;
+  private static final long BETWEEN_TRIES = 100 * Micros.MILLI;
+
+  /**
+   * With more attempts open, the whole cluster is slow, and each further one waits twice as long.
+   */
+  private static final int EAGER_ATTEMPTS = 3;
+
+  private final Producer producer;
+  private final Loop loop;
+  private final byte[] run;
+  private final int count;
+  private final BatchListener listener;
+  private final long deadline;
+  private final List<Attempt> open = new ArrayList<>(2);
+  private Attempt newest;
+  private Cancellable timer = Cancellable.NOTHING;
+  private String trouble = "No receipt came in time.";
+  private boolean settled;
+
+  /** Made only if the first attempt does not settle everything. */
+  private Fates fates;
+
+  Delivery(Producer producer, byte[] run, int count, BatchListener listener) {
+    this.producer = producer;
+    this.loop = producer.loop();
+    this.run = run;
+    this.count = count;
+    this.listener = listener;
+    this.deadline = loop.now() + producer.deadlineMicros();
+  }
+
+  void start(int node) {
+    send(producer.steering().first(node), null);
+  }
+
+  private void send(Steering.Choice choice, int[] positions) {
+    newest = new Attempt(choice, positions);
+    open.add(newest);
+    producer
+        .connectionTo(choice.node())
+        .call(
+            Frame.SUBMIT, positions == null ? run : select(positions), ReceiptCodec::read, newest);
+    wakeIn(PATIENCE << Math.max(0, open.size() - EAGER_ATTEMPTS));
+  }
+
+  private byte[] select(int[] positions) {
+    EventWriter selected = new EventWriter(run.length / count * positions.length + 64);
+    EventCursor cursor = new EventCursor(run);
+    for (int position = 0; selected.count() < positions.length && cursor.next(); position++) {
+      if (position == positions[selected.count()]) {
+        selected.add(cursor);
+      }
+    }
+    return selected.toBytes();
+  }
+
+  private void wakeIn(long micros) {
+    timer.cancel();
+    timer = loop.schedule(Math.max(0, Math.min(micros, deadline - loop.now())), this::wake);
+  }
+
+  private void wake() {
+    if (open.contains(newest)) {
+      producer.steering().failed(newest.choice.node());
+    }
+    if (loop.now() >= deadline) {
+      open.forEach(attempt -> fates().record(attempt.positions, null));
+      settle(fates().outcome(trouble));
+    } else if (fates().wantsResend()) {
+      producer
+          .steering()
+          .next(
+              newest.choice,
+              node -> open.stream().anyMatch(attempt -> attempt.choice.node() == node))
+          .ifPresentOrElse(choice -> send(choice, fates.toResend()), () -> wakeIn(BETWEEN_TRIES));
+    } else {
+      wakeIn(Micros.NEVER);
+    }
+  }
+
+  /**
+   * {@code receipts} is null if there are none; {@code left} is whether the node may have read it.
+   */
+  private void onEnd(Attempt attempt, Receipts receipts, boolean left) {
+    open.remove(attempt);
+    boolean conclusive = receipts != null && isConclusive(receipts);
+    if (!conclusive) {
+      producer.steering().failed(attempt.choice.node());
+    } else if (loop.now() < attempt.sentAt + PATIENCE) {
+      producer.steering().succeeded(attempt.choice.node());
+    }
+    if (left) {
+      listener.onAttempt(attempt.choice.node(), attempt.positions, receipts);
+    }
+    if (settled) {
+      tellIfDone();
+    } else if (conclusive && fates == null) {
+      settle(receipts);
+    } else {
+      if (left) {
+        fates().record(attempt.positions, receipts);
+      }
+      review(attempt);
+    }
+  }
+
+  private void review(Attempt ended) {
+    if (fates().wantsResend()) {
+      if (ended == newest) {
+        wakeIn(newest.sentAt + BETWEEN_TRIES - loop.now());
+      }
+    } else if (open.isEmpty() || fates.isCertain()) {
+      settle(fates.outcome(trouble));
+    }
+  }
+
+  private void settle(Receipts outcome) {
+    settled = true;
+    timer.cancel();
+    producer.release(run.length);
+    listener.onSettled(outcome);
+    tellIfDone();
+  }
+
+  private void tellIfDone() {
+    if (open.isEmpty()) {
+      listener.onDone();
+    }
+  }
+
+  private boolean isConclusive(Receipts receipts) {
+    return (Fates.isConclusive(receipts.usual()) || receipts.exceptions().size() == count)
+        && receipts.exceptions().values().stream().allMatch(Fates::isConclusive);
+  }
+
+  private Fates fates() {
+    if (fates == null) {
+      fates = new Fates(count);
+    }
+    return fates;
+  }
+
+  private final class Attempt implements Call<Receipts> {
+    private final Steering.Choice choice;
+    private final int[] positions;
+    private final long sentAt = loop.now();
+
+    Attempt(Steering.Choice choice, int[] positions) {
+      this.choice = choice;
+      this.positions = positions;
+    }
+
+    @Override
+    public void onReply(Receipts receipts) {
+      onEnd(this, receipts, true);
+    }
+
+    @Override
+    public void onRejected(Frame.Problem problem, String detail) {
+      Refusal refusal =
+          problem == Frame.Problem.MALFORMED ? Refusal.MALFORMED : Refusal.UNAVAILABLE;
+      onReply(new Receipts(new Receipt.Refused(refusal, detail), Map.of()));
+    }
+
+    @Override
+    public void onLost(boolean mayHaveArrived, String why) {
+      trouble = why;
+      onEnd(this, null, mayHaveArrived);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package io.tidemark.client;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.util.Arrays;
+
+/** A socket's bytes, plain or through TLS. No call blocks. */
+interface Pipe {
+  /** Returns false once the other side has closed. */
+  boolean read(ByteBuffer into) throws IOException;
+
+  /** Takes what it can. Returns false if the socket is full, and must be waited for. */
+  boolean write(ByteBuffer[] buffers) throws IOException;
+
+  static boolean hasRemaining(ByteBuffer[] buffers) {
+    return Arrays.stream(buffers).anyMatch(ByteBuffer::hasRemaining);
+  }
+
+  record Plain(SocketChannel channel) implements Pipe {
+    @Override
+    public boolean read(ByteBuffer into) throws IOException {
+      return channel.read(into) >= 0;
+    }
+
+    @Override
+    public boolean write(ByteBuffer[] buffers) throws IOException {
+      channel.write(buffers);
+      return !hasRemaining(buffers);
+    }
+  }
+}

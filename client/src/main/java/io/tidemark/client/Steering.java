@@ -1,0 +1,83 @@
+package io.tidemark.client;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.query.Suspects;
+import io.tidemark.time.Loop;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
+
+/**
+ * Chooses the node for each try of a batch: the one wanted, another in the client's region, one in
+ * each other region from nearest to farthest, and round again. Failing nodes are passed over.
+ */
+final class Steering {
+  /** A node, and the step of the round at which it was found. */
+  record Choice(int node, int step) {}
+
+  private final Nodes nodes;
+  private final Suspects suspects;
+  private final int[][] regions;
+
+  Steering(Nodes nodes, Loop loop) {
+    Layout layout = nodes.layout();
+    this.nodes = nodes;
+    this.suspects = new Suspects(layout.cluster().size(), loop);
+    this.regions =
+        Arrays.stream(layout.cluster().regions().byDistanceFrom(nodes.region()))
+            .mapToObj(layout::nodesIn)
+            .filter(members -> members.length > 0)
+            .toArray(int[][]::new);
+  }
+
+  int anyNearNode() {
+    return regions[0][ThreadLocalRandom.current().nextInt(regions[0].length)];
+  }
+
+  Choice first(int wanted) {
+    return isFit(wanted)
+        ? new Choice(wanted, -1)
+        : next(new Choice(wanted, -1), node -> false).orElseThrow();
+  }
+
+  /** Empty if every node is {@code busy} with this batch already. */
+  Optional<Choice> next(Choice last, IntPredicate busy) {
+    return find(last, node -> node != last.node() && !busy.test(node) && isFit(node))
+        .or(() -> find(last, node -> !busy.test(node) && nodes.forSending(node).probe()))
+        .or(() -> find(last, busy.negate()));
+  }
+
+  void failed(int node) {
+    suspects.failed(node);
+  }
+
+  void succeeded(int node) {
+    suspects.succeeded(node);
+  }
+
+  private Optional<Choice> find(Choice last, IntPredicate acceptable) {
+    for (int step = last.step() + 1; step <= last.step() + regions.length; step++) {
+      int[] members = regions[step % regions.length];
+      int start = ThreadLocalRandom.current().nextInt(members.length);
+      for (int i = 0; i < members.length; i++) {
+        int node = members[(start + i) % members.length];
+        if (acceptable.test(node)) {
+          return Optional.of(new Choice(node, step));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean isFit(int node) {
+    if (!nodes.forSending(node).probe() || suspects.isResting(node)) {
+      return false;
+    }
+    if (suspects.contains(node)) {
+      // This batch is its trial. It rests again meanwhile, so that only one batch is put at risk.
+      suspects.failed(node);
+    }
+    return true;
+  }
+}

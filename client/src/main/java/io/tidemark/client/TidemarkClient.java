@@ -1,0 +1,256 @@
+package io.tidemark.client;
+
+import io.tidemark.binary.Frame;
+import io.tidemark.binary.ReceiptCodec;
+import io.tidemark.cluster.Layout;
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.event.Receipt;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Interest;
+import io.tidemark.query.Position;
+import io.tidemark.query.Query;
+import io.tidemark.query.Reads;
+import io.tidemark.query.Subscription;
+import io.tidemark.result.Grade;
+import io.tidemark.result.Result;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Sends events to a Tidemark cluster and reads its results, going round nodes that fail.
+ *
+ * <p>Any thread may use it. It has one thread of its own, which completes its futures and calls its
+ * listeners: they must not block.
+ */
+public final class TidemarkClient implements AutoCloseable {
+  private static final String CLOSED = "The client is closed.";
+
+  private final SelectorLoop loop;
+  private final Nodes nodes;
+  private final Producer producer;
+  private final int homeNode;
+  private final Batcher batcher;
+  private final Reads reads;
+  private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
+  private volatile boolean closed;
+
+  private TidemarkClient(SelectorLoop loop, ClientConfig config, Nodes.Introduction seed) {
+    this.loop = loop;
+    this.nodes = new Nodes(loop, config, seed);
+    this.producer = new Producer(loop, nodes, config);
+    this.homeNode = producer.steering().anyNearNode();
+    this.batcher = new Batcher(producer, homeNode, config.linger.toNanos() / 1000);
+    this.reads = new Reads(nodes.layout(), nodes.region(), new RemoteAsker(nodes), loop);
+  }
+
+  /** Learns the cluster from the first seed that answers. */
+  public static TidemarkClient connect(ClientConfig config) throws IOException {
+    SelectorLoop loop = SelectorLoop.start();
+    try {
+      return new TidemarkClient(loop, config, firstIntroduction(loop, config));
+    } catch (IOException | RuntimeException e) {
+      loop.stop();
+      throw e;
+    }
+  }
+
+  private static Nodes.Introduction firstIntroduction(SelectorLoop loop, ClientConfig config)
+      throws IOException {
+    List<String> failures = new ArrayList<>();
+    for (String seed : config.seeds) {
+      try {
+        return CompletableFuture.supplyAsync(
+                () -> Nodes.introduce(loop, config, seed), loop::execute)
+            .join()
+            .join();
+      } catch (CompletionException e) {
+        failures.add(e.getCause().getMessage());
+      }
+    }
+    throw new IOException("No Tidemark node let this client in. " + String.join(" ", failures));
+  }
+
+  public Layout layout() {
+    return nodes.layout();
+  }
+
+  /** The node in this client's region that {@link #send} tries first. */
+  public int homeNode() {
+    return homeNode;
+  }
+
+  /**
+   * Sends the event with others, and again to other nodes until it is saved, refused for good or
+   * out of time. It counts once however often it is sent. Blocks while too much is in flight.
+   */
+  public CompletableFuture<Receipt> send(Event event) {
+    require(nodes.rights().maySend(), "send");
+    return batcher.add(event);
+  }
+
+  /**
+   * Like {@link #send}, for a run that an {@link EventWriter} has written, with {@code sent} set.
+   * The caller must not change it afterwards.
+   *
+   * @return false, with nothing sent, if too much is in flight
+   */
+  public boolean trySend(int firstNode, byte[] run, int count, BatchListener listener) {
+    require(nodes.rights().maySend(), "send");
+    Objects.checkIndex(firstNode, layout().cluster().size());
+    if (count < 1 || run.length > producer.maxBatchBytes()) {
+      throw new IllegalArgumentException(
+          "The batch has %d events in %d bytes; it needs at least one, in at most %d bytes."
+              .formatted(count, run.length, producer.maxBatchBytes()));
+    }
+    boolean room = producer.tryReserve(run.length);
+    if (room) {
+      producer.deliver(firstNode, run, count, listener);
+    }
+    return room;
+  }
+
+  /**
+   * Keeps a node's frontier at {@code from}, for events with their own stamps. Empty if it does.
+   */
+  public CompletableFuture<Optional<Receipt.Refused>> hold(int node, String name, long from) {
+    return onLoop(
+        () ->
+            producer
+                .connectionTo(node)
+                .call(
+                    Frame.HOLD,
+                    new Writer().string(name).int64(from),
+                    reply ->
+                        Optional.ofNullable(
+                            reply.bool() ? ReceiptCodec.readRefused(reply) : null)));
+  }
+
+  /** Gives whether there was such a hold. */
+  public CompletableFuture<Boolean> liftHold(int node, String name) {
+    return onLoop(
+        () ->
+            producer.connectionTo(node).call(Frame.LIFT, new Writer().string(name), Reader::bool));
+  }
+
+  /** A key's result: final, or as it stands after {@code wait}. */
+  public CompletableFuture<Result> result(String key, long window, Duration wait) {
+    return ask(new Query.KeyResult(layout().partitionOf(key), key, window), wait)
+        .thenApply(answer -> expect(Answer.OneResult.class, answer).result());
+  }
+
+  /** A page of a key's pairs. {@code cursor} is null, or the {@code next} of the page before. */
+  public CompletableFuture<Answer.PairPage> pairs(
+      String key, long window, Grade grade, String cursor, int limit) {
+    return ask(
+            new Query.Pairs(layout().partitionOf(key), key, window, grade, null, cursor, limit),
+            Duration.ZERO)
+        .thenApply(answer -> expect(Answer.PairPage.class, answer));
+  }
+
+  /** The copy of an event that counts. {@code sent} may be null; it finds older events. */
+  public CompletableFuture<Optional<Answer.Found>> findEvent(
+      String key, Kind kind, String id, Long sent, Duration wait) {
+    return ask(new Query.FindEvent(layout().partitionOf(key), key, kind, id, sent), wait)
+        .thenApply(
+            answer ->
+                answer instanceof Answer.NotFound
+                    ? Optional.empty()
+                    : Optional.of(expect(Answer.Found.class, answer)));
+  }
+
+  /** Any query, answered as by {@link Reads#ask}. */
+  public CompletableFuture<Answer> ask(Query query, Duration wait) {
+    require(nodes.rights().mayRead(), "read");
+    return onLoop(
+        () -> {
+          CompletableFuture<Answer> answer = new CompletableFuture<>();
+          reads.ask(query, wait.toNanos() / 1000, answer::complete);
+          return answer;
+        });
+  }
+
+  /** Delivers each final from {@code from} on exactly once, whichever nodes fail meanwhile. */
+  public ResultStream subscribe(Interest interest, Position from, Subscription.Listener listener) {
+    require(nodes.rights().mayRead(), "read");
+    return new ResultStream(loop, () -> new Subscription(reads, interest, from, listener));
+  }
+
+  /** Connects ahead to this region's nodes, and to the nearest owner of each partition. */
+  public CompletableFuture<Void> warmUp() {
+    return onLoop(
+        () ->
+            CompletableFuture.allOf(
+                Stream.concat(
+                        Arrays.stream(layout().nodesIn(nodes.region())).mapToObj(nodes::forSending),
+                        IntStream.range(0, layout().partitions())
+                            .map(reads::nearestOwner)
+                            .mapToObj(nodes::forReading))
+                    .map(link -> link.connection().welcome().exceptionally(unreachable -> null))
+                    .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  /** Waits until all that was sent has settled, unless called on the client's own thread. */
+  @Override
+  public void close() {
+    closed = true;
+    batcher.flush();
+    if (loop.isCurrent()) {
+      new Thread(this::close, "tidemark-client-close").start();
+      return;
+    }
+    producer.drain();
+    loop.execute(
+        () -> {
+          nodes.close(CLOSED);
+          unfinished.forEach(future -> future.completeExceptionally(new TidemarkException(CLOSED)));
+          loop.stop();
+        });
+  }
+
+  private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> call) {
+    CompletableFuture<T> future =
+        CompletableFuture.supplyAsync(call, loop::execute).thenCompose(started -> started);
+    unfinished.add(future);
+    future.whenComplete((result, failure) -> unfinished.remove(future));
+    if (closed) {
+      future.completeExceptionally(new TidemarkException(CLOSED));
+    }
+    return future;
+  }
+
+  private void require(boolean allowed, String right) {
+    if (closed || !allowed) {
+      throw new TidemarkException(
+          closed ? CLOSED : "The token lacks the right to " + right + ". Use another.");
+    }
+  }
+
+  private static <T extends Answer> T expect(Class<T> type, Answer answer) {
+    if (answer instanceof Answer.Unavailable unavailable) {
+      throw new TidemarkException(unavailable.detail());
+    }
+    if (answer instanceof Answer.Invalid invalid) {
+      throw new TidemarkException(invalid.detail());
+    }
+    if (answer instanceof Answer.Removed removed) {
+      throw new TidemarkException(
+          "The cluster keeps only the windows from " + removed.oldestWindow() + " on.");
+    }
+    return type.cast(answer);
+  }
+}

@@ -1,0 +1,8 @@
+package io.tidemark.client;
+
+/** A call that could not be done. The message says why, and what to do. */
+public final class TidemarkException extends RuntimeException {
+  TidemarkException(String message) {
+    super(message);
+  }
+}

@@ -1,0 +1,2 @@
+/** The Java client. Start at {@link io.tidemark.client.TidemarkClient}. */
+package io.tidemark.client;

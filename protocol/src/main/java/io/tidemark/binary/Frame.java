@@ -1,0 +1,51 @@
+package io.tidemark.binary;
+
+import io.tidemark.wire.Writer;
+
+/**
+ * The frames of the binary protocol, which {@code docs/binary-protocol.md} describes. Each is its
+ * length, its type, the id of the call that it belongs to, and a body. The order is part of the
+ * format.
+ */
+public enum Frame {
+  ERROR,
+  HELLO,
+  WELCOME,
+  DESCRIBE,
+  DIRECTORY,
+  SUBMIT,
+  RECEIPTS,
+  ASK,
+  ANSWER,
+  CANCEL,
+  HOLD,
+  HELD,
+  LIFT,
+  LIFTED;
+
+  /** A client's first four bytes, high byte first. Neither HTTP nor TLS can start this way. */
+  public static final int MAGIC = 0xB754444D;
+
+  public static final int VERSION = 1;
+
+  /** The call id of the greeting, and of an error that ends the connection. */
+  public static final long CONNECTION = 0;
+
+  public static final int MAX_HELLO_BYTES = 4 << 10;
+  public static final int MAX_REQUEST_BYTES = 8 << 20;
+  public static final int MAX_REPLY_BYTES = 129 << 20;
+
+  /** Why a call got an {@link #ERROR}. The order is part of the format. */
+  public enum Problem {
+    MALFORMED,
+    TOO_LARGE,
+    UNSUPPORTED_VERSION,
+    FORBIDDEN
+  }
+
+  /** All that goes before a body of the given length. */
+  public byte[] header(long call, int bodyLength) {
+    byte[] rest = new Writer(12).int8(ordinal()).varint(call).toBytes();
+    return new Writer(4 + rest.length).int32(rest.length + bodyLength).raw(rest).array();
+  }
+}

@@ -1,0 +1,71 @@
+package io.tidemark.binary;
+
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
+import io.tidemark.event.Refusal;
+import io.tidemark.time.Stamp;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Receipts as bytes. */
+public final class ReceiptCodec {
+  private static final int SAVED = 0;
+  private static final int REFUSED = 1;
+  private static final int UNKNOWN = 2;
+
+  private ReceiptCodec() {}
+
+  public static Writer write(Writer out, Receipts receipts) {
+    write(out, receipts.usual());
+    return out.list(
+        receipts.exceptions().entrySet(),
+        (to, each) -> write(to.varint(each.getKey()), each.getValue()));
+  }
+
+  public static Receipts read(Reader in) {
+    Receipt usual = readOne(in);
+    Map<Integer, Receipt> exceptions = new HashMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      exceptions.put(in.natural(), readOne(in));
+    }
+    return new Receipts(usual, exceptions);
+  }
+
+  private static void write(Writer out, Receipt receipt) {
+    if (receipt instanceof Receipt.Saved saved) {
+      out.int8(SAVED).int64(saved.stamp().earliest()).varint(saved.stamp().uncertainty());
+    } else if (receipt instanceof Receipt.Refused refused) {
+      writeRefused(out.int8(REFUSED), refused);
+    } else {
+      out.int8(UNKNOWN).string(((Receipt.Unknown) receipt).detail());
+    }
+  }
+
+  private static Receipt readOne(Reader in) {
+    return switch (in.below(UNKNOWN + 1)) {
+      case SAVED -> new Receipt.Saved(readStamp(in));
+      case REFUSED -> readRefused(in);
+      default -> new Receipt.Unknown(in.string());
+    };
+  }
+
+  public static Writer writeRefused(Writer out, Receipt.Refused refused) {
+    return out.varint(refused.refusal().ordinal()).string(refused.detail());
+  }
+
+  public static Receipt.Refused readRefused(Reader in) {
+    return new Receipt.Refused(in.oneOf(Refusal.values()), in.string());
+  }
+
+  private static Stamp readStamp(Reader in) {
+    long earliest = in.int64();
+    long latest = earliest + in.varint();
+    if (latest < earliest) {
+      throw new MalformedException("A receipt's stamp runs backwards.");
+    }
+    return new Stamp(earliest, latest);
+  }
+}

@@ -1,0 +1,2 @@
+/** The frames of the binary protocol between clients and nodes. */
+package io.tidemark.binary;

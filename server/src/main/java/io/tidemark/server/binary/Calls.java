@@ -1,0 +1,169 @@
+package io.tidemark.server.binary;
+
+import io.tidemark.binary.Directory;
+import io.tidemark.binary.Frame;
+import io.tidemark.binary.ReceiptCodec;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.event.Receipt;
+import io.tidemark.query.Answer;
+import io.tidemark.query.AnswerCodec;
+import io.tidemark.query.Query;
+import io.tidemark.query.QueryCodec;
+import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.server.runtime.Right;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Serves one greeted client's calls, on the node's loop. */
+final class Calls {
+  private static final int MAX_OPEN_ASKS = 10_000;
+  private static final long LONGEST_WAIT = 60 * Micros.SECOND;
+
+  /** How long after its wait a forwarded ask is taken as lost. */
+  private static final long SILENCE = 10 * Micros.SECOND;
+
+  private final NodeContext node;
+  private final Peer client;
+  private final Set<Right> rights;
+  private final Map<Long, Cancellable> asks = new HashMap<>();
+
+  Calls(NodeContext node, Peer client, Set<Right> rights) {
+    this.node = node;
+    this.client = client;
+    this.rights = rights;
+  }
+
+  /** A bad call gets an error of its own, and harms no other. */
+  void serve(Frame type, long call, Reader body) {
+    Right needed =
+        switch (type) {
+          case SUBMIT, HOLD, LIFT -> Right.SEND;
+          case ASK -> Right.READ;
+          default -> null;
+        };
+    try {
+      if (needed != null && !rights.contains(needed)) {
+        client.sendError(
+            call,
+            Frame.Problem.FORBIDDEN,
+            "%s needs a token with the right to %s."
+                .formatted(type, needed.name().toLowerCase(Locale.ROOT)));
+      } else if (type == Frame.SUBMIT) {
+        submit(call, body);
+        return;
+      } else {
+        serveAtOnce(type, call, body);
+      }
+    } catch (MalformedException e) {
+      client.sendError(
+          call,
+          Frame.Problem.MALFORMED,
+          "The %s frame can't be read, and was ignored. %s".formatted(type, e.getMessage()));
+    }
+    client.finish(body.array());
+  }
+
+  private void serveAtOnce(Frame type, long call, Reader body) {
+    switch (type) {
+      case DESCRIBE -> client.send(Frame.DIRECTORY, call, directory().write(new Writer()));
+      case ASK -> ask(call, body.below(cluster().size()), body.varint(), QueryCodec.read(body));
+      case CANCEL -> withdraw(call);
+      case HOLD -> hold(call, body.string(), body.int64());
+      case LIFT ->
+          client.send(
+              Frame.LIFTED, call, new Writer().bool(node.service().liftHold(body.string())));
+      default -> throw new MalformedException("A client may not send it now.");
+    }
+  }
+
+  private void submit(long call, Reader body) {
+    node.service()
+        .submit(
+            body.array(),
+            body.position(),
+            body.remaining(),
+            receipts -> {
+              client.send(Frame.RECEIPTS, call, ReceiptCodec.write(new Writer(), receipts));
+              client.finish(body.array());
+            });
+  }
+
+  private void hold(long call, String name, long from) {
+    Receipt.Refused refused = node.service().hold(name, from);
+    Writer reply = new Writer().bool(refused != null);
+    client.send(
+        Frame.HELD, call, refused == null ? reply : ReceiptCodec.writeRefused(reply, refused));
+  }
+
+  private void ask(long call, int owner, long waitMicros, Query query) {
+    withdraw(call);
+    if (asks.size() >= MAX_OPEN_ASKS) {
+      answer(
+          call,
+          new Answer.Unavailable(
+              "This connection has "
+                  + MAX_OPEN_ASKS
+                  + " open asks, its limit. Wait for some answers."));
+      return;
+    }
+    long wait = Math.max(0, Math.min(waitMicros, LONGEST_WAIT));
+    Cancellable timeout =
+        node.host()
+            .loop()
+            .schedule(
+                wait + SILENCE,
+                () ->
+                    answer(
+                        call,
+                        new Answer.Unavailable(
+                            cluster().name(owner) + " did not answer. Ask another owner.")));
+    asks.put(call, timeout);
+    Cancellable asked =
+        node.service().asker().ask(owner, query, wait, answer -> answer(call, answer));
+    // Replaced rather than put, because the owner may have replied already.
+    asks.replace(
+        call,
+        () -> {
+          timeout.cancel();
+          asked.cancel();
+        });
+  }
+
+  private void answer(long call, Answer answer) {
+    withdraw(call);
+    Answer sent =
+        client.isFarBehind()
+            ? new Answer.Unavailable(
+                "The client is not reading its answers. Read them, and ask again.")
+            : answer;
+    client.send(
+        Frame.ANSWER, call, AnswerCodec.write(new Writer(AnswerCodec.capacityFor(sent)), sent));
+  }
+
+  private void withdraw(long call) {
+    Objects.requireNonNullElse(asks.remove(call), Cancellable.NOTHING).cancel();
+  }
+
+  void withdrawAll() {
+    List.copyOf(asks.keySet()).forEach(this::withdraw);
+  }
+
+  private Directory directory() {
+    return new Directory(
+        cluster(), IntStream.range(0, cluster().size()).mapToObj(node::clientAddress).toList());
+  }
+
+  private Cluster cluster() {
+    return node.host().layout().cluster();
+  }
+}
