@@ -35,6 +35,17 @@ final class Image {
     }
   }
 
+  /** Searches from the end, where a log has what was written last. */
+  boolean contains(byte[] wanted) {
+    for (int at = size - wanted.length; at >= 0; at--) {
+      if (bytes[at] == wanted[0]
+          && Arrays.equals(bytes, at, at + wanted.length, wanted, 0, wanted.length)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   Image copy() {
     Image copy = new Image();
     copy.write(0, bytes, 0, size);

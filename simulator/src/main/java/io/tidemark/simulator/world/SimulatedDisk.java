@@ -86,6 +86,16 @@ public final class SimulatedDisk implements Disk {
     return List.copyOf(files.keySet());
   }
 
+  /** Whether these bytes lie together somewhere that no crash can take them from. */
+  public boolean hasSynced(byte[] bytes) {
+    for (SimulatedFile file : files.descendingMap().values()) {
+      if (file.platter().contains(bytes)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public long usedBytes() {
     return files.values().stream().mapToLong(SimulatedFile::size).sum();
   }

@@ -1,0 +1,208 @@
+package io.tidemark.simulator.check;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Pair;
+import io.tidemark.result.PairCounts;
+import io.tidemark.result.Result;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
+import io.tidemark.result.Totals;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+import io.tidemark.simulator.world.World;
+
+/**
+ * Every answer that a client got. They are judged at the end of the run, against the whole of the
+ * logs: a final that any later event would have changed is wrong.
+ */
+public final class AnswerBook {
+  private record Heard(long time, Object what, Runnable check) {}
+
+  private final World world;
+  private final Layout layout;
+  private final Ledger ledger;
+  private final List<Heard> heard = new ArrayList<>();
+  private final Map<String, Long> digests = new HashMap<>();
+  private final Map<Long, List<Pair>> pairsByDigest = new HashMap<>();
+  private Oracle oracle;
+  private long heardAt;
+
+  public AnswerBook(World world, Ledger ledger) {
+    this.world = world;
+    this.layout = world.layout();
+    this.ledger = ledger;
+  }
+
+  public void heard(int owner, Query query, Answer answer) {
+    note(List.of(query, "from node", owner), () -> judge(query, answer));
+  }
+
+  /** All the pages of one listing, each of which was final. */
+  public void listed(Query.Pairs query, List<Pair> pairs) {
+    note(query, () -> judgeListing(query, pairs));
+  }
+
+  /** An answer from an owner that had already called the event's whole neighbourhood final. */
+  public void searched(Query.FindEvent query, Answer answer) {
+    note(query, () -> require(answer instanceof Answer.Found f && f.isFinal(), answer, "a final"));
+  }
+
+  /** All that a subscriber was given of one partition's windows in a range. */
+  public void followed(Query.Finals query, List<ResultBlock> blocks, long end) {
+    note(query, () -> requireComplete(Promise.GAPLESS_SUBSCRIPTIONS, query, blocks, end));
+  }
+
+  public int size() {
+    return heard.size();
+  }
+
+  public void compareWith(Oracle oracle) {
+    this.oracle = oracle;
+    for (Heard one : heard) {
+      heardAt = one.time;
+      try {
+        one.check.run();
+      } catch (Violation violation) {
+        violation.addSuppressed(
+            new AssertionError("heard at %d us: %s".formatted(one.time - World.EPOCH, one.what)));
+        throw violation;
+      }
+    }
+  }
+
+  private void note(Object what, Runnable check) {
+    heard.add(new Heard(world.now(), what, check));
+  }
+
+  private void judge(Query query, Answer answer) {
+    if (answer instanceof Answer.Blocks blocks) {
+      blocks.blocks().forEach(block -> block.toList().forEach(r -> judge(r, block.hasPairs())));
+      judgeCoverage(query, blocks);
+    } else if (answer instanceof Answer.Changes changes) {
+      changes.blocks().forEach(block -> block.toList().forEach(r -> judge(r, block.hasPairs())));
+    } else if (answer instanceof Answer.OneResult one) {
+      judge(one.result(), true);
+    } else if (answer instanceof Answer.Found found && found.isFinal()) {
+      judge(found);
+    } else if (answer instanceof Answer.Events events) {
+      int filed = oracle.copiesFiled(((Query.Events) query).key(), ((Query.Events) query).window());
+      require(events.events().size() <= filed, events, "at most " + filed + " events");
+    } else if (answer instanceof Answer.Removed removed) {
+      long keep = layout.settings().keep();
+      require(keep > 0, removed, "nothing removed");
+      requireClosed(removed.oldestWindow() - layout.settings().window());
+    }
+    require(!(answer instanceof Answer.Invalid), answer, "an answer");
+  }
+
+  private void judgeCoverage(Query query, Answer.Blocks answer) {
+    if (query instanceof Query.Finals finals) {
+      requireComplete(Promise.RIGHT_ANSWERS, finals, answer.blocks(), answer.next());
+    } else if (query instanceof Query.Window window) {
+      require(answer.blocks().size() == 1, answer, "one block");
+      Stage stage = answer.blocks().get(0).stage();
+      if (stage != Stage.PROVISIONAL) {
+        requireComplete(
+            Promise.RIGHT_ANSWERS,
+            new Query.Finals(window.partition(), window.window(), stage, KeyFilter.ALL),
+            answer.blocks(),
+            window.window() + layout.settings().window());
+      }
+    }
+  }
+
+  /** Requires one result, at the stage asked for, for each key and window that has any. */
+  private void requireComplete(
+      Promise promise, Query.Finals query, List<ResultBlock> blocks, long end) {
+    if (end > query.from()) {
+      requireClosed(end);
+    }
+    List<String> got = new ArrayList<>();
+    for (ResultBlock block : blocks) {
+      require(block.stage().compareTo(query.stage()) >= 0, block, query.stage());
+      block.toList().stream().map(r -> r.window() + " " + r.key()).sorted().forEach(got::add);
+    }
+    List<String> expected = new ArrayList<>();
+    oracle
+        .keysByWindow(query.from(), end)
+        .forEach(
+            (window, keys) ->
+                keys.stream()
+                    .filter(key -> isWanted(query, key))
+                    .forEach(key -> expected.add(window + " " + key)));
+    promise.require(got.equals(expected), "got results for %s instead of %s", got, expected);
+  }
+
+  private boolean isWanted(Query.Finals query, String key) {
+    return layout.partitionOf(key) == query.partition()
+        && query.keys().accepts(key.getBytes(StandardCharsets.US_ASCII), 0, key.length());
+  }
+
+  private void judge(Result result, boolean hasPairs) {
+    if (result.stage() == Stage.PROVISIONAL) {
+      int filed = oracle.copiesFiled(result.key(), result.window());
+      long seen = result.totals().count() + result.totals().signals();
+      require(seen <= filed, result, "at most " + filed + " events");
+      return;
+    }
+    requireClosed(result.window() + layout.settings().window());
+    Totals totals = oracle.totals(result.key(), result.window());
+    require(result.totals().equals(totals), result, totals);
+    if (result.stage() == Stage.FINAL) {
+      require(hasPairs, result, "its pairs");
+      List<Pair> pairs = oracle.pairs(result.key(), result.window());
+      long digest =
+          digests.computeIfAbsent(
+              result.window() + " " + result.key(), unused -> result.pairs().digest());
+      PairCounts counts = Oracle.tally(pairs, digest);
+      require(result.pairs().equals(counts), result, counts);
+      require(
+          pairsByDigest.computeIfAbsent(digest, unused -> pairs).equals(pairs),
+          result,
+          "a digest that no other list of pairs has");
+    }
+  }
+
+  private void judge(Answer.Found found) {
+    Event event = found.event();
+    List<Event> counted = oracle.counted(Oracle.Identity.of(event));
+    require(counted.contains(event), found, counted);
+    if (event.kind() == Kind.AUTHORIZATION) {
+      requireClosed(event.stamp().latest() + layout.settings().within() + 1);
+      PairCounts counts = Oracle.tally(oracle.pairsOf(event), found.pairs().digest());
+      require(found.pairs().equals(counts), found, counts);
+    }
+  }
+
+  private void judgeListing(Query.Pairs query, List<Pair> pairs) {
+    List<Pair> expected =
+        oracle.pairs(query.key(), query.window()).stream()
+            .filter(pair -> pair.grade().compareTo(query.grade()) <= 0)
+            .filter(
+                pair ->
+                    query.authorization() == null
+                        || query.authorization().equals(pair.authorization()))
+            .toList();
+    require(pairs.equals(expected), pairs, expected);
+  }
+
+  private void requireClosed(long time) {
+    Promise.NOT_EARLY.require(
+        ledger.closedAt(time) <= heardAt,
+        "all before %d was called final before every lane's frontier had reached it",
+        time);
+  }
+
+  private static void require(boolean right, Object got, Object expected) {
+    Promise.RIGHT_ANSWERS.require(right, "got %s instead of %s", got, expected);
+  }
+}

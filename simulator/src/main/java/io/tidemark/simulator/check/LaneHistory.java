@@ -1,0 +1,94 @@
+package io.tidemark.simulator.check;
+
+import io.tidemark.event.Event;
+import io.tidemark.event.EventCursor;
+import io.tidemark.lane.Entry;
+import io.tidemark.lane.Sections;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** One lane's committed entries, as the first holder to commit each of them had it. */
+final class LaneHistory {
+  private final int lane;
+  private final List<Entry> entries = new ArrayList<>();
+  private final LongArrayList committedAt = new LongArrayList();
+  private final List<Event> events = new ArrayList<>();
+  private long frontier = Micros.BEGINNING;
+  private long reach = Micros.BEGINNING;
+
+  LaneHistory(int lane) {
+    this.lane = lane;
+  }
+
+  /** The entries that have been read, which may be a few less than have been committed. */
+  int size() {
+    return entries.size();
+  }
+
+  List<Event> events() {
+    return events;
+  }
+
+  long frontier() {
+    return frontier;
+  }
+
+  void committed(long number, long now) {
+    while (committedAt.size() < number) {
+      committedAt.add(now);
+    }
+  }
+
+  /** Takes the next entry, or another holder's copy of an earlier one. True if it is the next. */
+  boolean read(int holder, long number, Entry entry) {
+    if (number > entries.size()) {
+      add(entry);
+      return true;
+    }
+    Promise.LOGS_AGREE.require(
+        Arrays.equals(entries.get((int) number - 1).bytes(), entry.bytes()),
+        "node %d has a different entry %d of lane %d",
+        holder,
+        number,
+        lane);
+    return false;
+  }
+
+  /** When a frontier of at least {@code time} was first committed, or {@code NEVER}. */
+  long passedAt(long time) {
+    int low = 0;
+    int high = entries.size();
+    while (low < high) {
+      int middle = (low + high) / 2;
+      if (entries.get(middle).frontier() >= time) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low < entries.size() ? committedAt.getLong(low) : Micros.NEVER;
+  }
+
+  private void add(Entry entry) {
+    entries.add(new Entry(entry.bytes().clone()));
+    for (Sections sections = entry.sections(); sections.next(); ) {
+      for (EventCursor cursor = sections.events(); cursor.next(); ) {
+        Event event = cursor.toEvent();
+        Promise.FRONTIER_KEPT.require(
+            cursor.earliest() >= frontier, "lane %d saved %s behind %d", lane, event, frontier);
+        reach = Math.max(reach, cursor.earliest());
+        events.add(event);
+      }
+    }
+    Promise.FRONTIER_KEPT.require(
+        entry.frontier() >= frontier && entry.reach() >= reach,
+        "entry %d of lane %d lowers its frontier or reach",
+        entries.size(),
+        lane);
+    frontier = entry.frontier();
+  }
+}

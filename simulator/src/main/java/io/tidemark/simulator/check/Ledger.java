@@ -1,0 +1,181 @@
+package io.tidemark.simulator.check;
+
+import io.tidemark.event.Event;
+import io.tidemark.host.Host;
+import io.tidemark.lane.Entry;
+import io.tidemark.lane.Lane;
+import io.tidemark.lane.Lanes;
+import io.tidemark.time.Micros;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+
+import io.tidemark.simulator.world.World;
+
+/** Watches every holder of every lane, and keeps the one history that they must all agree on. */
+public final class Ledger {
+  private static final int READ_BYTES = 1 << 16;
+  private static final long READ_AGAIN = 200 * Micros.MILLI;
+
+  /** Peers can't see a lie that is smaller than the delay of their messages. */
+  private static final long UNSEEN_LIE = 10 * Micros.SECOND;
+
+  private final World world;
+  private final Excuses excuses;
+  private final List<LaneHistory> histories;
+  private final Map<Long, Long> closedAt = new HashMap<>();
+
+  public Ledger(World world, Excuses excuses) {
+    this.world = world;
+    this.excuses = excuses;
+    histories = IntStream.range(0, world.machines().size()).mapToObj(LaneHistory::new).toList();
+  }
+
+  /** Follows what a node that has just started commits from now on. */
+  public void watch(Host host, Lanes lanes) {
+    for (Lane lane : lanes.all()) {
+      Follower follower =
+          new Follower(host, lane, Math.min(lane.committed(), histories.get(lane.id()).size()));
+      lane.onCommit(follower::follow);
+      follower.follow();
+    }
+  }
+
+  /** Reads a node's copies from end to end, and calls back if it lives to show all of them. */
+  public void inspect(Host host, Lanes lanes, Runnable whole) {
+    int[] left = {lanes.all().size()};
+    for (Lane lane : lanes.all()) {
+      Runnable done =
+          () -> {
+            if (--left[0] == 0) {
+              whole.run();
+            }
+          };
+      inspect(host, lane, 0, histories.get(lane.id()).size(), done);
+    }
+  }
+
+  private void inspect(Host host, Lane lane, long checked, long goal, Runnable done) {
+    long after = Math.max(checked, removed(lane));
+    if (after >= goal) {
+      done.run();
+      return;
+    }
+    read(
+        host,
+        lane,
+        after,
+        reached ->
+            host.loop()
+                .schedule(
+                    reached == after ? READ_AGAIN : 0,
+                    () -> inspect(host, lane, reached, goal, done)));
+  }
+
+  /** Requires these bytes to be synced on most of the lane's holders. */
+  void requireSynced(int lane, byte[] bytes, Object what) {
+    int[] holders = world.layout().holders(lane);
+    int missing = holders.length / 2 + 1;
+    for (int i = 0; i < holders.length && missing > 0; i++) {
+      if (excuses.isDamaged(holders[i]) || world.machine(holders[i]).disk().hasSynced(bytes)) {
+        missing--;
+      }
+    }
+    Promise.SAVED_IS_SYNCED.require(
+        missing == 0, "%s of lane %d is not synced on a majority", what, lane);
+  }
+
+  public List<Event> events(int lane) {
+    return histories.get(lane).events();
+  }
+
+  public List<Event> events() {
+    return histories.stream().flatMap(history -> history.events().stream()).toList();
+  }
+
+  /** The lowest committed frontier of any lane. */
+  public long frontier() {
+    return histories.stream().mapToLong(LaneHistory::frontier).min().orElseThrow();
+  }
+
+  /** When the last lane committed a frontier of at least {@code time}. For the end of a run. */
+  long closedAt(long time) {
+    return closedAt.computeIfAbsent(
+        time, unused -> histories.stream().mapToLong(h -> h.passedAt(time)).max().orElseThrow());
+  }
+
+  private long removed(Lane lane) {
+    return world.layout().settings().keep() == 0 ? 0 : lane.seek(Micros.BEGINNING).after();
+  }
+
+  private void read(Host host, Lane lane, long after, LongConsumer reached) {
+    if (after >= lane.committed()) {
+      reached.accept(after);
+      return;
+    }
+    lane.read(
+        after,
+        READ_BYTES,
+        entries -> {
+          LaneHistory history = histories.get(lane.id());
+          history.committed(lane.committed(), world.now());
+          long number = after;
+          for (Entry entry : entries) {
+            if (history.read(host.self(), ++number, entry)) {
+              requireSynced(lane.id(), entry.bytes(), "entry " + number);
+              requireTimely(lane.id(), entry);
+            }
+          }
+          reached.accept(number);
+        });
+  }
+
+  private void requireTimely(int lane, Entry entry) {
+    long allowed =
+        switch (excuses.liars()) {
+          case NONE -> 0;
+          case MINORITY -> UNSEEN_LIE;
+          case MAJORITY -> Micros.NEVER;
+        };
+    long ahead = entry.frontier() - world.now();
+    Promise.NOT_EARLY.require(
+        ahead <= allowed, "the frontier of lane %d is %d us ahead of true time", lane, ahead);
+  }
+
+  /** Reads one holder's entries as it commits them. */
+  private final class Follower {
+    private final Host host;
+    private final Lane lane;
+    private final LaneHistory history;
+    private long after;
+    private boolean reading;
+
+    Follower(Host host, Lane lane, long after) {
+      this.host = host;
+      this.lane = lane;
+      this.after = after;
+      history = histories.get(lane.id());
+    }
+
+    void follow() {
+      history.committed(lane.committed(), world.now());
+      if (!reading && after < lane.committed()) {
+        reading = true;
+        read(host, lane, after, this::reached);
+      }
+    }
+
+    private void reached(long number) {
+      reading = false;
+      if (number > after) {
+        after = number;
+        follow();
+      } else {
+        // Damaged or removed here. Another holder has shown it, or will.
+        after = Math.max(after, Math.min(lane.committed(), history.size()));
+      }
+    }
+  }
+}

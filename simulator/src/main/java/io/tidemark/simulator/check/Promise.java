@@ -1,0 +1,39 @@
+package io.tidemark.simulator.check;
+
+
+/** What the simulation holds the cluster to. */
+public enum Promise {
+  /** When a receipt says saved, or an entry is called committed, a majority has synced it. */
+  SAVED_IS_SYNCED,
+  /** A committed entry is the same on every holder, for ever. */
+  LOGS_AGREE,
+  /** The logs hold every saved copy, no refused copy, and nothing that was never sent. */
+  RECEIPTS_MATCH_LOGS,
+  /** Each copy is saved or refused by the contract's rules. */
+  FAIR_JUDGEMENT,
+  /** An honest clock's stamp holds the true time of arrival. */
+  TRUE_STAMPS,
+  /** A frontier never falls, and no event is saved behind it. */
+  FRONTIER_KEPT,
+  /** An event with {@code sent}, or with its own stamp, counts at most once. */
+  COUNTED_ONCE,
+  /** Nothing is final until every lane's frontier has passed it, nor before its time. */
+  NOT_EARLY,
+  /** Every answer is the one that the logs give. */
+  RIGHT_ANSWERS,
+  /** A subscriber misses no final and gets none twice. */
+  GAPLESS_SUBSCRIPTIONS,
+  /** A fault that the cluster can tolerate holds finals for 2 s at most. */
+  FINALS_GO_ON,
+  /** A node halts only when its disk fails. */
+  NO_HALTS,
+  /** Once all is healed, every node serves again and finals catch up. */
+  RECOVERY;
+
+  /** The arguments are formatted only if the promise is broken. */
+  public void require(boolean kept, String format, Object... arguments) {
+    if (!kept) {
+      throw new Violation(this, format.formatted(arguments), null);
+    }
+  }
+}
