@@ -12,13 +12,12 @@ import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
+import io.tidemark.simulator.world.World;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-
-import io.tidemark.simulator.world.World;
 
 /**
  * Every answer that a client got. They are judged at the end of the run, against the whole of the

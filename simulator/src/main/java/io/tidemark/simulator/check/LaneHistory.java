@@ -5,11 +5,10 @@ import io.tidemark.event.EventCursor;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Sections;
 import io.tidemark.time.Micros;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** One lane's committed entries, as the first holder to commit each of them had it. */
 final class LaneHistory {

@@ -5,14 +5,13 @@ import io.tidemark.host.Host;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
+import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
-
-import io.tidemark.simulator.world.World;
 
 /** Watches every holder of every lane, and keeps the one history that they must all agree on. */
 public final class Ledger {

@@ -1,6 +1,5 @@
 package io.tidemark.simulator.check;
 
-
 /** What the simulation holds the cluster to. */
 public enum Promise {
   /** When a receipt says saved, or an entry is called committed, a majority has synced it. */

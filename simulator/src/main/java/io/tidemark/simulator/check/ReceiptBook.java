@@ -6,19 +6,18 @@ import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
+import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.LinkedHashSet;
 import java.util.function.Consumer;
-
-import io.tidemark.simulator.world.World;
 
 /** Every copy that reached a node, and what the node said of it. */
 public final class ReceiptBook {
@@ -138,8 +137,7 @@ public final class ReceiptBook {
       case PAST_HORIZON -> world.now() - Math.min(earliest, sent) > horizon;
       case FRONTIER_PASSED ->
           event.stamp() != null && (earliest < world.now() || doubt == Micros.NEVER);
-      case IN_THE_FUTURE ->
-          earliest > arrival || sent - Math.min(earliest, arrival) > horizon;
+      case IN_THE_FUTURE -> earliest > arrival || sent - Math.min(earliest, arrival) > horizon;
       case CLOCK_UNTRUSTED, OVERLOADED, DISK_FULL, UNAVAILABLE -> true;
     };
   }

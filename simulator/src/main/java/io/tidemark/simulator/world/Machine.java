@@ -1,9 +1,8 @@
 package io.tidemark.simulator.world;
 
-import io.tidemark.host.ClockSource;
+import io.tidemark.clock.SimulatedClock;
 import io.tidemark.host.Host;
 import io.tidemark.time.Micros;
-import io.tidemark.time.Stamp;
 import java.util.SplittableRandom;
 
 /** One node's hardware. Its disk and clock outlive the processes that run on it. */
@@ -14,7 +13,7 @@ public final class Machine {
   final SplittableRandom random;
   private final int node;
   private final SimulatedDisk disk;
-  private ClockSource clock;
+  private SimulatedClock clock;
   private Program program;
   private Incarnation incarnation;
   private long memoryBudget = 64L << 20;
@@ -37,13 +36,13 @@ public final class Machine {
   }
 
   /** At first it is honest, and within 100 ms of true time. */
-  public ClockSource clock() {
+  public SimulatedClock clock() {
     return clock;
   }
 
   /** Fits another honest clock, whose offset wanders no further than its bound. */
   public void setClock(long offset, long bound, int driftPpm) {
-    clock = () -> new Stamp(world.now() + offset - bound, world.now() + offset + bound);
+    clock = new SimulatedClock(world::now, offset, bound, driftPpm, bound);
   }
 
   public void setMemoryBudget(long bytes) {
