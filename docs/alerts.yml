@@ -1,0 +1,80 @@
+# Prometheus alert rules. Scrape /metrics on every node, in a job named "tidemark".
+groups:
+  - name: tidemark
+    rules:
+      - alert: TidemarkOwnersDisagree
+        expr: tidemark_digest_mismatches_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} and another owner computed different finals."
+          description: This must never happen. Keep the data folders, and run `tidemark audit`.
+
+      - alert: TidemarkFinalsStalled
+        expr: min(tidemark_frontier_lag_seconds) > 5
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No window has become final for {{ $value | humanizeDuration }}."
+          description: "`tidemark status` names who is being waited for. If you set `grace`, add it to this limit."
+
+      - alert: TidemarkFinalsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(tidemark_time_to_final_seconds_bucket[10m]))) > 2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "One window in a hundred takes over {{ $value | humanizeDuration }} to be final."
+          description: Look for a wide clock, a slow disk or a node that is short of CPU.
+
+      - alert: TidemarkNodeDown
+        expr: up{job="tidemark"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          description: Its replicas stand in for it. Losing a second holder of its lane would stall finals.
+
+      - alert: TidemarkNodeNotReady
+        expr: tidemark_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready."
+          description: Its /readyz says why.
+
+      - alert: TidemarkClockUntrusted
+        expr: tidemark_clock_trusted == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is wrong or too wide, so it refuses events."
+          description: Check `chronyc tracking` there. The node serves again once its clock is good.
+
+      - alert: TidemarkDiskFull
+        expr: increase(tidemark_events_refused_total{code="disk-full"}[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses events because its disk is full."
+          description: Add space, or shorten `keep`.
+
+      - alert: TidemarkOverloaded
+        expr: rate(tidemark_events_refused_total{code="overloaded"}[5m]) > 0.01 * ignoring (code) rate(tidemark_events_saved_total[5m])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} turns away over 1% of its events."
+          description: Spread producers over more nodes, or give it a faster disk.
+
+      - alert: TidemarkEventsLate
+        expr: sum(rate(tidemark_events_refused_total{code=~"past-horizon|frontier-passed"}[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Producers send events too late to be counted.
+          description: A producer that brings its own stamps needs a hold, or the cluster needs `grace`.
+
+      - alert: TidemarkDiskDamaged
+        expr: increase(tidemark_entries_repaired_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} had damaged log entries, and fetched them from a replica."
+          description: Nothing was lost, but the disk may be failing.

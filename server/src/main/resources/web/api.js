@@ -1,0 +1,34 @@
+// Calls to the node that served this page, and to nothing else.
+
+const PATIENCE_MS = 15000;
+
+export function useToken(token) {
+  sessionStorage.setItem("token", token.trim());
+}
+
+// Throws an Error with the problem's detail, and its HTTP status if there was one.
+async function call(path, options = {}) {
+  const token = sessionStorage.getItem("token");
+  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  const signal = AbortSignal.timeout(PATIENCE_MS);
+  const response = await fetch(path, { ...options, headers, signal }).catch(() => {
+    throw new Error("This node does not answer. Every other node serves the same page.");
+  });
+  if (!response.ok) {
+    throw Object.assign(new Error((await response.json()).detail), { status: response.status });
+  }
+  return response;
+}
+
+export async function get(path) {
+  return (await call(path)).json();
+}
+
+export async function getLines(path) {
+  const text = await (await call(path)).text();
+  return text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
+}
+
+export function post(path, body) {
+  return call(path, { method: "POST", body: JSON.stringify(body) });
+}

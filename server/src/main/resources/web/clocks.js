@@ -1,0 +1,83 @@
+// Every node's clock as an interval about the true time, a column to a region.
+import { byId, duration, html, offset, say, some, svg } from "./dom.js";
+
+const MOST_LABELLED = 8;
+const COLUMN_HEIGHT = 270;
+const SCALE_STEP = 50_000;
+
+export function showClocks(nodes) {
+  const regions = [...new Set(nodes.map((node) => node.region))].map((name) => ({
+    name,
+    nodes: nodes.filter((node) => node.region === name),
+  }));
+  const rows = Math.max(...regions.map((region) => region.nodes.length));
+  // Only trusted clocks set the scale, or one that is an hour out would flatten the rest.
+  const ends = nodes
+    .filter((node) => node.clock?.trusted)
+    .flatMap((node) => [-node.clock.earliest, node.clock.latest]);
+  const reach = Math.ceil(Math.max(SCALE_STEP, ...ends) / SCALE_STEP) * SCALE_STEP;
+  byId("clocks").replaceChildren(...regions.map((region) => drawRegion(region, rows, reach)));
+  const troubled = nodes.filter((node) => toneOf(node) !== "good");
+  say("clocks-note", some(troubled.map(describe), 6));
+}
+
+function drawRegion({ name, nodes }, rows, reach) {
+  const labelled = rows <= MOST_LABELLED;
+  const pitch = labelled ? 28 : Math.max(3, Math.min(12, Math.floor(COLUMN_HEIGHT / rows)));
+  const bottom = rows * pitch + 4;
+  const label = (x, anchor, text) => svg("text", { x, y: bottom + 13, "text-anchor": anchor }, text);
+  const well = nodes.filter((node) => toneOf(node) === "good").length;
+  return html(
+    "div",
+    {},
+    html("h3", {}, name, html("span", { class: "quiet" }, `${well} of ${nodes.length} well`)),
+    svg(
+      "svg",
+      { height: bottom + 16, role: "img", "aria-label": `Clocks in ${name}` },
+      ...nodes.map((node, row) => drawClock(node, row * pitch, pitch, labelled, reach)),
+      svg("line", { class: "truth", x1: "50%", x2: "50%", y1: 0, y2: bottom }),
+      svg("line", { class: "axis", x1: 0, x2: "100%", y1: bottom, y2: bottom }),
+      label(0, "start", `−${duration(reach)}`),
+      label("50%", "middle", "true"),
+      label("100%", "end", `+${duration(reach)}`),
+    ),
+  );
+}
+
+// A clock that is off the scale is a stub at the edge on its side.
+function drawClock(node, top, pitch, labelled, reach) {
+  const percent = (micros) => 50 + (50 * micros) / reach;
+  const bounded = node.answered && node.clock.earliest !== null;
+  const left = bounded ? Math.min(96, Math.max(0, percent(node.clock.earliest))) : 0;
+  const right = bounded ? Math.max(4, left + 1, Math.min(100, percent(node.clock.latest))) : 100;
+  const group = svg(
+    "g",
+    { class: `clock ${toneOf(node)}`, "data-node": node.name },
+    svg("title", {}, describe(node)),
+    svg("rect", {
+      x: `${left}%`,
+      width: `${right - left}%`,
+      y: labelled ? top + 16 : top,
+      height: labelled ? 8 : Math.ceil(pitch * 0.66),
+      rx: labelled ? 4 : 1,
+    }),
+  );
+  if (labelled) group.append(svg("text", { x: 0, y: top + 12 }, node.name));
+  return group;
+}
+
+function toneOf(node) {
+  if (!node.answered) return "silent";
+  if (!node.clock.trusted) return "bad";
+  return node.ready ? "good" : "wary";
+}
+
+function describe(node) {
+  if (!node.answered) return `${node.name}: no answer`;
+  const { earliest, latest, trusted } = node.clock;
+  const claim =
+    earliest === null
+      ? "no known bound"
+      : `${offset((earliest + latest) / 2)} ± ${duration((latest - earliest) / 2)}`;
+  return `${node.name}: ${claim}${trusted ? (node.ready ? "" : " (not ready)") : " (untrusted)"}`;
+}

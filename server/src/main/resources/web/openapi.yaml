@@ -1,0 +1,495 @@
+openapi: 3.1.0
+info:
+  title: Tidemark
+  version: "1"
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+  description: |
+    Any node answers any call, and retrying is always safe. Times are integer microseconds since
+    the Unix epoch, and money is integer cents. A call that fails as a whole answers with an
+    RFC 9457 problem. On a cluster with tokens, `x-right` names what a call's token must allow.
+    docs/CONTRACT.md says what the results mean.
+servers: [{url: /}]
+security: [{}, {token: []}]
+
+paths:
+  /v1/events:
+    post:
+      operationId: sendEvents
+      x-right: send
+      summary: Save a batch of up to 500,000 events and 32 MiB. A bad event affects no other.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, items: {$ref: "#/components/schemas/Event"}}
+            example: [{id: a1, key: m42, kind: authorization, amount: 1200}]
+      responses:
+        "200": {$ref: "#/components/responses/Receipts"}
+        "207": {$ref: "#/components/responses/Receipts"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/holds/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    put:
+      operationId: placeHold
+      x-right: send
+      summary: Keep this node's frontier back, for at most one horizon. 409 if it has passed `from`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [from], properties: {from: {$ref: "#/components/schemas/Time"}}}
+      responses:
+        "200":
+          description: The hold is in place.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, from]
+                properties: {name: {type: string}, from: {$ref: "#/components/schemas/Time"}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: liftHold
+      x-right: send
+      summary: Lift a hold, if there is one.
+      responses:
+        "204": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/windows/{window}:
+    get:
+      operationId: getWindow
+      x-right: read
+      summary: A result for each key that touches the window. 503 rather than a part of them.
+      parameters:
+        - $ref: "#/components/parameters/window"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200": {$ref: "#/components/responses/Results"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/windows/{window}/keys/{key}:
+    get:
+      operationId: getResult
+      x-right: read
+      summary: One key's result, with zeros if it was idle.
+      parameters:
+        - $ref: "#/components/parameters/window"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/local"
+      responses:
+        "200":
+          description: The result.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/windows/{window}/keys/{key}/pairs:
+    get:
+      operationId: listPairs
+      x-right: read
+      summary: A page of pairs, in the order of authorization and then signal.
+      parameters:
+        - $ref: "#/components/parameters/window"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/local"
+        - $ref: "#/components/parameters/limit"
+        - {name: grade, in: query, description: "The least grade; by default, possible.", schema: {$ref: "#/components/schemas/Grade"}}
+        - {name: cursor, in: query, description: The `next` of the page before., schema: {type: string}}
+        - {name: authorization, in: query, description: Only the pairs of this id., schema: {$ref: "#/components/schemas/Name"}}
+      responses:
+        "200":
+          description: The page. `next` is null on the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status, pairs, next]
+                properties:
+                  status: {$ref: "#/components/schemas/Finality"}
+                  next: {type: [string, "null"]}
+                  pairs:
+                    type: array
+                    items:
+                      type: object
+                      required: [authorization, signal, grade]
+                      properties:
+                        authorization: {$ref: "#/components/schemas/Name"}
+                        signal: {$ref: "#/components/schemas/Name"}
+                        grade: {$ref: "#/components/schemas/Grade"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/windows/{window}/keys/{key}/events:
+    get:
+      operationId: listEvents
+      x-right: read
+      summary: The first counted events of one key that are filed in the window.
+      parameters:
+        - $ref: "#/components/parameters/window"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: The events.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events]
+                properties: {events: {type: array, items: {$ref: "#/components/schemas/CountedEvent"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/keys/{key}/events/{id}:
+    get:
+      operationId: getEvent
+      x-right: read
+      summary: The copy that counts and, for an authorization, its own pairs. 404 if there is none.
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/local"
+        - {name: kind, in: query, schema: {type: string, default: authorization}}
+        - {name: sent, in: query, description: Finds an event older than two horizons., schema: {$ref: "#/components/schemas/Time"}}
+      responses:
+        "200":
+          description: The event.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CountedEvent"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/busiest:
+    get:
+      operationId: listBusiest
+      x-right: read
+      summary: The keys with the most events in the newest final window.
+      parameters: [{name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 10}}]
+      responses:
+        "200": {$ref: "#/components/responses/Results"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/results:
+    get:
+      operationId: streamResults
+      x-right: read
+      summary: Results as server-sent events.
+      description: |
+        Each key and window is sent once, with an `id`, when its totals and pairs are both final.
+        The order is the same on every node, so any node resumes from that `id` with nothing missed
+        or repeated. Comments keep a quiet stream alive. If `keep` has removed what is asked for,
+        the stream ends with an event of type `problem`.
+      parameters:
+        - {name: from, in: query, description: "A time in the first window; by default, the oldest window that is still open.", schema: {$ref: "#/components/schemas/Time"}}
+        - {name: key, in: query, description: "Only these keys; repeat it for several.", schema: {type: array, items: {$ref: "#/components/schemas/Name"}}}
+        - {name: provisional, in: query, description: "Also send results that are not yet wholly final, without ids.", schema: {type: boolean, default: false}}
+        - {name: Last-Event-ID, in: header, description: Wins over `from`., schema: {type: string}}
+      responses:
+        "200":
+          description: The `data` of each event is a result.
+          content: {text/event-stream: {schema: {$ref: "#/components/schemas/Result"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      x-right: read
+      summary: How this node is, and what it knows of the cluster.
+      responses:
+        "200":
+          description: The status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      x-right: read
+      summary: Asks every node how it is. This takes up to a second.
+      responses:
+        "200":
+          description: The nodes. Their clocks are given relative to the true time, as best it is known.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      x-right: read
+      summary: This node's metrics.
+      responses:
+        "200": {description: Prometheus text., content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /healthz:
+    get:
+      operationId: checkHealth
+      security: []
+      summary: Whether the node's loop is turning.
+      responses:
+        "200":
+          description: It is.
+          content: {application/json: {schema: {type: object, properties: {alive: {const: true}}}}}
+
+  /readyz:
+    get:
+      operationId: checkReadiness
+      security: []
+      summary: Whether the node is ready. 503, with the reason, if it is not.
+      responses:
+        "200":
+          description: It is.
+          content: {application/json: {schema: {type: object, properties: {ready: {const: true}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/nodes/{name}/address:
+    put:
+      operationId: moveNode
+      x-right: administer
+      summary: Tell this node that a peer has a new address.
+      parameters: [{$ref: "#/components/parameters/name"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [peer, client], properties: {peer: {type: string}, client: {type: string}}}
+      responses:
+        "204": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/faults/clock:
+    post:
+      operationId: breakClock
+      x-right: administer
+      summary: Break or mend this node's clock. Simulated clusters only.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              minProperties: 1
+              properties:
+                jump_ms: {type: integer}
+                drift_ppm: {type: integer}
+                widen_ms: {type: integer, description: The half-width that the clock declares.}
+                freeze: {type: boolean}
+                reset: {type: boolean}
+      responses:
+        "204": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/faults/cut:
+    post:
+      operationId: cutNodes
+      x-right: administer
+      summary: Drop this node's traffic between `nodes` and the rest; none heals. Simulated clusters only.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [nodes], properties: {nodes: {type: array, items: {type: string}}}}
+      responses:
+        "204": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/faults/slow:
+    post:
+      operationId: slowNode
+      x-right: administer
+      summary: Delay what this node sends to others; 0 heals. Simulated clusters only.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [ms], properties: {ms: {type: integer, minimum: 0}}}
+      responses:
+        "204": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/nodes/{name}/faults/{fault}:
+    post:
+      operationId: passFaultOn
+      x-right: administer
+      summary: Pass a call to `/v1/faults/{fault}` on to another node. Simulated clusters only.
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - {name: fault, in: path, required: true, schema: {enum: [clock, cut, slow]}}
+      requestBody: {required: true, content: {application/json: {schema: {type: object}}}}
+      responses:
+        "204": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+
+  parameters:
+    window: {name: window, in: path, required: true, description: A window's start., schema: {$ref: "#/components/schemas/Time"}}
+    key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    wait: {name: wait, in: query, description: "How long to wait for a final answer, up to 1h.", schema: {type: string}, example: 5s}
+    local: {name: local, in: query, description: "Only this node's own computation, or 421.", schema: {type: boolean, default: false}}
+    limit: {name: limit, in: query, description: "More than 10,000 gives 10,000.", schema: {type: integer, minimum: 1, default: 1000}}
+
+  responses:
+    Done: {description: Done.}
+    Receipts:
+      description: A receipt for each event, in the same order. 200 if all were saved, else 207.
+      content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Receipt"}}}}
+    Results:
+      description: One result to a line.
+      content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Result"}}}
+    Problem:
+      description: The call failed as a whole.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+
+  schemas:
+    Time: {type: integer, format: int64}
+    Name: {type: string, pattern: "^[ -~]{1,64}$"}
+    Grade: {enum: [certain, likely, possible]}
+    Finality: {enum: [provisional, final]}
+    Count: {type: integer, format: int64, minimum: 0}
+    Cents: {type: integer, format: int64}
+
+    Event:
+      type: object
+      required: [id, key, kind]
+      dependentRequired: {earliest: [latest], latest: [earliest]}
+      properties:
+        id: {$ref: "#/components/schemas/Name"}
+        key: {$ref: "#/components/schemas/Name"}
+        kind: {type: string, description: "`authorization` or `signal`, unless the settings rename them."}
+        amount: {type: integer, format: int64, exclusiveMinimum: -100000000000, exclusiveMaximum: 100000000000, description: "An authorization has one, and a signal none."}
+        device: {$ref: "#/components/schemas/Name"}
+        sent: {$ref: "#/components/schemas/Time", description: "The time of the first attempt, the same on every resend."}
+        earliest: {$ref: "#/components/schemas/Time"}
+        latest: {$ref: "#/components/schemas/Time"}
+
+    Receipt:
+      type: object
+      required: [id, status]
+      properties:
+        id: {type: [string, "null"]}
+        status: {enum: [saved, refused, unknown]}
+        earliest: {$ref: "#/components/schemas/Time"}
+        latest: {$ref: "#/components/schemas/Time"}
+        window: {$ref: "#/components/schemas/Time"}
+        code: {enum: [malformed, too-uncertain, past-horizon, frontier-passed, in-the-future, clock-untrusted, overloaded, disk-full, unavailable]}
+        detail: {type: string}
+
+    CountedEvent:
+      type: object
+      required: [id, key, kind, earliest, latest, window]
+      properties:
+        id: {$ref: "#/components/schemas/Name"}
+        key: {$ref: "#/components/schemas/Name"}
+        kind: {type: string}
+        amount: {$ref: "#/components/schemas/Cents"}
+        device: {$ref: "#/components/schemas/Name"}
+        earliest: {$ref: "#/components/schemas/Time"}
+        latest: {$ref: "#/components/schemas/Time"}
+        window: {$ref: "#/components/schemas/Time"}
+        pairs: {$ref: "#/components/schemas/PairCounts"}
+
+    Result:
+      type: object
+      required: [key, window, computed_by, totals, pairs]
+      properties:
+        key: {$ref: "#/components/schemas/Name"}
+        window: {$ref: "#/components/schemas/Time"}
+        computed_by: {type: string}
+        pairs: {$ref: "#/components/schemas/PairCounts"}
+        totals:
+          type: object
+          required: [status, count, sum, sum_low, sum_high, signals]
+          properties:
+            status: {$ref: "#/components/schemas/Finality"}
+            count: {$ref: "#/components/schemas/Count"}
+            sum: {$ref: "#/components/schemas/Cents"}
+            sum_low: {$ref: "#/components/schemas/Cents"}
+            sum_high: {$ref: "#/components/schemas/Cents"}
+            signals: {$ref: "#/components/schemas/Count"}
+
+    PairCounts:
+      type: object
+      required: [status, certain, likely, possible]
+      properties:
+        status: {$ref: "#/components/schemas/Finality"}
+        certain: {$ref: "#/components/schemas/Count"}
+        likely: {$ref: "#/components/schemas/Count"}
+        possible: {$ref: "#/components/schemas/Count"}
+        digest: {type: string, pattern: "^[0-9a-f]{16}$", description: In every result. Equal digests mean equal lists.}
+
+    Clock:
+      type: object
+      required: [earliest, latest, trusted]
+      properties:
+        earliest: {type: [integer, "null"], format: int64}
+        latest: {type: [integer, "null"], format: int64}
+        trusted: {type: boolean}
+
+    Status:
+      type: object
+      required: [node, ready, frontier, held_back_by]
+      properties:
+        node: {type: string}
+        region: {type: string}
+        ready: {type: boolean}
+        not_ready: {type: array, items: {type: string}, description: Why not.}
+        frontier: {type: [integer, "null"], format: int64, description: "The cluster's, as known here."}
+        now: {type: [integer, "null"], format: int64, description: This node's best idea of the true time.}
+        held_back_by: {type: array, items: {type: string}}
+        owner_caught_up: {type: boolean}
+        simulated: {type: boolean}
+        clock: {$ref: "#/components/schemas/Clock"}
+        holds: {type: object, additionalProperties: {$ref: "#/components/schemas/Time"}}
+        refused: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
+        settings: {type: object, additionalProperties: {type: string}}
+        lanes:
+          type: array
+          items:
+            type: object
+            properties:
+              lane: {type: string}
+              leads: {type: boolean}
+              caught_up: {type: boolean}
+              committed: {type: integer, format: int64}
+
+    Cluster:
+      type: object
+      required: [window, nodes, time_to_final]
+      properties:
+        window: {type: integer, format: int64, description: A window's length.}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name, region, http, answered]
+            properties:
+              name: {type: string}
+              region: {type: string}
+              http: {type: string}
+              answered: {type: boolean}
+              ready: {type: boolean}
+              saved: {$ref: "#/components/schemas/Count"}
+              refused: {$ref: "#/components/schemas/Count"}
+              clock: {$ref: "#/components/schemas/Clock"}
+        time_to_final:
+          type: array
+          description: For recent windows, from their end until this node had final totals.
+          items:
+            type: object
+            properties: {window: {$ref: "#/components/schemas/Time"}, micros: {$ref: "#/components/schemas/Count"}}
+
+    Problem:
+      type: object
+      required: [type, title, status, code, detail, retry]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        code: {type: string, description: "Stable: a receipt's code, or one such as `not-found`, `too-large` or `not-an-owner`."}
+        detail: {type: string}
+        field: {type: string, description: The parameter at fault.}
+        retry: {type: boolean, description: "Whether the same call may succeed later, or at another node."}
