@@ -17,13 +17,13 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Whose folder this is. The logs mean nothing under other settings or another list of nodes. */
-record SavedCluster(Cluster cluster, int node) {
+public record SavedCluster(Cluster cluster, int node) {
   private static final String FILE = "cluster";
   private static final String PATH = Folder.NAME + "/" + FILE;
   private static final int MAX_BYTES = 16 << 20;
 
   /** Empty if the file is missing or damaged. */
-  static Optional<SavedCluster> read(Disk disk) throws IOException {
+  public static Optional<SavedCluster> read(Disk disk) throws IOException {
     if (!disk.list(Folder.NAME).contains(FILE)) {
       return Optional.empty();
     }

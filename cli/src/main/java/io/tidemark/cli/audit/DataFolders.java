@@ -1,0 +1,112 @@
+package io.tidemark.cli.audit;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.host.Disk;
+import io.tidemark.lane.store.SavedCluster;
+import io.tidemark.server.runtime.FolderDisk;
+import io.tidemark.server.runtime.SetupException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** One cluster's data folders. Each says whose it is, so copies need no cluster file. */
+public final class DataFolders {
+  private static final int SEARCH_DEPTH = 3;
+
+  private final Map<Integer, Path> byNode = new TreeMap<>();
+  private final Map<Path, String> unreadable = new TreeMap<>();
+  private Layout layout;
+
+  private DataFolders() {}
+
+  /**
+   * Finds the data folders at or a little below these paths.
+   *
+   * @throws SetupException if there are none, or they are not of one cluster
+   */
+  public static DataFolders find(List<Path> roots) throws IOException {
+    DataFolders folders = new DataFolders();
+    for (Path root : roots) {
+      if (!Files.isDirectory(root)) {
+        throw new SetupException(
+            root + " is not a folder. Name a cluster's folder, or a node's data folder.");
+      }
+      folders.search(root, SEARCH_DEPTH);
+    }
+    if (folders.layout == null) {
+      throw new SetupException(
+          "Found no readable data folder in "
+              + roots
+              + ". A node's data folder has a file lanes/cluster.");
+    }
+    return folders;
+  }
+
+  public Layout layout() {
+    return layout;
+  }
+
+  /** Empty if that node's folder is absent, as after a lost disk. */
+  Optional<Disk> disk(int node) {
+    return Optional.ofNullable(byNode.get(node)).map(FolderDisk::new);
+  }
+
+  String name(int node) {
+    return layout.cluster().name(node);
+  }
+
+  void reportTo(Findings findings) {
+    unreadable.forEach((folder, why) -> findings.damage(folder.toString(), why));
+    for (int node = 0; node < layout.cluster().size(); node++) {
+      if (!byNode.containsKey(node)) {
+        findings.note("There is no data folder of " + name(node) + ".");
+      }
+    }
+  }
+
+  private void search(Path folder, int depth) throws IOException {
+    if (Files.isDirectory(folder.resolve("lanes"))) {
+      add(folder.toRealPath());
+    } else if (depth > 0) {
+      try (Stream<Path> children = Files.list(folder)) {
+        for (Path child :
+            children.filter(Files::isDirectory).filter(Files::isReadable).sorted().toList()) {
+          search(child, depth - 1);
+        }
+      }
+    }
+  }
+
+  private void add(Path folder) throws IOException {
+    Disk disk = new FolderDisk(folder);
+    Optional<SavedCluster> saved = SavedCluster.read(disk);
+    if (saved.isEmpty()) {
+      // A node that is just starting on an empty disk has written nothing but a draft of that file.
+      if (disk.list("lanes").size() > 1) {
+        unreadable.put(folder, "lanes/cluster is missing or damaged");
+      }
+      return;
+    }
+    Cluster cluster = saved.get().cluster();
+    if (layout == null) {
+      layout = new Layout(cluster);
+    } else if (!cluster.members().equals(layout.cluster().members())
+        || !cluster.settings().binding().equals(layout.settings().binding())) {
+      throw new SetupException(
+          "%s and %s are of different clusters. Audit one at a time."
+              .formatted(folder, byNode.values().iterator().next()));
+    }
+    Path other = byNode.put(saved.get().node(), folder);
+    if (other != null && !other.equals(folder)) {
+      throw new SetupException(
+          "%s and %s are both of node %s. Name the folders to audit with --data."
+              .formatted(other, folder, name(saved.get().node())));
+    }
+  }
+}

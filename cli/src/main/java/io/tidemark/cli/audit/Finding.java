@@ -1,0 +1,16 @@
+package io.tidemark.cli.audit;
+
+/**
+ * Something that an audit found. Fields that don't apply are null.
+ *
+ * @param cents the stored sum less the replayed one
+ * @param detail a sentence that says it all
+ */
+public record Finding(Kind kind, String node, String key, Long window, Long cents, String detail) {
+  public enum Kind {
+    /** A stored final is not what the logs give. */
+    DIFFERENCE,
+    /** A log or an archive is unreadable, incomplete or altered, or breaks a promise. */
+    DAMAGE
+  }
+}

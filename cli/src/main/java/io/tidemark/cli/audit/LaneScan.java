@@ -1,0 +1,108 @@
+package io.tidemark.cli.audit;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventCursor;
+import io.tidemark.lane.Entry;
+import io.tidemark.lane.Sections;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Reads one lane's saved copies, and checks that each entry keeps the promises before it. */
+final class LaneScan {
+  interface Sink {
+    void accept(int partition, List<Event> copies, Sections section) throws IOException;
+  }
+
+  private final Layout layout;
+  private final String name;
+  private final CommittedLane entries;
+  private final Findings findings;
+  private long frontier = Micros.BEGINNING;
+  private long reach = Micros.BEGINNING;
+
+  LaneScan(Layout layout, String name, CommittedLane entries, Findings findings) {
+    this.layout = layout;
+    this.name = name;
+    this.entries = entries;
+    this.findings = findings;
+  }
+
+  /**
+   * Gives the sink every section that has only sound copies, until the frontier reaches the end.
+   */
+  void run(long end, Sink sink) throws IOException {
+    while (entries.hasNext() && frontier < end) {
+      Optional<Entry> entry = entries.next();
+      try {
+        scan(entry.orElseThrow(() -> new MalformedException("No holder has it whole")), sink);
+      } catch (MalformedException e) {
+        damage("is lost: " + e.getMessage().replaceAll("\\.$", ""));
+      }
+    }
+    entries.finish();
+  }
+
+  private void scan(Entry entry, Sink sink) throws IOException {
+    for (Sections sections = entry.sections(); sections.next(); ) {
+      List<Event> copies = new ArrayList<>();
+      for (EventCursor events = sections.events(); events.next(); ) {
+        copies.add(check(events, sections.partition()));
+      }
+      if (!copies.isEmpty()) {
+        sink.accept(sections.partition(), copies, sections);
+      }
+    }
+    if (entry.frontier() < frontier) {
+      damage("takes the frontier back from %d to %d".formatted(frontier, entry.frontier()));
+    }
+    if (entry.reach() < reach) {
+      damage("claims a reach of %d, though an event starts at %d".formatted(entry.reach(), reach));
+    }
+    frontier = Math.max(frontier, entry.frontier());
+  }
+
+  private Event check(EventCursor event, int partition) {
+    long width = event.latest() - event.earliest();
+    if (!event.hasStamp()
+        || width < 0
+        || width > layout.settings().maxUncertainty()
+        || event.earliest() <= Micros.BEGINNING
+        || event.earliest() >= Micros.NEVER) {
+      throw new MalformedException("An event has no valid stamp");
+    }
+    Event copy = event.toEvent();
+    if (!printable(copy.key())
+        || !printable(copy.id())
+        || copy.device() != null && !printable(copy.device())) {
+      throw new MalformedException("An event has a name that is not printable ASCII");
+    }
+    if (layout.partitionOf(copy.key()) != partition) {
+      throw new MalformedException("Key " + copy.key() + " is in the wrong partition");
+    }
+    if (event.earliest() < frontier) {
+      damage(
+          "has event %s of key %s at %d, behind the frontier %d"
+              .formatted(copy.id(), copy.key(), event.earliest(), frontier));
+    }
+    reach = Math.max(reach, event.earliest());
+    return copy;
+  }
+
+  private static boolean printable(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) < ' ' || text.charAt(i) > '~') {
+        return false;
+      }
+    }
+    return !text.isEmpty();
+  }
+
+  private void damage(String what) {
+    findings.damage(name, entries.place() + " " + what);
+  }
+}

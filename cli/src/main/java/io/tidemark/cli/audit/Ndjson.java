@@ -1,0 +1,61 @@
+package io.tidemark.cli.audit;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.result.PairCounts;
+import io.tidemark.result.Result;
+import io.tidemark.result.Totals;
+
+/** The lines that {@code reference/results.py} reads and writes, down to its spacing. */
+final class Ndjson {
+  private Ndjson() {}
+
+  static String record(Event copy) {
+    return "{\"id\": "
+        + quote(copy.id())
+        + ", \"key\": "
+        + quote(copy.key())
+        + (copy.kind() == Kind.SIGNAL
+            ? ", \"kind\": \"signal\""
+            : ", \"kind\": \"authorization\", \"amount\": " + copy.amount())
+        + (copy.device() == null ? "" : ", \"device\": " + quote(copy.device()))
+        + ", \"earliest\": "
+        + copy.stamp().earliest()
+        + ", \"latest\": "
+        + copy.stamp().latest()
+        + "}\n";
+  }
+
+  static String result(Result result) {
+    Totals totals = result.totals();
+    PairCounts pairs = result.pairs();
+    return "{\"key\": "
+        + quote(result.key())
+        + ", \"window\": "
+        + result.window()
+        + ", \"totals\": {\"count\": "
+        + totals.count()
+        + ", \"sum\": "
+        + totals.sum()
+        + ", \"sum_low\": "
+        + totals.sumLow()
+        + ", \"sum_high\": "
+        + totals.sumHigh()
+        + ", \"signals\": "
+        + totals.signals()
+        + "}, \"pairs\": {\"certain\": "
+        + pairs.certain()
+        + ", \"likely\": "
+        + pairs.likely()
+        + ", \"possible\": "
+        + pairs.possible()
+        + "}}\n";
+  }
+
+  private static String quote(String text) {
+    StringBuilder quoted = new StringBuilder("\"");
+    JsonStringEncoder.getInstance().quoteAsString(text, quoted);
+    return quoted.append('"').toString();
+  }
+}

@@ -1,0 +1,133 @@
+package io.tidemark.cli.audit;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.result.Result;
+import io.tidemark.time.Stamp;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * Turns saved copies, in any order, into results. One sort brings each event's copies together, and
+ * a second brings together all that decides one key's result in one window.
+ */
+final class Replay {
+  interface Sink {
+    /** Results come by window, and then by key. */
+    void accept(Result result) throws IOException;
+  }
+
+  private final Settings settings;
+  private final Span span;
+  private final Sorter byIdentity;
+  private final Sorter byWindow;
+
+  Replay(Settings settings, Span span, Path scratch, long budgetBytes) {
+    this.settings = settings;
+    this.span = span;
+    byIdentity = new Sorter(scratch, budgetBytes / 2);
+    byWindow = new Sorter(scratch, budgetBytes / 2);
+  }
+
+  void add(Event copy) throws IOException {
+    byIdentity.add(
+        new Row()
+            .text(copy.key())
+            .flag(copy.kind() == Kind.SIGNAL)
+            .text(copy.id())
+            .number(copy.stamp().earliest())
+            .number(copy.stamp().latest())
+            .number(copy.amount())
+            .text(Objects.requireNonNullElse(copy.device(), ""))
+            .toBytes());
+  }
+
+  /** Returns how many of the copies count. */
+  long run(Sink sink) throws IOException {
+    long counted = dropRepeats();
+    recount(sink);
+    return counted;
+  }
+
+  private long dropRepeats() throws IOException {
+    long counted = 0;
+    Event before = null;
+    Sorter.Source rows = byIdentity.sorted();
+    for (byte[] row = rows.next(); row != null; row = rows.next()) {
+      Event copy = read(new Row.Fields(row));
+      if (before == null || !repeats(copy, before)) {
+        counted++;
+        file(copy);
+      }
+      before = copy;
+    }
+    return counted;
+  }
+
+  private static Event read(Row.Fields fields) {
+    String key = fields.text();
+    Kind kind = fields.flag() ? Kind.SIGNAL : Kind.AUTHORIZATION;
+    String id = fields.text();
+    Stamp stamp = new Stamp(fields.number(), fields.number());
+    return new Event(id, key, kind, fields.number(), fields.text(), null, stamp);
+  }
+
+  private boolean repeats(Event copy, Event before) {
+    return copy.id().equals(before.id())
+        && copy.kind() == before.kind()
+        && copy.key().equals(before.key())
+        && copy.stamp().earliest() - before.stamp().earliest() <= 2 * settings.horizon();
+  }
+
+  /** A signal also goes to the windows whose authorizations can reach out to it. */
+  private void file(Event event) throws IOException {
+    boolean signal = event.kind() == Kind.SIGNAL;
+    long margin = signal ? settings.maxUncertainty() / 2 + 1 + settings.within() : 0;
+    Stamp stamp = event.stamp();
+    for (long window = settings.windowOf(stamp.earliest() - margin);
+        window <= stamp.latest() + margin;
+        window += settings.window()) {
+      if (span.contains(window)) {
+        byWindow.add(
+            new Row()
+                .number(window)
+                .text(event.key())
+                .text(settings.matchDevice() ? event.device() : "")
+                .flag(signal)
+                .number(stamp.earliest())
+                .number(stamp.latest())
+                .number(event.amount())
+                .toBytes());
+      }
+    }
+  }
+
+  private void recount(Sink sink) throws IOException {
+    Recount recount = null;
+    Sorter.Source rows = byWindow.sorted();
+    for (byte[] row = rows.next(); row != null; row = rows.next()) {
+      Row.Fields fields = new Row.Fields(row);
+      long window = fields.number();
+      String key = fields.text();
+      if (recount == null || !recount.isFor(key, window)) {
+        finish(recount, sink);
+        recount = new Recount(settings, key, window);
+      }
+      String device = fields.text();
+      boolean signal = fields.flag();
+      Stamp stamp = new Stamp(fields.number(), fields.number());
+      recount.add(device, signal, fields.number(), stamp);
+    }
+    finish(recount, sink);
+  }
+
+  private static void finish(Recount recount, Sink sink) throws IOException {
+    Optional<Result> result = recount == null ? Optional.empty() : recount.finish();
+    if (result.isPresent()) {
+      sink.accept(result.get());
+    }
+  }
+}
