@@ -68,17 +68,12 @@ final class Tap implements Outlet.Filler {
 
   private void start() {
     Lane.Start oldest = lane.seek(Micros.BEGINNING);
-    if (request.after() == Follow.NOWHERE) {
-      Lane.Start start = lane.seek(request.from());
-      // One entry more than is needed, so that even a stuck lane tells its frontier.
-      position = Math.max(oldest.after(), start.after() - 1);
-      reach = start.reach();
-    } else {
-      position = request.after();
-    }
-    if (request.after() == Follow.NOWHERE
-        ? reach >= request.from() && reach != Micros.BEGINNING
-        : position < oldest.after()) {
+    boolean byTime = request.after() == Follow.NOWHERE;
+    Lane.Start start = byTime ? lane.seek(request.from()) : new Lane.Start(request.after(), Micros.BEGINNING);
+    // One entry more than is needed, so that even a stuck lane tells its frontier.
+    position = Math.max(oldest.after(), start.after() - 1);
+    reach = start.reach();
+    if (start.after() < oldest.after() || reach >= request.from() && reach != Micros.BEGINNING) {
       skipTo(oldest);
     }
     outlet.send(mark());
