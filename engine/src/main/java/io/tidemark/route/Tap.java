@@ -69,7 +69,8 @@ final class Tap implements Outlet.Filler {
   private void start() {
     Lane.Start oldest = lane.seek(Micros.BEGINNING);
     boolean byTime = request.after() == Follow.NOWHERE;
-    Lane.Start start = byTime ? lane.seek(request.from()) : new Lane.Start(request.after(), Micros.BEGINNING);
+    Lane.Start start =
+        byTime ? lane.seek(request.from()) : new Lane.Start(request.after(), Micros.BEGINNING);
     // One entry more than is needed, so that even a stuck lane tells its frontier.
     position = Math.max(oldest.after(), start.after() - 1);
     reach = start.reach();

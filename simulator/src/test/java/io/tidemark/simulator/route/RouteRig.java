@@ -1,0 +1,173 @@
+package io.tidemark.simulator.route;
+
+import io.tidemark.clock.CheckedClock;
+import io.tidemark.clock.Seats;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Partitions;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventCursor;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipt;
+import io.tidemark.gossip.Gossip;
+import io.tidemark.gossip.Progress;
+import io.tidemark.host.Topic;
+import io.tidemark.ingest.Ingest;
+import io.tidemark.lane.Lanes;
+import io.tidemark.lane.raft.RaftLanes;
+import io.tidemark.lane.store.Journal;
+import io.tidemark.route.FeedSink;
+import io.tidemark.route.Feeds;
+import io.tidemark.route.Routes;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Reader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Nodes with everything but an owner. In its place is a sink that checks the feeds' one promise.
+ */
+final class RouteRig {
+  final World world;
+  final Sink[] sinks;
+  final List<String> broken = new ArrayList<>();
+  private final Ingest[] ingests;
+  private final List<Event> saved = new ArrayList<>();
+  private int sent;
+
+  RouteRig(long seed, int nodes) {
+    world = new World(seed, Cluster.standard(nodes, Settings.DEFAULTS));
+    sinks = new Sink[nodes];
+    ingests = new Ingest[nodes];
+    world.boot(
+        host -> {
+          Seats seats = new Seats(host.layout());
+          Progress progress = new Progress(host.layout());
+          CheckedClock clock = new CheckedClock(host, seats);
+          Gossip gossip = new Gossip(host, seats, clock, progress);
+          Lanes lanes = new RaftLanes(host, Journal.open(host));
+          Routes routes = new Routes(host, clock, lanes, progress);
+          ingests[host.self()] = new Ingest(host, clock, lanes, routes::ownersStrained);
+          Sink sink = new Sink(host.self());
+          sinks[host.self()] = sink;
+          sink.feeds = routes.open(Micros.BEGINNING, sink);
+          return (from, message) -> {
+            Reader in = new Reader(message);
+            Topic topic = Topic.values()[in.int8()];
+            switch (topic) {
+              case ROUTE -> routes.receive(from, in);
+              case GOSSIP -> gossip.receive(from, in);
+              default -> lanes.receive(topic, from, in);
+            }
+          };
+        });
+    world.loop().every(10 * Micros.MILLI, this::produce);
+  }
+
+  private void produce() {
+    int node = world.random().nextInt(sinks.length);
+    Event event = Event.authorization("a" + sent++, "m" + world.random().nextInt(1000), 1);
+    EventWriter run = new EventWriter(64);
+    run.add(event);
+    if (world.machine(node).isUp()) {
+      world
+          .machine(node)
+          .host()
+          .loop()
+          .execute(
+              () ->
+                  ingests[node].submit(
+                      run.array(),
+                      0,
+                      run.size(),
+                      receipts -> {
+                        if (receipts.get(0) instanceof Receipt.Saved receipt) {
+                          saved.add(event.withStamp(receipt.stamp()));
+                        }
+                      }));
+    }
+  }
+
+  /** Runs on, and returns the furthest that any of these nodes' frontiers was behind true time. */
+  long worstLag(long micros, int... nodes) {
+    long worst = 0;
+    for (long end = world.now() + micros; world.now() < end; ) {
+      world.runFor(10 * Micros.MILLI);
+      for (int node : nodes) {
+        worst = Math.max(worst, world.now() - sinks[node].frontier);
+      }
+    }
+    return worst;
+  }
+
+  int[] allBut(int... left) {
+    return IntStream.range(0, sinks.length)
+        .filter(node -> Arrays.stream(left).noneMatch(one -> one == node))
+        .toArray();
+  }
+
+  final class Sink implements FeedSink {
+    private final int node;
+    private final Set<String> ids = new HashSet<>();
+    Feeds feeds;
+    long frontier = Micros.BEGINNING;
+    long backlog;
+
+    Sink(int node) {
+      this.node = node;
+    }
+
+    int received() {
+      return ids.size();
+    }
+
+    @Override
+    public void events(int partition, byte[] bytes, int offset, int length) {
+      for (EventCursor event = new EventCursor(bytes, offset, length); event.next(); ) {
+        if (ids.add(event.toEvent().id()) && event.earliest() < frontier) {
+          broken.add(event.toEvent() + " came to " + node + " behind its frontier");
+        }
+      }
+    }
+
+    @Override
+    public void frontier(long newer) {
+      if (newer / Micros.SECOND > frontier / Micros.SECOND) {
+        Partitions owned = world.layout().ownedBy(node);
+        saved.stream()
+            .filter(
+                event ->
+                    event.stamp().earliest() < newer
+                        && !ids.contains(event.id())
+                        && owned.contains(world.layout().partitionOf(event.key())))
+            .forEach(event -> broken.add(event + " had not come to " + node + " at " + newer));
+      }
+      frontier = newer;
+    }
+
+    @Override
+    public void removedBefore(long time) {
+      broken.add("Nothing was removed.");
+    }
+
+    @Override
+    public long backlogBytes() {
+      return backlog;
+    }
+
+    @Override
+    public long lead() {
+      return 40 * Micros.SECOND;
+    }
+
+    @Override
+    public long storedBefore() {
+      return Micros.BEGINNING;
+    }
+  }
+}

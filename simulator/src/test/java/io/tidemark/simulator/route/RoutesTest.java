@@ -1,0 +1,97 @@
+package io.tidemark.simulator.route;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.host.Counter;
+import io.tidemark.simulator.world.Weather;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Lags are in simulated time, so they do not depend on the machine. */
+class RoutesTest {
+  private RouteRig rig;
+
+  private void start(long seed, int nodes) {
+    rig = new RouteRig(seed, nodes);
+    rig.world.runFor(8 * SECOND);
+  }
+
+  @AfterEach
+  void noFrontierCameWithoutItsEvents() {
+    assertThat(rig.broken).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4, 6, 13, 48})
+  void everyOwnerKeepsUpWithoutDetours(int nodes) {
+    start(1, nodes);
+    long detours = detours();
+    assertThat(rig.worstLag(3 * SECOND, rig.allBut())).isLessThan(800 * MILLI);
+    assertThat(detours()).isEqualTo(detours);
+    assertThat(rig.sinks)
+        .allMatch(sink -> sink.feeds.caughtUp() && sink.feeds.heldBackBy().length == 0);
+  }
+
+  @Test
+  void aDeadRelayIsStoodInForAndItsReturnCostsNothing() {
+    start(2, 24);
+    rig.world.machine(7).crash();
+    assertThat(rig.worstLag(4 * SECOND, rig.allBut(7))).isLessThan(2 * SECOND);
+    rig.world.machine(7).disk().wipe();
+    rig.world.machine(7).start();
+    assertThat(rig.worstLag(8 * SECOND, rig.allBut(7))).isLessThan(1_200 * MILLI);
+    assertThat(rig.worstLag(SECOND, 7)).isLessThan(800 * MILLI);
+  }
+
+  @Test
+  void aRegionCutOffIsFollowedFromItsLanesOtherHolders() {
+    start(3, 24);
+    int[] region = rig.world.layout().nodesIn(1);
+    rig.world.network().isolate(region);
+    assertThat(rig.worstLag(6 * SECOND, rig.allBut(region))).isLessThan(2 * SECOND);
+    rig.world.network().heal();
+    rig.world.runFor(6 * SECOND);
+    assertThat(rig.worstLag(SECOND, rig.allBut())).isLessThan(800 * MILLI);
+  }
+
+  @Test
+  void aLaneWithoutAQuorumIsNamedAndNeverSkipped() {
+    start(4, 24);
+    int[] holders = rig.world.layout().holders(4);
+    rig.world.machine(holders[0]).pause();
+    rig.world.machine(holders[1]).pause();
+    rig.world.runFor(4 * SECOND);
+    RouteRig.Sink sink = rig.sinks[0];
+    long frontier = sink.frontier;
+    int received = sink.received();
+    rig.world.runFor(4 * SECOND);
+    assertThat(sink.frontier).isEqualTo(frontier);
+    assertThat(sink.received()).isGreaterThan(received);
+    assertThat(sink.feeds.heldBackBy()).containsExactly(4, 5);
+
+    rig.world.machine(holders[0]).resume();
+    rig.world.machine(holders[1]).resume();
+    rig.world.runFor(6 * SECOND);
+    assertThat(rig.worstLag(SECOND, rig.allBut())).isLessThan(800 * MILLI);
+  }
+
+  @Test
+  void lostAndReorderedMessagesLeaveNoGap() {
+    start(5, 13);
+    rig.world.network().setWeather(Weather.STORMY);
+    rig.world.runFor(15 * SECOND);
+    rig.world.network().setWeather(Weather.CALM);
+    rig.world.runFor(8 * SECOND);
+    assertThat(rig.worstLag(SECOND, rig.allBut())).isLessThan(800 * MILLI);
+  }
+
+  private long detours() {
+    return rig.world.machines().stream()
+        .mapToLong(machine -> machine.host().counters().get(Counter.FEED_DETOURS))
+        .sum();
+  }
+}
