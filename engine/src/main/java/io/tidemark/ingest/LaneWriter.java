@@ -47,6 +47,7 @@ final class LaneWriter {
     // An entry costs four messages and three syncs, which large clusters must spend sparingly.
     this.busyPeriod = Math.max(4_000, Math.min(10_000, 125L * host.layout().cluster().size()));
     this.alarm = new Alarm(host.loop(), this::run);
+    lane.onLead(() -> alarm.ringBy(host.loop().now()));
     lane.onCommit(() -> committedAt = host.loop().now());
     alarm.ringBy(host.loop().now());
   }

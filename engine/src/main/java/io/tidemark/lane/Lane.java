@@ -20,6 +20,9 @@ public interface Lane {
   /** Whether {@link #append} may be called now. False while handing the lane over. */
   boolean leads();
 
+  /** Calls the listener when {@link #leads} turns true, so that it need not wait to look. */
+  default void onLead(Runnable listener) {}
+
   /** Whether this copy has caught up since the node started, and votes. */
   boolean caughtUp();
 

@@ -3,6 +3,7 @@ package io.tidemark.lane.store;
 import io.tidemark.host.Disk;
 import io.tidemark.wire.Writer;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,7 +102,7 @@ final class Segment implements Closeable {
     byte[] bytes = new byte[Header.BYTES];
     try {
       file.read(offset, bytes, 0, bytes.length);
-    } catch (java.io.EOFException e) {
+    } catch (EOFException e) {
       return null;
     }
     return Header.parse(bytes, 0, number, offset);

@@ -1,0 +1,60 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.lane.Entry;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A stretch of the leader's log, perhaps empty.
+ *
+ * @param after the entry before the first
+ * @param expired if the leader has removed all up to {@code after}, that entry's header; else null
+ */
+record Append(
+    long term, long committed, Position after, Entry expired, long[] terms, List<Entry> entries) {
+  static Append read(Reader in) {
+    long term = Position.natural(in);
+    long committed = Position.natural(in);
+    Position after = Position.read(in);
+    Entry expired = in.bool() ? entry(in) : null;
+    long[] terms = new long[in.count()];
+    List<Entry> entries = new ArrayList<>();
+    for (int i = 0; i < terms.length; i++) {
+      terms[i] = Position.natural(in);
+      entries.add(entry(in));
+    }
+    return new Append(term, committed, after, expired, terms, entries);
+  }
+
+  Writer writeTo(Writer out) {
+    after.writeTo(out.varint(term).varint(committed));
+    out.bool(expired != null);
+    if (expired != null) {
+      out.bytes(expired.bytes());
+    }
+    out.varint(terms.length);
+    for (int i = 0; i < terms.length; i++) {
+      out.varint(terms[i]).bytes(entries.get(i).bytes());
+    }
+    return out;
+  }
+
+  int entryBytes() {
+    int bytes = 0;
+    for (Entry entry : entries) {
+      bytes += entry.bytes().length;
+    }
+    return bytes;
+  }
+
+  private static Entry entry(Reader in) {
+    byte[] bytes = in.bytes();
+    if (bytes.length < Entry.HEADER_BYTES) {
+      throw new MalformedException("An entry has only " + bytes.length + " bytes.");
+    }
+    return new Entry(bytes);
+  }
+}

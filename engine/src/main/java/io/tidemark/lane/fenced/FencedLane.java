@@ -1,0 +1,308 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.host.Counter;
+import io.tidemark.host.Host;
+import io.tidemark.lane.Entry;
+import io.tidemark.lane.Lane;
+import io.tidemark.lane.store.LaneLog;
+import io.tidemark.lane.store.LaneStore;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One holder's part in one lane: it follows, drifts when the leader is silent, votes, or leads. */
+final class FencedLane implements Lane {
+  private static final Logger LOG = LoggerFactory.getLogger(FencedLane.class);
+  private static final long REPORT_PERIOD = 150 * Micros.MILLI;
+  private static final long WARN_PERIOD = 10 * Micros.SECOND;
+
+  private final Host host;
+  private final LaneStore store;
+  private final AwakeClock clock;
+  private final int id;
+  private final Patience patience;
+  private final Holders holders;
+  private final Replica replica;
+  private final Admission admission;
+  private final LaneLog log;
+  private final List<Runnable> leadListeners = new ArrayList<>();
+  private Leader leader;
+
+  /** This node may have led in any term up to this one, and never leads twice in a term. */
+  private long spentTerm = Micros.NEVER;
+
+  private long adriftAt;
+  private Report announced;
+  private boolean settleDue;
+  private long warnAt;
+
+  FencedLane(Host host, LaneStore store, AwakeClock clock, int id, long salvageAt) {
+    this.host = host;
+    this.store = store;
+    this.clock = clock;
+    this.id = id;
+    patience = new Patience(clock);
+    holders = new Holders(host, clock, id, host.random().nextLong() | 1);
+    replica = new Replica(store, id, clock, this::settleSoon);
+    admission = new Admission(holders, replica, salvageAt);
+    log = replica.log;
+    settleSoon();
+  }
+
+  @Override
+  public int id() {
+    return id;
+  }
+
+  @Override
+  public boolean leads() {
+    return leader != null;
+  }
+
+  @Override
+  public void onLead(Runnable listener) {
+    leadListeners.add(listener);
+  }
+
+  @Override
+  public boolean caughtUp() {
+    return admission.caughtUp();
+  }
+
+  @Override
+  public long promised() {
+    long resumeAt = admission.resumeAt();
+    return Math.max(log.frontierAt(log.last()), resumeAt > 0 ? resumeAt : Micros.BEGINNING);
+  }
+
+  @Override
+  public long reach() {
+    return log.reachAt(log.last());
+  }
+
+  @Override
+  public void append(Entry entry, Consumer<Boolean> committed) {
+    leader.append(entry, committed);
+  }
+
+  @Override
+  public long committed() {
+    return log.committed();
+  }
+
+  @Override
+  public void onCommit(Runnable listener) {
+    replica.onCommit(listener);
+  }
+
+  @Override
+  public void read(long after, int maxBytes, Consumer<List<Entry>> done) {
+    log.read(after, log.committed(), maxBytes, done);
+  }
+
+  @Override
+  public Start seek(long time) {
+    return log.seek(time);
+  }
+
+  /** Whether a holder that this node is sending entries to is short of room. */
+  boolean peerDiskFull() {
+    return holders.peers.stream()
+        .anyMatch(
+            peer ->
+                peer.current() != null
+                    && peer.current().is(Report.DISK_FULL)
+                    && peer.inTouch(patience.contact()));
+  }
+
+  void receive(int from, Reader in) {
+    Peer peer = holders.peer(from);
+    if (peer == null) {
+      throw new MalformedException("Node " + from + " does not hold lane " + id + ".");
+    }
+    Peer.Arrival arrival = peer.open(in);
+    if (arrival == Peer.Arrival.RESTARTED) {
+      peer.send(report());
+    } else if (arrival == Peer.Arrival.CURRENT && in.below(2) == Peer.REPORT) {
+      onReport(peer, Report.read(in));
+    } else if (arrival == Peer.Arrival.CURRENT) {
+      onAppend(peer, Append.read(in));
+    }
+  }
+
+  void tick() {
+    patience.tick();
+    if (leader != null && leader.isFailing()) {
+      LOG.warn("Lane {} can't commit from here. This node stops leading it.", name());
+      stopLeading();
+    } else if (leader != null && host.self() != id && leader.homeIsReady()) {
+      // The vote follows the last entries down the same link, so the home can lead on arrival.
+      fence(holders.nextTermOf(id, log.term()));
+    } else if (leader != null) {
+      leader.tick();
+    }
+    settle();
+    for (Peer peer : holders.peers) {
+      if (peer.sinceOwnReport() >= REPORT_PERIOD) {
+        peer.send(announced);
+      }
+    }
+    warnIfStranded();
+  }
+
+  private void onReport(Peer from, Report report) {
+    boolean greeting = from.current() == null;
+    if (!from.take(report)) {
+      return;
+    }
+    if (report.term() > log.term()) {
+      fence(report.term());
+    } else if (leader != null) {
+      leader.onReport(from, report);
+    }
+    settle();
+    if (greeting) {
+      from.send(announced);
+    }
+  }
+
+  private void onAppend(Peer from, Append append) {
+    if (!admission.admitted() || append.term() < log.term()) {
+      return;
+    }
+    if (append.term() > log.term()) {
+      fence(append.term());
+    }
+    adriftAt = clock.now() + patience.silence();
+    replica.accept(append);
+    admission.review();
+    if (replica.hasGap()) {
+      from.send(report());
+    }
+  }
+
+  private void fence(long term) {
+    if (announced != null && announced.is(Report.ADRIFT)) {
+      patience.noteElection();
+    }
+    replica.fence(term);
+    awaitLeader();
+    stopLeading();
+  }
+
+  private void awaitLeader() {
+    adriftAt = clock.now() + patience.silence() + holders.longestRoundTrip() + replica.syncTime();
+  }
+
+  private void stopLeading() {
+    Leader stopped = leader;
+    leader = null;
+    if (stopped != null) {
+      stopped.stop();
+    }
+  }
+
+  /** One sync ends many waits, and is acknowledged once. */
+  private void settleSoon() {
+    if (!settleDue) {
+      settleDue = true;
+      host.loop()
+          .execute(
+              () -> {
+                settleDue = false;
+                settle();
+              });
+    }
+  }
+
+  /** Does whatever the present state calls for, and tells those who need to know. */
+  private void settle() {
+    admission.review();
+    if (admission.admitted() && spentTerm == Micros.NEVER) {
+      spentTerm = log.term();
+      awaitLeader();
+    }
+    if (leader != null) {
+      leader.commit();
+    } else if (replica.saved().term() < log.term()) {
+      awaitLeader();
+    } else {
+      seekLeader(report());
+    }
+    announce(report());
+  }
+
+  private void seekLeader(Report own) {
+    if (ownsTerm() && log.term() > spentTerm && holders.elect(own)) {
+      spentTerm = log.term();
+      leader = new Leader(replica, holders, clock, patience);
+      host.counters().add(Counter.LANE_TAKEOVERS, 1);
+      LOG.debug("This node leads lane {} in term {}.", name(), spentTerm);
+      leadListeners.forEach(Runnable::run);
+    } else if (own.is(Report.ADRIFT)) {
+      int successor = holders.successor(own, patience.contact());
+      if (successor >= 0) {
+        announce(own);
+        fence(holders.nextTermOf(successor, log.term()));
+      }
+    }
+  }
+
+  private void announce(Report own) {
+    if (own.isNewsAfter(announced)) {
+      holders.peers.forEach(peer -> peer.send(own));
+    } else if (own.synced() > announced.synced() && !ownsTerm()) {
+      holders.peer(holders.ownerOf(log.term())).send(own);
+    }
+    announced = own;
+  }
+
+  private Report report() {
+    Replica.State saved = replica.saved();
+    boolean fenced = saved.term() == log.term();
+    int flags =
+        (admission.votes() ? Report.VOTES : 0)
+            | (fenced && isAdrift() ? Report.ADRIFT : 0)
+            | (fenced && replica.hasGap() ? Report.GAP : 0)
+            | (saved.blank() ? Report.BLANK : 0)
+            | (store.diskFull() ? Report.DISK_FULL : 0)
+            | (admission.salvaged() ? Report.SALVAGED : 0);
+    return new Report(
+        saved.term(),
+        flags,
+        replica.end(),
+        admission.floor(),
+        saved.matched(),
+        replica.state().matched(),
+        admission.resumeAt());
+  }
+
+  private boolean isAdrift() {
+    boolean hopeless = ownsTerm() ? log.term() <= spentTerm : holders.ownerGaveUp(log.term());
+    return leader == null && admission.votes() && (hopeless || clock.now() >= adriftAt);
+  }
+
+  private boolean ownsTerm() {
+    return holders.ownerOf(log.term()) == host.self();
+  }
+
+  private void warnIfStranded() {
+    if (!admission.stranded()) {
+      warnAt = clock.now() + 2 * Micros.SECOND;
+    } else if (clock.now() >= warnAt) {
+      warnAt = clock.now() + WARN_PERIOD;
+      LOG.error(
+          "Lane {} has lost most of its disks and stays stopped, so finals wait. Bring one of those disks back, or see 'tidemark salvage --help'.",
+          name());
+    }
+  }
+
+  private String name() {
+    return host.layout().cluster().name(id);
+  }
+}

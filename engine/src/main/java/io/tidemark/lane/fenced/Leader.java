@@ -1,0 +1,93 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.lane.Entry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One term of leading: appends, counts acknowledgements, and knows when to stop. */
+final class Leader {
+  private record Pending(long number, long since, Consumer<Boolean> done) {}
+
+  private final Replica replica;
+  private final Holders holders;
+  private final AwakeClock clock;
+  private final Patience patience;
+  private final List<Pipe> pipes = new ArrayList<>();
+  private final Deque<Pending> pending = new ArrayDeque<>();
+  private final long inherited;
+  private long homeWellSince;
+
+  Leader(Replica replica, Holders holders, AwakeClock clock, Patience patience) {
+    this.replica = replica;
+    this.holders = holders;
+    this.clock = clock;
+    this.patience = patience;
+    holders.peers.forEach(peer -> pipes.add(new Pipe(peer, replica.log, clock)));
+    inherited = replica.log.last();
+    homeWellSince = clock.now();
+  }
+
+  void append(Entry entry, Consumer<Boolean> done) {
+    replica.append(entry);
+    pending.add(new Pending(replica.log.last(), clock.now(), done));
+    pipes.forEach(Pipe::pump);
+  }
+
+  void onReport(Peer from, Report report) {
+    pipes.get(holders.peers.indexOf(from)).onReport(report);
+  }
+
+  void tick() {
+    pipes.forEach(Pipe::tick);
+  }
+
+  /** Commits what a majority has synced. The leader's own disk is just one of them. */
+  void commit() {
+    long[] synced = new long[pipes.size() + 1];
+    Arrays.setAll(
+        synced, i -> i < pipes.size() ? pipes.get(i).synced() : replica.saved().matched());
+    Arrays.sort(synced);
+    long number = synced[synced.length - holders.majority];
+    // An inherited entry could still lose to a later term's, until one of this term seals it.
+    if (number > inherited) {
+      replica.commit(number);
+      while (!pending.isEmpty() && pending.peek().number() <= number) {
+        pending.poll().done().accept(true);
+      }
+    }
+  }
+
+  /** Whether it is out of touch with a majority, or has long been unable to commit. */
+  boolean isFailing() {
+    long inTouch = holders.peers.stream().filter(peer -> peer.inTouch(patience.contact())).count();
+    return inTouch + 1 < holders.majority
+        || (!pending.isEmpty() && clock.now() - pending.peek().since() > patience.commit());
+  }
+
+  /** For a stand-in, at every tick: whether the home has kept up long enough to lead again. */
+  boolean homeIsReady() {
+    Pipe home = pipes.get(0);
+    Report report = home.peer.current();
+    // When every disk is slow, the home's is no worse than this one.
+    long allowed = home.peer.roundTrip + patience.homeLag() + 2 * replica.syncTime();
+    if (report == null
+        || !report.is(Report.VOTES)
+        || home.synced() <= inherited
+        || home.lag() > allowed) {
+      homeWellSince = clock.now();
+    }
+    return clock.now() - homeWellSince > patience.probation()
+        && home.hasSentAll()
+        && home.peer.inTouch(patience.homeLag());
+  }
+
+  void stop() {
+    while (!pending.isEmpty()) {
+      pending.poll().done().accept(false);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.time.Micros;
+
+/** A lane's time limits. They stretch while elections are frequent, and shrink again in peace. */
+final class Patience {
+  private static final int FREE_ELECTIONS = 2;
+  private static final int MOST_DOUBLINGS = 3;
+  private static final long FORGET_ONE_AFTER = 5 * Micros.SECOND;
+
+  private final AwakeClock clock;
+  private int elections;
+  private long changedAt;
+
+  Patience(AwakeClock clock) {
+    this.clock = clock;
+  }
+
+  void noteElection() {
+    elections = Math.min(elections + 1, FREE_ELECTIONS + MOST_DOUBLINGS);
+    changedAt = clock.now();
+  }
+
+  void tick() {
+    if (elections > 0 && clock.now() - changedAt > FORGET_ONE_AFTER) {
+      elections--;
+      changedAt = clock.now();
+    }
+  }
+
+  /** How long a leader may be silent. */
+  long silence() {
+    return stretched(400);
+  }
+
+  /** How much longer than their round trip a message and its answer may take between holders. */
+  long contact() {
+    return stretched(600);
+  }
+
+  /** How long a leader waits for an entry to be committed. */
+  long commit() {
+    return stretched(2_000);
+  }
+
+  /** How far a home node may lag, beyond its round trip, and still count as well. */
+  long homeLag() {
+    return stretched(300);
+  }
+
+  /** How long it must be well before it gets its lane back. */
+  long probation() {
+    return stretched(500);
+  }
+
+  private long stretched(long millis) {
+    return millis * Micros.MILLI << Math.max(0, elections - FREE_ELECTIONS);
+  }
+}

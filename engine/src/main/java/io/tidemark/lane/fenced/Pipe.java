@@ -1,0 +1,141 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.lane.Entry;
+import io.tidemark.lane.Lane;
+import io.tidemark.lane.store.LaneLog;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Streams the leader's log to one follower, without waiting for answers, up to a window of bytes.
+ */
+final class Pipe {
+  private static final int WINDOW_BYTES = 16 << 20;
+  private static final int BATCH_BYTES = 1 << 20;
+
+  /** Counted for each message, so that small ones fill the window too. */
+  private static final int MESSAGE_BYTES = 4 << 10;
+
+  private static final long PROBE_AFTER = Lane.IDLE_PERIOD + AwakeClock.TICK / 2;
+
+  private record Sent(long upTo, int bytes) {}
+
+  final Peer peer;
+  private final LaneLog log;
+  private final AwakeClock clock;
+  private final long term;
+  private final Deque<Sent> inFlight = new ArrayDeque<>();
+  private long inFlightBytes;
+  private long sent;
+  private long sentAt;
+  private long rewoundAt;
+  private boolean reading;
+  private boolean pumping;
+  private long awaited;
+  private long awaitedSince;
+
+  Pipe(Peer peer, LaneLog log, AwakeClock clock) {
+    this.peer = peer;
+    this.log = log;
+    this.clock = clock;
+    term = log.term();
+    sent = log.last();
+    sentAt = clock.now();
+    awaited = log.last();
+    awaitedSince = clock.now();
+  }
+
+  /** How much the follower has on its disk. It is 0 again when the follower restarts. */
+  long synced() {
+    Report report = peer.current();
+    return report != null && report.term() == term ? report.synced() : 0;
+  }
+
+  /** How long the follower has been taking over entries that the leader has. */
+  long lag() {
+    return clock.now() - awaitedSince;
+  }
+
+  boolean hasSentAll() {
+    return sent == log.last();
+  }
+
+  void onReport(Report report) {
+    while (!inFlight.isEmpty() && inFlight.peek().upTo() <= synced()) {
+      inFlightBytes -= inFlight.poll().bytes();
+    }
+    if (synced() >= awaited) {
+      awaited = log.last();
+      awaitedSince = clock.now();
+    }
+    // Gaps that it found before the last rewind reached it have been seen to.
+    if (report.term() == term && report.is(Report.GAP) && peer.echoed() > rewoundAt) {
+      rewoundAt = clock.stamp();
+      sent = Math.min(report.received(), log.last());
+      inFlight.clear();
+      inFlightBytes = 0;
+    }
+    pump();
+  }
+
+  /** An empty message shows that the leader lives, and lets the follower notice what was lost. */
+  void tick() {
+    pump();
+    if (clock.now() - sentAt > PROBE_AFTER) {
+      send(List.of());
+    }
+  }
+
+  void pump() {
+    if (pumping) {
+      return;
+    }
+    pumping = true;
+    for (long before = -1;
+        sent != before && !reading && sent < log.last() && inFlightBytes < WINDOW_BYTES; ) {
+      before = sent;
+      read();
+    }
+    pumping = false;
+  }
+
+  private void read() {
+    long after = Math.max(sent, log.removed());
+    sent = after;
+    reading = true;
+    log.read(
+        after,
+        log.last(),
+        BATCH_BYTES,
+        entries -> {
+          reading = false;
+          // If there are none the first is damaged, and is being repaired.
+          if (log.term() == term && sent == after && after >= log.removed() && !entries.isEmpty()) {
+            send(entries);
+            pump();
+          }
+        });
+  }
+
+  private void send(List<Entry> entries) {
+    long after = Math.max(sent, log.removed());
+    long[] terms = new long[entries.size()];
+    Arrays.setAll(terms, i -> log.termAt(after + 1 + i));
+    Entry expired =
+        after > 0 && after == log.removed()
+            ? new Entry(Entry.header(log.frontierAt(after), log.reachAt(after), 0).toBytes())
+            : null;
+    Append append =
+        new Append(
+            term, log.committed(), new Position(log.termAt(after), after), expired, terms, entries);
+    sent = after + entries.size();
+    sentAt = clock.now();
+    if (!entries.isEmpty()) {
+      inFlight.add(new Sent(sent, append.entryBytes() + MESSAGE_BYTES));
+      inFlightBytes += inFlight.getLast().bytes();
+    }
+    peer.send(append);
+  }
+}

@@ -1,0 +1,139 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.lane.Entry;
+import io.tidemark.lane.store.LaneLog;
+import io.tidemark.lane.store.LaneStore;
+import java.util.ArrayList;
+import java.util.List;
+
+/** This node's copy of a lane: what it holds, and how much of that is on its disk. */
+final class Replica {
+  /** Terms have one owner each, so the log's vote is free to record whether the copy is blank. */
+  private static final int BLANK = -1;
+
+  private static final int ONCE_WHOLE = 0;
+
+  /**
+   * The copy at some moment.
+   *
+   * @param matched how much of the log is known to be the same as that of the term's leader
+   * @param abreast whether it had all that this leader had committed
+   */
+  record State(long term, boolean blank, long matched, boolean abreast) {}
+
+  final LaneLog log;
+  private final LaneStore store;
+  private final AwakeClock clock;
+  private final Runnable onSaved;
+  private final List<Runnable> commitListeners = new ArrayList<>();
+  private State saved;
+  private long matched;
+  private boolean abreast;
+  private boolean gap;
+  private long syncTime;
+
+  Replica(LaneStore store, int lane, AwakeClock clock, Runnable onSaved) {
+    this.store = store;
+    this.clock = clock;
+    this.onSaved = onSaved;
+    log = store.log(lane);
+    matched = log.committed();
+    saved = state();
+  }
+
+  Position end() {
+    return new Position(log.termAt(log.last()), log.last());
+  }
+
+  State state() {
+    return new State(log.term(), log.votedFor() == BLANK, matched, abreast);
+  }
+
+  State saved() {
+    return saved;
+  }
+
+  boolean hasGap() {
+    return gap;
+  }
+
+  /** How long the latest sync took. */
+  long syncTime() {
+    return syncTime;
+  }
+
+  /** From now on, nothing is taken from a leader of an earlier term. */
+  void fence(long term) {
+    log.vote(term, log.votedFor());
+    matched = log.committed();
+    abreast = false;
+    gap = false;
+    save();
+  }
+
+  void markWhole() {
+    log.vote(log.term(), ONCE_WHOLE);
+    save();
+  }
+
+  /** As the leader. */
+  void append(Entry entry) {
+    log.append(log.term(), entry);
+    matched = log.last();
+    save();
+  }
+
+  /** As a follower, from the leader of the current term. */
+  void accept(Append append) {
+    Position after = append.after();
+    boolean fits = after.number() <= matched || has(after.number(), after.term());
+    if (!fits && append.expired() != null) {
+      log.restartAfter(
+          after.number(), after.term(), append.expired().frontier(), append.expired().reach());
+      fits = true;
+    }
+    gap = !fits;
+    if (gap) {
+      return;
+    }
+    long number = after.number();
+    for (int i = 0; i < append.terms().length; i++) {
+      if (++number > matched && !has(number, append.terms()[i])) {
+        log.truncateAfter(number - 1);
+        log.append(append.terms()[i], append.entries().get(i));
+      }
+    }
+    matched = Math.max(matched, number);
+    commit(append.committed());
+    save();
+  }
+
+  /** Takes the leader's committed number. */
+  void commit(long number) {
+    long before = log.committed();
+    log.committed(Math.min(number, matched));
+    abreast |= number <= matched && log.termAt(log.committed()) == log.term();
+    if (log.committed() > before) {
+      commitListeners.forEach(Runnable::run);
+    }
+  }
+
+  void onCommit(Runnable listener) {
+    commitListeners.add(listener);
+  }
+
+  private boolean has(long number, long term) {
+    return number <= log.last() && log.termAt(number) == term;
+  }
+
+  private void save() {
+    State state = state();
+    long start = clock.now();
+    store.sync(
+        () -> {
+          saved = state;
+          syncTime = clock.now() - start;
+          onSaved.run();
+        });
+  }
+}

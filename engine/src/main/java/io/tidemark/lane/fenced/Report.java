@@ -1,0 +1,65 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+
+/**
+ * All that a holder ever says about itself: its greeting, vote, acknowledgement and accusation.
+ *
+ * @param term it has fenced off all earlier terms, on its disk
+ * @param floor how far its log may have reached before it last started
+ * @param synced how much of that term's leader's log it has on its disk
+ * @param received how much of it has arrived
+ * @param resumeAt after a salvage, the frontier that the lane must go on from; else 0
+ */
+record Report(
+    long term, int flags, Position end, Position floor, long synced, long received, long resumeAt) {
+  /** It has heard from every holder since it started, and takes part. */
+  static final int VOTES = 1;
+
+  /** It has no leader in this term, and expects none. */
+  static final int ADRIFT = 2;
+
+  /** Its disk has never held the whole lane. */
+  static final int BLANK = 4;
+
+  /** The last entries that came did not fit: it needs all after {@code received}. */
+  static final int GAP = 8;
+
+  static final int DISK_FULL = 16;
+
+  /** An operator has marked its copy as the one to go on from. */
+  static final int SALVAGED = 32;
+
+  static Report read(Reader in) {
+    return new Report(
+        Position.natural(in),
+        in.int8(),
+        Position.read(in),
+        Position.read(in),
+        Position.natural(in),
+        Position.natural(in),
+        Position.natural(in));
+  }
+
+  Writer writeTo(Writer out) {
+    out.varint(term).int8(flags);
+    end.writeTo(out);
+    floor.writeTo(out);
+    return out.varint(synced).varint(received).varint(resumeAt);
+  }
+
+  boolean is(int flag) {
+    return (flags & flag) != 0;
+  }
+
+  /** Whether a log that ends there has all that this holder may ever have acknowledged. */
+  boolean backs(Position candidate) {
+    return is(VOTES) && candidate.covers(end) && candidate.covers(floor);
+  }
+
+  /** Whether it differs in something that every holder should hear at once. */
+  boolean isNewsAfter(Report earlier) {
+    return earlier == null || term != earlier.term || (flags | GAP) != (earlier.flags | GAP);
+  }
+}

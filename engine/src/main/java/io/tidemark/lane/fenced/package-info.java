@@ -1,0 +1,5 @@
+/**
+ * A replicated log built for one writer. It appends; when it falls silent, the other holders fence
+ * it off with a higher term, and the best of their logs is sealed by its new leader's first entry.
+ */
+package io.tidemark.lane.fenced;
