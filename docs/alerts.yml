@@ -57,7 +57,7 @@ groups:
           description: Add space, or shorten `keep`.
 
       - alert: TidemarkOverloaded
-        expr: rate(tidemark_events_refused_total{code="overloaded"}[5m]) > 0.01 * ignoring (code) rate(tidemark_events_saved_total[5m])
+        expr: rate(tidemark_events_refused_total{code="overloaded"}[5m]) > ignoring (code) 0.01 * rate(tidemark_events_saved_total[5m])
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -4,6 +4,11 @@ import io.tidemark.cli.operate.DownCommand;
 import io.tidemark.cli.operate.FaultCommand;
 import io.tidemark.cli.operate.StartCommand;
 import io.tidemark.cli.operate.UpCommand;
+import io.tidemark.cli.use.SendCommand;
+import io.tidemark.cli.use.TailCommand;
+import io.tidemark.cli.use.GetCommand;
+import io.tidemark.cli.use.PairsCommand;
+import io.tidemark.cli.use.StatusCommand;
 import io.tidemark.server.runtime.SetupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +26,11 @@ import picocli.CommandLine.ScopeType;
       StartCommand.class,
       DownCommand.class,
       FaultCommand.class,
+      SendCommand.class,
+      TailCommand.class,
+      GetCommand.class,
+      PairsCommand.class,
+      StatusCommand.class,
     },
     footer = {
       "  bench     Runs a workload on a new cluster, and checks every answer.",

@@ -97,28 +97,9 @@ final class EventBatch {
   private void write(JsonGenerator out, List<Receipt> receipts) throws IOException {
     out.writeStartArray();
     for (int position = 0; position < receipts.size(); position++) {
-      out.writeStartObject();
-      out.writeStringField("id", ids.get(position));
-      write(out, receipts.get(position));
-      out.writeEndObject();
+      ReceiptJson.write(out, ids.get(position), receipts.get(position), settings);
     }
     out.writeEndArray();
     out.writeRaw('\n');
-  }
-
-  private void write(JsonGenerator out, Receipt receipt) throws IOException {
-    if (receipt instanceof Receipt.Saved saved) {
-      out.writeStringField("status", "saved");
-      out.writeNumberField("earliest", saved.stamp().earliest());
-      out.writeNumberField("latest", saved.stamp().latest());
-      out.writeNumberField("window", saved.stamp().window(settings.window()));
-    } else if (receipt instanceof Receipt.Refused refused) {
-      out.writeStringField("status", "refused");
-      out.writeStringField("code", refused.refusal().code());
-      out.writeStringField("detail", refused.detail());
-    } else {
-      out.writeStringField("status", "unknown");
-      out.writeStringField("detail", ((Receipt.Unknown) receipt).detail());
-    }
   }
 }

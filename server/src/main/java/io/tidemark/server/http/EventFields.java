@@ -9,7 +9,7 @@ import io.tidemark.time.Stamp;
 import java.io.IOException;
 
 /** One element of a batch, as it was written. Fields that we don't know are passed over. */
-final class EventFields {
+public final class EventFields {
   private static final int LONGEST_NUMBER = String.valueOf(Long.MIN_VALUE).length();
 
   private final Settings settings;
@@ -28,7 +28,7 @@ final class EventFields {
   }
 
   /** Reads the value that the parser is at, to its end, whatever it is. */
-  static EventFields read(JsonParser in, Settings settings) throws IOException {
+  public static EventFields read(JsonParser in, Settings settings) throws IOException {
     EventFields fields = new EventFields(settings);
     if (in.currentToken() != JsonToken.START_OBJECT) {
       fields.fault = "An event must be a JSON object with 'id', 'key' and 'kind'.";
@@ -43,12 +43,12 @@ final class EventFields {
   }
 
   /** Null if it has none that is a string. */
-  String id() {
+  public String id() {
     return id;
   }
 
   /** Why this is no event, or null. The engine judges amounts and times. */
-  String fault() {
+  public String fault() {
     if (fault != null) {
       return fault;
     } else if (id == null || key == null || kind == null) {
@@ -68,7 +68,7 @@ final class EventFields {
     return null;
   }
 
-  Event toEvent() {
+  public Event toEvent() {
     return new Event(
         id,
         key,

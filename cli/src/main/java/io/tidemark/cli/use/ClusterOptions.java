@@ -1,0 +1,97 @@
+package io.tidemark.cli.use;
+
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.server.security.Credentials;
+import javax.net.ssl.SSLContext;
+
+/** The options that say which cluster to use, and whether to print for people or for scripts. */
+final class ClusterOptions {
+  /** {@code token} and {@code tls} may be null. */
+  record Access(List<String> urls, String token, SSLContext tls) {
+    ClientConfig toClientConfig() {
+      return new ClientConfig(urls).token(token).tls(tls);
+    }
+  }
+
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
+
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      split = ",",
+      defaultValue = "${env:TIDEMARK_URL}",
+      description = "A node, or several to try in turn. Default: $TIDEMARK_URL.")
+  private List<String> urls;
+
+  @Option(names = "--dir", paramLabel = "D", description = "Instead, a local cluster's folder.")
+  private Path dir;
+
+  @Option(
+      names = "--token",
+      paramLabel = "TOKEN",
+      defaultValue = "${env:TIDEMARK_TOKEN}",
+      description = "Default: $TIDEMARK_TOKEN, which other users can't see.")
+  private String token;
+
+  @Option(names = "--ca", paramLabel = "FILE", description = "The authority to trust, in PEM.")
+  private Path authority;
+
+  @Option(names = "--json", description = "Prints JSON, one object to a line.")
+  boolean json;
+
+  Access access() {
+    SSLContext tls = authority == null ? null : Credentials.trusting(authority);
+    if (dir != null) {
+      LocalCluster local = LocalCluster.open(dir);
+      return new Access(
+          local.addresses(),
+          token != null ? token : local.token(),
+          tls != null ? tls : local.sslContext());
+    }
+    if (urls == null) {
+      throw misspelt("Say which cluster: --dir D for a local one, or --url http://HOST:PORT.");
+    }
+    return new Access(urls.stream().map(this::normal).toList(), token, tls);
+  }
+
+  NodeHttp connect() {
+    return new NodeHttp(access());
+  }
+
+  /** The same choice of cluster, for a command line that is suggested to the user. */
+  String asArguments() {
+    return dir != null
+        ? "--dir " + dir
+        : "--url " + urls.get(0) + (authority == null ? "" : " --ca " + authority);
+  }
+
+  PrintWriter out() {
+    return command.commandLine().getOut();
+  }
+
+  PrintWriter err() {
+    return command.commandLine().getErr();
+  }
+
+  CommandLine.ParameterException misspelt(String why) {
+    return new CommandLine.ParameterException(command.commandLine(), why);
+  }
+
+  private String normal(String url) {
+    String whole = (url.contains("://") ? url : "http://" + url).replaceFirst("/$", "");
+    if (!whole.matches("https?://[\\w.:\\[\\]-]+")) {
+      throw misspelt("'" + url + "' is not a node's address. Write it as http://HOST:PORT.");
+    }
+    return whole;
+  }
+}

@@ -1,0 +1,107 @@
+package io.tidemark.cli.use;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.server.http.EventFields;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.dataformat.csv.CsvMapper;
+import com.fasterxml.jackson.dataformat.csv.CsvParser;
+
+/** Reads NDJSON or CSV, and judges each line's shape as a node judges an event sent by HTTP. */
+final class EventLines {
+  /** Has an {@code event}, or else a {@code fault}. {@code id} may be null. */
+  record Line(long number, String id, Event event, String fault) {}
+
+  private static final Set<String> NUMBERS = Set.of("amount", "sent", "earliest", "latest");
+  private static final int BYTE_ORDER_MARK = 0xFEFF;
+
+  private final Settings settings;
+  private final Consumer<Line> taker;
+
+  EventLines(Settings settings, Consumer<Line> taker) {
+    this.settings = settings;
+    this.taker = taker;
+  }
+
+  /** Input that does not start like JSON is CSV. */
+  void read(BufferedReader in) throws IOException {
+    long skipped = 0;
+    int first;
+    do {
+      in.mark(1);
+      first = in.read();
+      skipped += first == '\n' ? 1 : 0;
+    } while (first == BYTE_ORDER_MARK || Character.isWhitespace(first));
+    in.reset();
+    if (first == '{' || first == '[' || first == -1) {
+      readJson(in, skipped);
+    } else {
+      readCsv(in, skipped);
+    }
+  }
+
+  private void readJson(BufferedReader in, long number) throws IOException {
+    for (String text; (text = in.readLine()) != null; ) {
+      number++;
+      if (!text.isBlank()) {
+        taker.accept(judge(number, NodeHttp.JSON.createParser(text)));
+      }
+    }
+  }
+
+  private void readCsv(BufferedReader in, long number) throws IOException {
+    MappingIterator<String[]> rows =
+        new CsvMapper()
+            .readerFor(String[].class)
+            .with(CsvParser.Feature.WRAP_AS_ARRAY)
+            .readValues(in);
+    List<String> header = Arrays.stream(rows.nextValue()).map(String::strip).toList();
+    if (!header.containsAll(List.of("id", "key", "kind"))) {
+      throw new IllegalArgumentException(
+          "The input is neither JSON objects, one to a line, nor CSV whose first line names the"
+              + " columns id, key and kind. Nothing was sent.");
+    }
+    for (number += 2; rows.hasNextValue(); number++) {
+      String[] cells = rows.nextValue();
+      if (cells.length > header.size()) {
+        String fault = "The row has %s cells, and the header only %s. Quote cells with commas.";
+        taker.accept(new Line(number, null, null, fault.formatted(cells.length, header.size())));
+      } else if (!String.join("", cells).isBlank()) {
+        taker.accept(judge(number, toJson(header, cells).traverse()));
+      }
+    }
+  }
+
+  private static ObjectNode toJson(List<String> header, String[] cells) {
+    ObjectNode json = NodeHttp.JSON.createObjectNode();
+    for (int i = 0; i < cells.length; i++) {
+      if (NUMBERS.contains(header.get(i)) && cells[i].strip().matches("-?\\d{1,18}")) {
+        json.put(header.get(i), Long.parseLong(cells[i].strip()));
+      } else if (!cells[i].isEmpty()) {
+        json.put(header.get(i), cells[i]);
+      }
+    }
+    return json;
+  }
+
+  private Line judge(long number, JsonParser json) throws IOException {
+    try (json) {
+      json.nextToken();
+      EventFields fields = EventFields.read(json, settings);
+      String fault = json.nextToken() == null ? fields.fault() : "Put one event on each line.";
+      return new Line(number, fields.id(), fault == null ? fields.toEvent() : null, fault);
+    } catch (JsonProcessingException e) {
+      return new Line(number, null, null, "The line is not valid JSON. Put one event on each.");
+    }
+  }
+}

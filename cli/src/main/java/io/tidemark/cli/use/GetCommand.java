@@ -1,0 +1,120 @@
+package io.tidemark.cli.use;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "get",
+    description = "Shows a key's result in one window, all keys' results, or one event.",
+    footer = {
+      "%nExamples:",
+      "  tidemark get --dir /tmp/six m42 --window 2027-01-04T13:40:00Z",
+      "  tidemark get --dir /tmp/six m42 --event a1",
+      "  tidemark get --url http://127.0.0.1:7400 --json",
+      "%nExits with 0 if the answer is final; 3 if it is provisional or there is no such event; "
+          + Exit.USUAL
+    })
+public final class GetCommand implements Callable<Integer> {
+  private static final int NOT_FOUND = 404;
+
+  @Mixin private ClusterOptions options;
+  @Mixin private WindowOptions window;
+
+  @Parameters(arity = "0..1", paramLabel = "KEY", description = "The merchant. Default: all.")
+  private String key;
+
+  @Option(names = "--event", paramLabel = "ID", description = "Shows this event of the key.")
+  private String event;
+
+  @Option(names = "--kind", description = "The event's kind. Default: authorization.")
+  private String kind = "";
+
+  @Option(
+      names = "--sent",
+      paramLabel = "TIME",
+      converter = Text.TimeConverter.class,
+      description = "When the event was sent, if that is over two horizons ago.")
+  private Long sent;
+
+  @Override
+  public Integer call() throws IOException {
+    if (event != null && key == null) {
+      throw options.misspelt("--event needs the event's KEY too.");
+    }
+    NodeHttp node = options.connect();
+    return (event == null ? showResults(node) : showEvent(node)) ? Exit.OK : Exit.NO;
+  }
+
+  private boolean showResults(NodeHttp node) throws IOException {
+    String path = window.path(node) + (key == null ? "" : "/keys/" + NodeHttp.encode(key));
+    var table = new ResultTable(options.out(), options.json);
+    try (var lines = node.open(path + "?" + window.waitParameter(), window.waitMicros, Map.of())) {
+      for (String line; (line = lines.readLine()) != null; ) {
+        table.add(line);
+      }
+    }
+    if (table.rows() == 0) {
+      options.err().println("No event touches that window.");
+    }
+    return table.allFinal();
+  }
+
+  private boolean showEvent(NodeHttp node) throws IOException {
+    String path =
+        "/v1/keys/%s/events/%s?kind=%s&sent=%s&%s"
+            .formatted(
+                NodeHttp.encode(key),
+                NodeHttp.encode(event),
+                NodeHttp.encode(kind),
+                Objects.toString(sent, ""),
+                window.waitParameter());
+    try {
+      JsonNode found = node.get(path, window.waitMicros);
+      options.out().println(options.json ? found : describe(found));
+      return found.at("/pairs/status").asText("final").equals("final");
+    } catch (NodeHttp.Refused refused) {
+      if (refused.status != NOT_FOUND) {
+        throw refused;
+      }
+      options.err().printf("%s has no event '%s'. For an old one, give --sent.%n", key, event);
+      return false;
+    }
+  }
+
+  private static String describe(JsonNode event) {
+    List<String> lines = new ArrayList<>();
+    lines.add("kind     " + event.get("kind").asText());
+    if (event.has("amount")) {
+      lines.add("amount   " + Text.money(event.get("amount").asLong()));
+    }
+    if (event.has("device")) {
+      lines.add("device   " + event.get("device").asText());
+    }
+    lines.add(
+        "stamp    %s to %s"
+            .formatted(
+                Text.instant(event.get("earliest").asLong()),
+                Text.instant(event.get("latest").asLong())));
+    lines.add("window   " + Text.instant(event.get("window").asLong()));
+    JsonNode pairs = event.get("pairs");
+    if (pairs != null) {
+      lines.add(
+          "pairs    %s certain, %s likely, %s possible (%s)"
+              .formatted(
+                  pairs.get("certain"),
+                  pairs.get("likely"),
+                  pairs.get("possible"),
+                  pairs.get("status").asText()));
+    }
+    return String.join(System.lineSeparator(), lines);
+  }
+}

@@ -1,0 +1,107 @@
+package io.tidemark.cli.use;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+
+import io.tidemark.server.runtime.SetupException;
+import java.net.HttpURLConnection;
+import javax.net.ssl.HttpsURLConnection;
+
+/** Reads over HTTP from whichever node answers, and stays with that one. */
+final class NodeHttp {
+  /** A node's answer to a call that no other node would answer differently. */
+  static final class Refused extends IllegalArgumentException {
+    final int status;
+
+    Refused(int status, String detail) {
+      super(detail);
+      this.status = status;
+    }
+  }
+
+  static final ObjectMapper JSON = new ObjectMapper();
+
+  private static final int CONNECT_MILLIS = 3_000;
+  private static final int SILENCE_MILLIS = 8_000;
+
+  private final ClusterOptions.Access access;
+  private int current;
+
+  NodeHttp(ClusterOptions.Access access) {
+    this.access = access;
+  }
+
+  /** For a path segment or a query value. */
+  static String encode(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20").replace(".", "%2E");
+  }
+
+  JsonNode get(String path) throws IOException {
+    return get(path, 0);
+  }
+
+  JsonNode get(String path, long waitMicros) throws IOException {
+    try (BufferedReader body = open(path, waitMicros, Map.of())) {
+      return JSON.readTree(body);
+    }
+  }
+
+  BufferedReader open(String path, long waitMicros, Map<String, String> headers) {
+    String first = null;
+    for (int tried = 0; tried < access.urls().size(); tried++, moveOn()) {
+      String url = access.urls().get(current);
+      try {
+        return read(request(url + path, waitMicros, headers));
+      } catch (IOException e) {
+        first = first != null ? first : url + ": " + e.getMessage();
+      }
+    }
+    throw new SetupException("No node could answer. Is the cluster running? " + first);
+  }
+
+  void moveOn() {
+    current = (current + 1) % access.urls().size();
+  }
+
+  private HttpURLConnection request(String url, long waitMicros, Map<String, String> headers)
+      throws IOException {
+    var request = (HttpURLConnection) URI.create(url).toURL().openConnection();
+    if (request instanceof HttpsURLConnection secure && access.tls() != null) {
+      secure.setSSLSocketFactory(access.tls().getSocketFactory());
+    }
+    request.setConnectTimeout(CONNECT_MILLIS);
+    request.setReadTimeout((int) Math.min(Integer.MAX_VALUE, SILENCE_MILLIS + waitMicros / 1000));
+    headers.forEach(request::setRequestProperty);
+    if (access.token() != null) {
+      request.setRequestProperty("Authorization", "Bearer " + access.token());
+    }
+    return request;
+  }
+
+  private static BufferedReader read(HttpURLConnection request) throws IOException {
+    int status = request.getResponseCode();
+    if (status == HttpURLConnection.HTTP_OK) {
+      return new BufferedReader(
+          new InputStreamReader(request.getInputStream(), StandardCharsets.UTF_8));
+    }
+    if (!"application/problem+json".equals(request.getContentType())) {
+      throw new IOException("It answered " + status + ", and not as a Tidemark node would.");
+    }
+    String detail = JSON.readTree(request.getErrorStream()).path("detail").asText();
+    if (status >= 500) {
+      throw new IOException(detail);
+    }
+    throw new Refused(
+        status,
+        status == HttpURLConnection.HTTP_UNAUTHORIZED
+            ? "This cluster wants a valid token. Give --token, or set TIDEMARK_TOKEN."
+            : detail);
+  }
+}

@@ -1,0 +1,90 @@
+package io.tidemark.cli.use;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "pairs",
+    description = "Lists a key's pairs of authorization and signal in one window.",
+    footer = {
+      "%nExamples:",
+      "  tidemark pairs --dir /tmp/six m42 --window 1799070000000000 --grade likely",
+      "  tidemark pairs --dir /tmp/six m42 --authorization a1 --json",
+      "%nExits with 0 if the list is final; 3 if it is provisional; " + Exit.USUAL
+    })
+public final class PairsCommand implements Callable<Integer> {
+  private static final String ROW = "%-24s %-24s %s%n";
+  private static final int PAGE = 10_000;
+
+  @Mixin private ClusterOptions options;
+  @Mixin private WindowOptions window;
+
+  @Parameters(paramLabel = "KEY", description = "The merchant.")
+  private String key;
+
+  @Option(names = "--grade", description = "certain, likely or possible (the default).")
+  private String grade = "";
+
+  @Option(names = "--authorization", paramLabel = "ID", description = "Only this one's pairs.")
+  private String authorization = "";
+
+  @Option(names = "--limit", paramLabel = "N", description = "Stops after N. Default: lists all.")
+  private long limit = Long.MAX_VALUE;
+
+  @Override
+  public Integer call() throws IOException {
+    if (limit < 1) {
+      throw options.misspelt("--limit is " + limit + "; it must be 1 or more.");
+    }
+    NodeHttp node = options.connect();
+    String path =
+        "%s/keys/%s/pairs?grade=%s&authorization=%s"
+            .formatted(
+                window.path(node),
+                NodeHttp.encode(key),
+                NodeHttp.encode(grade),
+                NodeHttp.encode(authorization));
+    var progress = new Ticker(options.err());
+    long listed = 0;
+    boolean isFinal = true;
+    String next = "&" + window.waitParameter();
+    while (next != null && listed < limit && !options.out().checkError()) {
+      JsonNode page =
+          node.get(path + next + "&limit=" + Math.min(PAGE, limit - listed), window.waitMicros);
+      print(page.get("pairs"), listed == 0);
+      listed += page.get("pairs").size();
+      isFinal &= page.get("status").asText().equals("final");
+      next = page.get("next").isNull() ? null : "&cursor=" + NodeHttp.encode(page.get("next").asText());
+      progress.tick(listed, "pairs");
+    }
+    options
+        .err()
+        .printf(
+            "%s pairs, %s%s.%n",
+            Text.count(listed), isFinal ? "final" : "provisional", next == null ? "" : "; there are more");
+    return isFinal ? Exit.OK : Exit.NO;
+  }
+
+  private void print(JsonNode pairs, boolean first) {
+    var text = new StringBuilder();
+    if (first && !options.json && !pairs.isEmpty()) {
+      text.append(ROW.formatted("AUTHORIZATION", "SIGNAL", "GRADE"));
+    }
+    for (JsonNode pair : pairs) {
+      text.append(
+          options.json
+              ? pair + System.lineSeparator()
+              : ROW.formatted(
+                  pair.get("authorization").asText(),
+                  pair.get("signal").asText(),
+                  pair.get("grade").asText()));
+    }
+    options.out().print(text);
+    options.out().flush();
+  }
+}

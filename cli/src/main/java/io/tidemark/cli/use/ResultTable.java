@@ -1,0 +1,59 @@
+package io.tidemark.cli.use;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+
+/** Prints results as they come: as a table's rows, or as the JSON that they came in. */
+final class ResultTable {
+  private static final String ROW = "%-24s  %-18s %-11s %7s %13s %7s  %-11s %7s %7s %9s%n";
+
+  private final PrintWriter out;
+  private final boolean json;
+  private long rows;
+  private boolean allFinal = true;
+
+  ResultTable(PrintWriter out, boolean json) {
+    this.out = out;
+    this.json = json;
+  }
+
+  void add(String line) throws IOException {
+    JsonNode result = NodeHttp.JSON.readTree(line);
+    allFinal &= result.at("/pairs/status").asText().equals("final");
+    if (json) {
+      out.println(line);
+    } else {
+      if (rows == 0) {
+        out.printf(
+            ROW,
+            (Object[]) "WINDOW KEY TOTALS COUNT SUM SIGNALS PAIRS CERTAIN LIKELY POSSIBLE".split(" "));
+      }
+      printRow(result, result.get("totals"), result.get("pairs"));
+    }
+    rows++;
+  }
+
+  long rows() {
+    return rows;
+  }
+
+  boolean allFinal() {
+    return allFinal;
+  }
+
+  private void printRow(JsonNode result, JsonNode totals, JsonNode pairs) {
+    out.printf(
+        ROW,
+        Text.instant(result.get("window").asLong()),
+        result.get("key").asText(),
+        totals.get("status").asText(),
+        Text.count(totals.get("count").asLong()),
+        Text.money(totals.get("sum").asLong()),
+        Text.count(totals.get("signals").asLong()),
+        pairs.get("status").asText(),
+        Text.count(pairs.get("certain").asLong()),
+        Text.count(pairs.get("likely").asLong()),
+        Text.count(pairs.get("possible").asLong()));
+  }
+}

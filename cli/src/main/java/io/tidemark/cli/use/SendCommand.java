@@ -1,0 +1,112 @@
+package io.tidemark.cli.use;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Refusal;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.server.runtime.SetupException;
+import java.util.concurrent.ExecutorService;
+
+@Command(
+    name = "send",
+    description = {
+      "Sends events, and resends them to other nodes until each is saved or refused.",
+      "The input is JSON objects, one to a line, or CSV with a header. The fields are id, key,"
+          + " kind and amount (in cents), and if you like device, sent, earliest and latest."
+    },
+    footer = {
+      "%nExamples:",
+      "  tidemark send --dir /tmp/six examples/events.csv",
+      "  echo '{\"id\":\"s1\",\"key\":\"m42\",\"kind\":\"signal\"}' | tidemark send --dir /tmp/six",
+      "%nExits with 0 if all were saved; 3 if not; " + Exit.USUAL
+    })
+public final class SendCommand implements Callable<Integer> {
+  private static final int MOST_UNREPORTED = 100_000;
+
+  @Mixin private ClusterOptions options;
+
+  @Parameters(arity = "0..1", paramLabel = "FILE", description = "Default: standard input.")
+  private Path file = Path.of("-");
+
+  private final Semaphore room = new Semaphore(MOST_UNREPORTED);
+
+  @Override
+  public Integer call() throws IOException {
+    // Receipts are reported by another thread, so that they show while a pipe is silent.
+    ExecutorService reporter = Executors.newSingleThreadExecutor();
+    try (BufferedReader in = openInput();
+        TidemarkClient client = connect()) {
+      var report = new SendReport(options, client.layout().settings());
+      Consumer<EventLines.Line> send =
+          line -> {
+            CompletableFuture<Receipt> receipt = send(client, line);
+            room.acquireUninterruptibly();
+            reporter.submit(() -> report(report, line, receipt));
+          };
+      boolean allSaved;
+      try {
+        new EventLines(client.layout().settings(), send).read(in);
+      } finally {
+        room.acquireUninterruptibly(MOST_UNREPORTED);
+        allSaved = report.finish();
+      }
+      return allSaved ? Exit.OK : Exit.NO;
+    } catch (TidemarkException e) {
+      throw new SetupException(e.getMessage(), e);
+    } catch (JsonProcessingException e) {
+      throw new SetupException("The CSV is broken, and the rest was not sent: " + e.getMessage(), e);
+    } finally {
+      reporter.shutdown();
+    }
+  }
+
+  private Void report(SendReport report, EventLines.Line line, CompletableFuture<Receipt> receipt)
+      throws IOException {
+    try {
+      report.add(line, receipt.exceptionally(e -> new Receipt.Unknown(e.getMessage())).join());
+      return null;
+    } finally {
+      room.release();
+    }
+  }
+
+  private static CompletableFuture<Receipt> send(TidemarkClient client, EventLines.Line line) {
+    return line.event() != null
+        ? client.send(line.event())
+        : CompletableFuture.completedFuture(new Receipt.Refused(Refusal.MALFORMED, line.fault()));
+  }
+
+  private TidemarkClient connect() {
+    try {
+      return TidemarkClient.connect(options.access().toClientConfig());
+    } catch (IOException e) {
+      throw new SetupException(e.getMessage(), e);
+    }
+  }
+
+  private BufferedReader openInput() throws IOException {
+    boolean piped = file.toString().equals("-");
+    if (!piped && (!Files.isReadable(file) || Files.isDirectory(file))) {
+      throw options.misspelt("Can't read the file " + file + ".");
+    }
+    InputStream in = piped ? System.in : Files.newInputStream(file);
+    return new BufferedReader(new InputStreamReader(in, StandardCharsets.UTF_8));
+  }
+}

@@ -1,0 +1,74 @@
+package io.tidemark.cli.use;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Receipt;
+import io.tidemark.server.http.ReceiptJson;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Tells what became of each line that {@code send} read, in the order of the input. */
+final class SendReport {
+  private static final int MOST_EXPLAINED = 20;
+
+  private final ClusterOptions options;
+  private final Settings settings;
+  private final Ticker progress;
+  private final Map<String, Long> notSaved = new TreeMap<>();
+  private long lines;
+  private long saved;
+  private String lastKey;
+  private long lastWindow;
+
+  SendReport(ClusterOptions options, Settings settings) {
+    this.options = options;
+    this.settings = settings;
+    this.progress = new Ticker(options.err());
+  }
+
+  void add(EventLines.Line line, Receipt receipt) throws IOException {
+    lines++;
+    if (receipt instanceof Receipt.Saved done) {
+      saved++;
+      lastKey = line.event().key();
+      lastWindow = done.stamp().window(settings.window());
+    } else if (receipt instanceof Receipt.Refused refused) {
+      explain(line, refused.refusal().code(), refused.detail());
+    } else {
+      explain(line, "unknown", ((Receipt.Unknown) receipt).detail());
+    }
+    if (options.json) {
+      var text = new StringWriter();
+      try (JsonGenerator json = NodeHttp.JSON.createGenerator(text)) {
+        ReceiptJson.write(json, line.id(), receipt, settings);
+      }
+      options.out().println(text);
+    }
+    progress.tick(lines, "events");
+  }
+
+  /** Returns whether every event was saved. */
+  boolean finish() {
+    PrintWriter out = options.json ? options.err() : options.out();
+    out.printf("Saved %s of %s events.%n", Text.count(saved), Text.count(lines));
+    notSaved.forEach((code, count) -> out.printf("  %9s  %s%n", Text.count(count), code));
+    if (lastKey != null && !options.json) {
+      out.printf(
+          "Read the last one's window: ./tidemark get %s --window %s '%s'%n",
+          options.asArguments(), lastWindow, lastKey.replace("'", "'\\''"));
+    }
+    return saved == lines;
+  }
+
+  private void explain(EventLines.Line line, String code, String detail) {
+    notSaved.merge(code, 1L, Long::sum);
+    if (!options.json && lines - saved <= MOST_EXPLAINED) {
+      options.err().printf("Line %s: %s: %s%n", line.number(), code, detail);
+    } else if (!options.json && lines - saved == MOST_EXPLAINED + 1) {
+      options.err().println("There are more. With --json, every receipt is printed.");
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.tidemark.cli.use;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "status",
+    description = "Shows up to when results are final, who is waited for, and how each node is.",
+    footer = {
+      "%nExamples:",
+      "  tidemark status --dir /tmp/six",
+      "  tidemark status --url https://10.0.0.7:7400 --ca tls/ca.pem --json",
+      "%nExits with 0 if every node is ready; 3 if not; " + Exit.USUAL
+    })
+public final class StatusCommand implements Callable<Integer> {
+  private static final String ROW = "%-16s %-16s %-22s %13s %10s  %s%n";
+  private static final int MOST_LISTED = 24;
+
+  @Mixin private ClusterOptions options;
+
+  @Option(names = "--all", description = "Lists the healthy nodes of a large cluster too.")
+  private boolean all;
+
+  @Override
+  public Integer call() throws IOException {
+    NodeHttp node = options.connect();
+    JsonNode nodes = node.get("/v1/cluster").get("nodes");
+    ObjectNode status = (ObjectNode) node.get("/v1/status");
+    long ready = nodes.valueStream().filter(StatusCommand::isReady).count();
+    if (options.json) {
+      options.out().println(status.<JsonNode>set("nodes", nodes));
+    } else {
+      printProgress(status, options.out());
+      options.out().printf("Nodes        %s of %s ready%n", ready, nodes.size());
+      printNodes(
+          nodes.valueStream().filter(n -> all || nodes.size() <= MOST_LISTED || !isReady(n)).toList());
+    }
+    return ready == nodes.size() ? Exit.OK : Exit.NO;
+  }
+
+  private static void printProgress(JsonNode status, PrintWriter out) {
+    JsonNode frontier = status.get("frontier");
+    out.printf(
+        "Final up to  %s, as seen from %s%n",
+        frontier.isNull() ? "nothing yet" : Text.instant(frontier.asLong()),
+        status.get("node").asText());
+    if (!frontier.isNull() && !status.get("now").isNull()) {
+      out.printf("Behind by    %s%n", Text.millis(status.get("now").asLong() - frontier.asLong()));
+    }
+    List<String> names = status.get("held_back_by").valueStream().map(JsonNode::asText).toList();
+    out.printf("Waiting for  %s%n", names.isEmpty() ? "nobody" : String.join(", ", names));
+    status.get("not_ready").forEach(why -> out.printf("Not ready    %s%n", why.asText()));
+  }
+
+  private void printNodes(List<JsonNode> nodes) {
+    if (!nodes.isEmpty()) {
+      options.out().printf("%n" + ROW, "NODE", "STATE", "CLOCK", "SAVED", "REFUSED", "ADDRESS");
+    }
+    for (JsonNode node : nodes) {
+      options
+          .out()
+          .printf(
+              ROW,
+              node.get("name").asText(),
+              stateOf(node),
+              describeClock(node.path("clock")),
+              node.has("saved") ? Text.count(node.get("saved").asLong()) : "",
+              node.has("refused") ? Text.count(node.get("refused").asLong()) : "",
+              node.get("http").asText());
+    }
+  }
+
+  private static boolean isReady(JsonNode node) {
+    return node.path("ready").asBoolean();
+  }
+
+  private static String stateOf(JsonNode node) {
+    if (!node.get("answered").asBoolean()) {
+      return "no answer";
+    } else if (!node.at("/clock/trusted").asBoolean()) {
+      return "clock untrusted";
+    }
+    return isReady(node) ? "ready" : "not ready";
+  }
+
+  private static String describeClock(JsonNode clock) {
+    if (!clock.hasNonNull("earliest")) {
+      return "";
+    }
+    return String.format(
+        Locale.ROOT,
+        "%+,d to %+,d ms",
+        clock.get("earliest").asLong() / Micros.MILLI,
+        clock.get("latest").asLong() / Micros.MILLI);
+  }
+}

@@ -1,0 +1,100 @@
+package io.tidemark.cli.use;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+import io.tidemark.server.runtime.SetupException;
+
+@Command(
+    name = "tail",
+    description = "Follows results as they become final. If its node fails, it goes on at another.",
+    footer = {
+      "%nExamples:",
+      "  tidemark tail --dir /tmp/six m42 m43 --provisional",
+      "  tidemark tail --dir /tmp/six --from 2027-01-04T13:40:00Z --count 100 --json",
+      "%nExits with 0 after --count results; " + Exit.USUAL
+    })
+public final class TailCommand implements Callable<Integer> {
+  private static final long RETRY_MILLIS = 500;
+
+  @Mixin private ClusterOptions options;
+
+  @Parameters(paramLabel = "KEY", description = "The merchants. Default: all.")
+  private List<String> keys = List.of();
+
+  @Option(
+      names = "--from",
+      paramLabel = "TIME",
+      converter = Text.TimeConverter.class,
+      description = "Microseconds, or like 2027-01-04T13:40:00Z. Default: now.")
+  private Long from;
+
+  @Option(names = "--provisional", description = "Also shows results before they are final.")
+  private boolean provisional;
+
+  @Option(names = "--count", paramLabel = "N", description = "Stops after N results.")
+  private long count = Long.MAX_VALUE;
+
+  private String lastId = "";
+  private boolean connected = true;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeHttp node = options.connect();
+    String path = path(node.get("/v1/status"));
+    var table = new ResultTable(options.out(), options.json);
+    while (true) {
+      try (BufferedReader events = node.open(path, 0, Map.of("Last-Event-ID", lastId))) {
+        connected = true;
+        follow(events, table);
+        return Exit.OK;
+      } catch (IOException | SetupException e) {
+        if (connected) {
+          options.err().println("Lost the node. Going on from the same place, as soon as possible.");
+        }
+        connected = false;
+        node.moveOn();
+        Thread.sleep(RETRY_MILLIS);
+      }
+    }
+  }
+
+  /** The start is fixed here, so that a move before the first final misses nothing either. */
+  private String path(JsonNode status) {
+    long start =
+        from != null ? from : status.get("frontier").asLong(System.currentTimeMillis() * 1000);
+    return "/v1/results?from=%s&provisional=%s".formatted(start, provisional)
+        + keys.stream().map(key -> "&key=" + NodeHttp.encode(key)).collect(Collectors.joining());
+  }
+
+  /** An event counts only at the blank line that ends it: before that, it may be cut short. */
+  private void follow(BufferedReader events, ResultTable table) throws IOException {
+    Map<String, String> fields = new HashMap<>();
+    while (table.rows() < count && !options.out().checkError()) {
+      String line = events.readLine();
+      if (line == null) {
+        throw new IOException("The stream ended.");
+      } else if (!line.isEmpty()) {
+        String[] field = line.split(": ", 2);
+        fields.put(field[0], field[field.length - 1]);
+      } else if (fields.containsKey("event")) {
+        throw new IllegalArgumentException(
+            NodeHttp.JSON.readTree(fields.get("data")).path("detail").asText());
+      } else if (fields.containsKey("data")) {
+        table.add(fields.get("data"));
+        lastId = fields.getOrDefault("id", lastId);
+        fields.clear();
+      }
+    }
+  }
+}
