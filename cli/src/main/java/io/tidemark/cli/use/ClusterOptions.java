@@ -1,17 +1,16 @@
 package io.tidemark.cli.use;
 
+import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.server.security.Credentials;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-
-import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.client.ClientConfig;
-import io.tidemark.server.security.Credentials;
-import javax.net.ssl.SSLContext;
 
 /** The options that say which cluster to use, and whether to print for people or for scripts. */
 final class ClusterOptions {

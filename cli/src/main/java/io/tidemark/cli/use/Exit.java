@@ -1,6 +1,5 @@
 package io.tidemark.cli.use;
 
-
 /** What the commands that use a cluster exit with, beyond every command's 1 and 2. */
 final class Exit {
   static final int OK = 0;

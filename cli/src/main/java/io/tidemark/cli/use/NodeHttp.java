@@ -2,16 +2,15 @@ package io.tidemark.cli.use;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidemark.server.runtime.SetupException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
-
-import io.tidemark.server.runtime.SetupException;
-import java.net.HttpURLConnection;
 import javax.net.ssl.HttpsURLConnection;
 
 /** Reads over HTTP from whichever node answers, and stays with that one. */

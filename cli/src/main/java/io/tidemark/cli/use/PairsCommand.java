@@ -59,14 +59,19 @@ public final class PairsCommand implements Callable<Integer> {
       print(page.get("pairs"), listed == 0);
       listed += page.get("pairs").size();
       isFinal &= page.get("status").asText().equals("final");
-      next = page.get("next").isNull() ? null : "&cursor=" + NodeHttp.encode(page.get("next").asText());
+      next =
+          page.get("next").isNull()
+              ? null
+              : "&cursor=" + NodeHttp.encode(page.get("next").asText());
       progress.tick(listed, "pairs");
     }
     options
         .err()
         .printf(
             "%s pairs, %s%s.%n",
-            Text.count(listed), isFinal ? "final" : "provisional", next == null ? "" : "; there are more");
+            Text.count(listed),
+            isFinal ? "final" : "provisional",
+            next == null ? "" : "; there are more");
     return isFinal ? Exit.OK : Exit.NO;
   }
 

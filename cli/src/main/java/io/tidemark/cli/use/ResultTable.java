@@ -27,7 +27,8 @@ final class ResultTable {
       if (rows == 0) {
         out.printf(
             ROW,
-            (Object[]) "WINDOW KEY TOTALS COUNT SUM SIGNALS PAIRS CERTAIN LIKELY POSSIBLE".split(" "));
+            (Object[])
+                "WINDOW KEY TOTALS COUNT SUM SIGNALS PAIRS CERTAIN LIKELY POSSIBLE".split(" "));
       }
       printRow(result, result.get("totals"), result.get("pairs"));
     }

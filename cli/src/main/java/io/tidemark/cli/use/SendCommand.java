@@ -1,8 +1,11 @@
 package io.tidemark.cli.use;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkException;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
+import io.tidemark.server.runtime.SetupException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,17 +15,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-
-import io.tidemark.client.TidemarkClient;
-import io.tidemark.client.TidemarkException;
-import io.tidemark.server.runtime.SetupException;
-import java.util.concurrent.ExecutorService;
 
 @Command(
     name = "send",
@@ -71,7 +70,8 @@ public final class SendCommand implements Callable<Integer> {
     } catch (TidemarkException e) {
       throw new SetupException(e.getMessage(), e);
     } catch (JsonProcessingException e) {
-      throw new SetupException("The CSV is broken, and the rest was not sent: " + e.getMessage(), e);
+      throw new SetupException(
+          "The CSV is broken, and the rest was not sent: " + e.getMessage(), e);
     } finally {
       reporter.shutdown();
     }

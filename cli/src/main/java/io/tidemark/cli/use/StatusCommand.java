@@ -42,7 +42,10 @@ public final class StatusCommand implements Callable<Integer> {
       printProgress(status, options.out());
       options.out().printf("Nodes        %s of %s ready%n", ready, nodes.size());
       printNodes(
-          nodes.valueStream().filter(n -> all || nodes.size() <= MOST_LISTED || !isReady(n)).toList());
+          nodes
+              .valueStream()
+              .filter(n -> all || nodes.size() <= MOST_LISTED || !isReady(n))
+              .toList());
     }
     return ready == nodes.size() ? Exit.OK : Exit.NO;
   }

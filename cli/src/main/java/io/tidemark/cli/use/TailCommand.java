@@ -1,6 +1,7 @@
 package io.tidemark.cli.use;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.server.runtime.SetupException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.HashMap;
@@ -12,8 +13,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-
-import io.tidemark.server.runtime.SetupException;
 
 @Command(
     name = "tail",
@@ -60,7 +59,9 @@ public final class TailCommand implements Callable<Integer> {
         return Exit.OK;
       } catch (IOException | SetupException e) {
         if (connected) {
-          options.err().println("Lost the node. Going on from the same place, as soon as possible.");
+          options
+              .err()
+              .println("Lost the node. Going on from the same place, as soon as possible.");
         }
         connected = false;
         node.moveOn();

@@ -1,15 +1,14 @@
 package io.tidemark.cli.use;
 
 import io.tidemark.time.Micros;
-import java.time.Instant;
-import java.util.Locale;
-import picocli.CommandLine;
-
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
+import java.util.Locale;
+import picocli.CommandLine;
 
 /** Times, money and counts, as people read and write them. */
 public final class Text {

@@ -1,11 +1,10 @@
 package io.tidemark.cli.use;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import picocli.CommandLine.Option;
-
-import io.tidemark.server.runtime.SetupException;
 
 /** The options that choose a window, and how long to wait for it. */
 final class WindowOptions {
