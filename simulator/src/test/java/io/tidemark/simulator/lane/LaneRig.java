@@ -11,6 +11,7 @@ import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LaneStore;
+import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.Program;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
@@ -33,6 +34,7 @@ import java.util.stream.IntStream;
  * saw.
  */
 final class LaneRig {
+  private static final int SEGMENT_BYTES = 64 << 10;
   private static final long APPEND_PERIOD = 20 * Micros.MILLI;
 
   final World world;
@@ -66,6 +68,16 @@ final class LaneRig {
 
   int confirmed(int lane) {
     return confirmed.get(lane).size();
+  }
+
+  /** As {@code keep} would, on every node. */
+  void removeAllSoFar() {
+    long time = serial;
+    world.machines().stream()
+        .filter(Machine::isUp)
+        .forEach(
+            machine ->
+                machine.host().loop().execute(() -> lanes[machine.node()].removeBefore(time)));
   }
 
   boolean atRest() {
@@ -102,7 +114,7 @@ final class LaneRig {
   }
 
   private Program.Receiver open(Host host) throws IOException {
-    Lanes opened = replication.apply(host, Journal.open(host));
+    Lanes opened = replication.apply(host, Journal.open(host, SEGMENT_BYTES));
     lanes[host.self()] = opened;
     Arrays.fill(checked[host.self()], 0);
     for (Lane lane : opened.all()) {
@@ -134,7 +146,7 @@ final class LaneRig {
   }
 
   private void check(int node, Lane lane) {
-    long after = checked[node][lane.id()];
+    long after = Math.max(checked[node][lane.id()], lane.seek(Micros.BEGINNING).after());
     if (after >= lane.committed()) {
       return;
     }

@@ -56,6 +56,19 @@ class RaftLanesTest {
   }
 
   @Test
+  void aWipedNodeStartsWhereItsPeersLogsNowStart() {
+    LaneRig rig = started(3, 3);
+    rig.world.runFor(30 * SECOND);
+    rig.removeAllSoFar();
+    rig.world.runFor(5 * SECOND);
+    rig.world.machine(1).crash();
+    rig.world.machine(1).disk().wipe();
+    rig.world.machine(1).start();
+    rig.assertRecovers();
+    assertThat(rig.lane(1, 0).seek(0).after()).isPositive();
+  }
+
+  @Test
   void aWipedNodeDoesNotElectALogThatLacksWhatItOnceAcknowledged() {
     LaneRig rig = started(4, 3);
     World world = rig.world;
