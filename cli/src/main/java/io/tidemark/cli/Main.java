@@ -56,7 +56,7 @@ public final class Main {
   }
 
   /** The user's mistakes get their message alone. Ours get a stack trace. */
-  private static int explain(Exception failure, CommandLine command) throws Exception {
+  public static int explain(Exception failure, CommandLine command) throws Exception {
     if (failure instanceof SetupException || failure instanceof IllegalArgumentException) {
       command.getErr().println(failure.getMessage());
     } else if (failure instanceof IOException || failure instanceof UncheckedIOException) {

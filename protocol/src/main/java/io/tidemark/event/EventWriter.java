@@ -55,6 +55,18 @@ public final class EventWriter {
     }
   }
 
+  /** Writes an event without a stamp, and makes no objects. {@code device} may be null. */
+  public void add(Kind kind, byte[] key, byte[] id, byte[] device, long amount, long sent) {
+    head((kind == Kind.SIGNAL ? SIGNAL : 0) | (device != null ? DEVICE : 0) | SENT, 0, 0, sent);
+    out.bytes(key).bytes(id);
+    if (device != null) {
+      out.bytes(device);
+    }
+    if (kind == Kind.AUTHORIZATION) {
+      out.zigzag(amount);
+    }
+  }
+
   /** Copies the cursor's event under the stamp that it is saved with. Its {@code sent} is spent. */
   public void addStamped(EventCursor event, long earliest, long latest) {
     head(event.flags() & (SIGNAL | DEVICE) | STAMPED, earliest, latest, 0);

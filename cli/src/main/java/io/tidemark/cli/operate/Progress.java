@@ -8,7 +8,7 @@ import java.util.Locale;
 import java.util.function.IntConsumer;
 
 /** Shows how many nodes are ready: as a bar on a terminal, and otherwise as a line now and then. */
-final class Progress implements IntConsumer {
+public final class Progress implements IntConsumer {
   private static final int WIDTH = 30;
   private static final long SECONDS_BETWEEN_LINES = 5;
 
@@ -18,7 +18,7 @@ final class Progress implements IntConsumer {
   private final boolean terminal = stderrIsTerminal();
   private double lastLine;
 
-  Progress(PrintWriter out, int total) {
+  public Progress(PrintWriter out, int total) {
     this.out = out;
     this.total = total;
   }

@@ -1,0 +1,117 @@
+package io.tidemark.bench;
+
+import io.tidemark.bench.local.LocalRun;
+import io.tidemark.bench.report.Report;
+import io.tidemark.bench.workload.Workload;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.Spec;
+
+/** {@code tidemark bench}. It exits with 0 only if every answer was there and right. */
+@Command(
+    name = "tidemark bench",
+    description =
+        "Starts a cluster, runs a workload, checks every answer, and prints one JSON line last.",
+    footer = {
+      "%nExamples:",
+      "  tidemark bench workloads/steady.json --nodes 12 --rate 200000",
+      "  tidemark bench workloads/failures.json --nodes 24 --rate 200000 --wan"
+    })
+public final class Main implements Callable<Integer> {
+  /** Beyond this many nodes, they share processes unless told otherwise. */
+  private static final int MOST_PROCESSES = 48;
+
+  @Spec private CommandSpec command;
+  @Mixin private WorkloadOptions scaling;
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "WORKLOAD",
+      description = "A file like those in workloads/.")
+  private Path file;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "How many nodes. Default: the workload's.")
+  private Integer nodes;
+
+  @Option(
+      names = "--per-process",
+      paramLabel = "K",
+      description = "Nodes to a process. Default: 1, or 25 if there are over 48.")
+  private Integer perProcess;
+
+  @Option(names = "--wan", description = "Delays traffic between regions, the clients' too.")
+  private boolean wan;
+
+  @Option(names = "--secure", description = "Uses TLS and tokens.")
+  private boolean secure;
+
+  @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Overrides a setting.")
+  private Map<String, String> settings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "Where the run makes its own folder. Default: the system's temporary folder.")
+  private Path dir;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "The first of 2N ports. Default: free ones.")
+  private Integer port;
+
+  @Option(names = "--keep-data", description = "Leaves the data and logs, for an audit.")
+  private boolean keepData;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Shows this help.")
+  private boolean help;
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Main())
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(
+            (failure, command, parsed) -> io.tidemark.cli.Main.explain(failure, command));
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (file == null) {
+      throw new CommandLine.ParameterException(
+          command.commandLine(), "Name a workload, such as workloads/steady.json.");
+    }
+    PrintWriter log = command.commandLine().getErr();
+    Workload workload = scaling.read(file, nodes);
+    int sharing =
+        Objects.requireNonNullElse(perProcess, workload.nodes() > MOST_PROCESSES ? 25 : 1);
+    var options =
+        new LocalRun.Options(
+            sharing, wan, secure, settings, dir, port, keepData, scaling.linger(workload));
+    Map<String, Object> flags =
+        Map.of("per_process", sharing, "wan", wan, "secure", secure, "set", settings);
+    return Report.print(
+        new LocalRun(workload, options, log).run(), flags, command.commandLine().getOut(), log);
+  }
+}

@@ -1,0 +1,57 @@
+package io.tidemark.bench;
+
+import io.tidemark.bench.workload.Plan;
+import io.tidemark.bench.workload.Workload;
+import io.tidemark.bench.workload.WorkloadFile;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The flags that scale a workload. */
+final class WorkloadOptions {
+  private static final int LONGEST_LINGER_MS = 1000;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "R",
+      description = "Scales the workload so that its highest rate is R events/s.")
+  private Double rate;
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "S",
+      description = "How long new events are sent, warm-up included.")
+  private Double seconds;
+
+  @Option(names = "--seed", description = "Draws other events, clocks and victims.")
+  private Long seed;
+
+  @Option(
+      names = "--linger-ms",
+      paramLabel = "MS",
+      description = "How long producers gather a batch. Default: 3, rising to 8 at 400 nodes.")
+  private Integer lingerMs;
+
+  /** {@code nodes} may be null. */
+  Workload read(Path file, Integer nodes) throws IOException {
+    return WorkloadFile.parse(text(file), new Workload.Flags(nodes, rate, seconds, seed));
+  }
+
+  static String text(Path file) throws IOException {
+    if (!Files.isReadable(file) || Files.isDirectory(file)) {
+      throw new IllegalArgumentException(
+          "There is no workload file " + file + ". Try workloads/steady.json.");
+    }
+    return Files.readString(file);
+  }
+
+  long linger(Workload workload) {
+    if (lingerMs != null && (lingerMs < 1 || lingerMs > LONGEST_LINGER_MS)) {
+      throw new IllegalArgumentException(
+          "--linger-ms is " + lingerMs + "; it must be from 1 to " + LONGEST_LINGER_MS + ".");
+    }
+    return lingerMs == null ? Plan.usualLinger(workload.nodes()) : lingerMs * Micros.MILLI;
+  }
+}

@@ -1,0 +1,56 @@
+package io.tidemark.bench.load;
+
+import io.tidemark.bench.workload.Workload;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.server.runtime.ClusterFile;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
+
+/**
+ * A part's two clients. Each has a thread, so that receipts and results never wait for each other.
+ */
+public record Site(Part part, TidemarkClient sender, TidemarkClient reader)
+    implements AutoCloseable {
+  private static final int MOST_BYTES_IN_FLIGHT = 512 << 20;
+
+  /** How to reach a cluster. {@code token} and {@code tls} are null unless it is secure. */
+  public record Access(ClusterFile file, String token, SSLContext tls) {
+    /** The cluster's node that plays a workload's node: the same, if it is laid out as usual. */
+    public static int nodeFor(Layout layout, int node) {
+      int[] inRegion = layout.nodesIn(regionFor(layout.cluster(), node % Workload.REGIONS));
+      return inRegion.length == 0 ? node : inRegion[node / Workload.REGIONS % inRegion.length];
+    }
+
+    private static int regionFor(Cluster cluster, int region) {
+      return region % cluster.regions().names().size();
+    }
+  }
+
+  public static Site connect(Part part, Access access) throws IOException {
+    Cluster cluster = access.file.cluster();
+    ClientConfig config =
+        new ClientConfig(
+                IntStream.range(0, cluster.size()).mapToObj(access.file::clientUrl).toList())
+            .region(cluster.regions().names().get(Access.regionFor(cluster, part.region())))
+            .token(access.token)
+            .tls(access.tls)
+            .simulateDistance(access.file.wan())
+            .deadline(Duration.ofSeconds(29))
+            .maxBytesInFlight(
+                (int) Math.min(MOST_BYTES_IN_FLIGHT, Runtime.getRuntime().maxMemory() / 32));
+    Site site = new Site(part, TidemarkClient.connect(config), TidemarkClient.connect(config));
+    site.sender.warmUp().runAfterBoth(site.reader.warmUp(), () -> {}).join();
+    return site;
+  }
+
+  @Override
+  public void close() {
+    sender.close();
+    reader.close();
+  }
+}

@@ -1,0 +1,2 @@
+/** The producers and subscribers, on the Java client. */
+package io.tidemark.bench.load;

@@ -1,0 +1,100 @@
+package io.tidemark.bench.local;
+
+import io.tidemark.bench.record.Copy;
+import io.tidemark.bench.record.Doubt;
+import io.tidemark.bench.record.Failure;
+import io.tidemark.bench.record.Observations;
+import io.tidemark.bench.traffic.Draw;
+import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.event.EventCursor;
+import io.tidemark.lane.Sections;
+import io.tidemark.lane.store.JournalReader;
+import io.tidemark.lane.store.UnusableFolderException;
+import io.tidemark.server.runtime.FolderDisk;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Settles doubts by looking for just those copies in the lane of the node that they were sent to.
+ * It only ever adds to the ledger, so the disks can't explain away a saved event that was lost.
+ */
+final class LaneSearch {
+  private final Observations seen;
+  private final int lane;
+  private final LongSet doubtful = new LongOpenHashSet();
+  private final Draw draw;
+
+  private LaneSearch(Observations seen, int lane, List<Doubt> doubts) {
+    this.seen = seen;
+    this.lane = lane;
+    draw = new Draw(seen.traffic());
+    doubts.forEach(doubt -> Arrays.stream(doubt.serials()).forEach(doubtful::add));
+  }
+
+  /** The cluster must have stopped. */
+  static void resolve(Collection<Doubt> doubts, LocalCluster local, Observations seen) {
+    Layout layout = new Layout(local.cluster());
+    doubts.stream().collect(Collectors.groupingBy(Doubt::node)).entrySet().parallelStream()
+        .forEach(
+            ofLane -> {
+              LaneSearch search = new LaneSearch(seen, ofLane.getKey(), ofLane.getValue());
+              try {
+                search.read(search.bestCopy(local, layout));
+              } catch (IOException | UnusableFolderException e) {
+                seen.verdict()
+                    .add(
+                        Failure.UNRESOLVED,
+                        search.doubtful.size(),
+                        () -> "lane " + search.lane + ": " + e.getMessage());
+              }
+            });
+  }
+
+  private JournalReader bestCopy(LocalCluster local, Layout layout) throws IOException {
+    JournalReader best = null;
+    UnusableFolderException trouble = null;
+    for (int holder : layout.holders(lane)) {
+      try {
+        JournalReader copy = JournalReader.open(new FolderDisk(local.dataFolder(holder)));
+        best = best == null || copy.committed(lane) > best.committed(lane) ? copy : best;
+      } catch (UnusableFolderException stillEmpty) {
+        trouble = stillEmpty;
+      }
+    }
+    if (best == null) {
+      throw new IOException("No holder has it.", trouble);
+    }
+    return best;
+  }
+
+  private void read(JournalReader journal) throws IOException {
+    long firstDoubt =
+        seen.plan().start()
+            + doubtful.longStream().map(serial -> draw.at(serial).elapsed()).min().orElseThrow();
+    if (journal.reachAt(lane, journal.removed(lane))
+        >= firstDoubt - seen.plan().settings().maxUncertainty()) {
+      throw new IOException("The setting keep has removed the entries that could tell.");
+    }
+    for (JournalReader.Cursor entries = journal.entries(lane, 0);
+        entries.next() && entries.number() <= journal.committed(lane); ) {
+      if (entries.entry() == null) {
+        throw new IOException("Entry " + entries.number() + " is damaged.");
+      }
+      for (Sections sections = entries.entry().sections(); sections.next(); ) {
+        for (EventCursor event = sections.events(); event.next(); ) {
+          long serial = draw.serialOf(event);
+          if (doubtful.contains(serial) && seen.confirms(serial, event.toEvent())) {
+            int stamper = draw.at(serial).ownStamp() == null ? lane : Copy.NO_NODE;
+            seen.ledger().savedSingle(serial, new Copy(event.earliest(), event.latest(), stamper));
+          }
+        }
+      }
+    }
+  }
+}

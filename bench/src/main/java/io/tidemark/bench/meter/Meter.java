@@ -1,0 +1,164 @@
+package io.tidemark.bench.meter;
+
+import io.tidemark.bench.load.Site;
+import io.tidemark.bench.load.Wall;
+import io.tidemark.bench.record.Failure;
+import io.tidemark.bench.record.Verdict;
+import io.tidemark.bench.workload.Plan;
+import io.tidemark.host.Counter;
+import io.tidemark.time.Micros;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads what some nodes use, at both ends of the measured period and now and then between. */
+public final class Meter {
+  private static final long BETWEEN_READINGS = 10 * Micros.SECOND;
+  private static final long MINUTE = 60 * Micros.SECOND;
+
+  /** A node's gauge with such a name becomes a line in the breakdown of time to final. */
+  private static final Pattern STAGE_GAUGE = Pattern.compile("tidemark_stage_(\\w+)_seconds");
+
+  private final Plan plan;
+  private final NodeMetrics metrics;
+  private final List<Integer> nodes;
+  private final Supplier<List<Long>> pids;
+  private final Footprint footprint = new Footprint();
+  private final Growth generatorCpu = new Growth();
+  private final Map<Counter, Growth> counters = new EnumMap<>(Counter.class);
+  private final Map<String, Double> stageMs = new TreeMap<>();
+  private final FutureTask<Usage> usage = new FutureTask<>(this::measure);
+  private double connections;
+
+  /**
+   * Starts at once.
+   *
+   * @param pids the nodes' processes; null if they are on other machines, and must report
+   *     themselves
+   */
+  public Meter(Plan plan, Site.Access access, List<Integer> nodes, Supplier<List<Long>> pids) {
+    this.plan = plan;
+    this.nodes = nodes;
+    this.pids = pids;
+    metrics = new NodeMetrics(access);
+    Arrays.stream(Counter.values()).forEach(counter -> counters.put(counter, new Growth()));
+    Thread thread = new Thread(usage, "meter");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /** Saves what these nodes have counted. Call it shortly before they are killed. */
+  public CompletableFuture<Void> read(List<Integer> which) {
+    if (pids != null) {
+      pids.get().forEach(pid -> footprint.readProc(pid, minute()));
+    }
+    return CompletableFuture.allOf(
+        which.stream()
+            .map(node -> metrics.of(node).thenAccept(values -> enter(node, values)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Call it after the drain, while the nodes still run. */
+  public Usage finish(Verdict verdict) throws InterruptedException {
+    try {
+      Usage measured = usage.get();
+      read(nodes).join();
+      verdict.add(
+          Failure.DISAGREEMENTS,
+          (long) total(Counter.DIGEST_MISMATCHES),
+          () -> "owners reported that their digests differed");
+      return measured;
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("The nodes' usage could not be read.", e.getCause());
+    }
+  }
+
+  /** The first reading only warms up the code that answers it. */
+  private Usage measure() throws InterruptedException {
+    read(nodes).join();
+    Wall.sleepUntil(plan.measuredFrom());
+    readEverything();
+    zero();
+    for (long next = plan.measuredFrom() + BETWEEN_READINGS;
+        next < plan.end();
+        next += BETWEEN_READINGS) {
+      Wall.sleepUntil(next);
+      read(nodes);
+    }
+    Wall.sleepUntil(plan.end());
+    readEverything();
+    return snapshot();
+  }
+
+  private void readEverything() {
+    generatorCpu.read(
+        0,
+        ProcessHandle.current()
+            .info()
+            .totalCpuDuration()
+            .map(time -> time.toNanos() / 1e9)
+            .orElse(Double.NaN));
+    read(nodes).join();
+  }
+
+  private synchronized void enter(int node, Map<String, Double> values) {
+    counters.forEach(
+        (counter, growth) -> {
+          Double value =
+              values.get("tidemark_" + counter.name().toLowerCase(Locale.ROOT) + "_total");
+          if (value != null) {
+            growth.read(node, value);
+          }
+        });
+    connections = Math.max(connections, values.getOrDefault("tidemark_peer_connections", 0.0));
+    values.forEach(
+        (name, seconds) -> {
+          Matcher stage = STAGE_GAUGE.matcher(name);
+          if (stage.matches()) {
+            stageMs.merge(stage.group(1), 1000 * seconds, Math::max);
+          }
+        });
+    if (pids == null && values.containsKey("process_cpu_seconds_total")) {
+      double rss = values.getOrDefault("process_resident_memory_bytes", 0.0);
+      footprint.read(node, values.get("process_cpu_seconds_total"), rss, rss, minute());
+    }
+  }
+
+  private synchronized void zero() {
+    footprint.zeroCpu();
+    generatorCpu.zero();
+    stageMs.clear();
+    List.of(Counter.MESSAGES_SENT, Counter.GOSSIP_BYTES_SENT, Counter.PAYLOAD_BYTES_SENT)
+        .forEach(counter -> counters.get(counter).zero());
+  }
+
+  private synchronized Usage snapshot() {
+    return new Usage(
+        footprint.cpuSeconds(),
+        footprint.peakRssMb(),
+        total(Counter.MESSAGES_SENT),
+        total(Counter.GOSSIP_BYTES_SENT),
+        total(Counter.PAYLOAD_BYTES_SENT),
+        connections,
+        generatorCpu.total(),
+        new TreeMap<>(stageMs),
+        footprint.rssMbByMinute());
+  }
+
+  private synchronized double total(Counter counter) {
+    return counters.get(counter).total();
+  }
+
+  private int minute() {
+    return (int) (Math.max(0, Math.min(Wall.now(), plan.end() - 1) - plan.start()) / MINUTE);
+  }
+}

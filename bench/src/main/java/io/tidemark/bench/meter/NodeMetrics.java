@@ -1,0 +1,52 @@
+package io.tidemark.bench.meter;
+
+import io.tidemark.bench.load.Site;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Fetches a node's {@code /metrics}. */
+final class NodeMetrics {
+  private static final Pattern UNLABELLED_SAMPLE =
+      Pattern.compile("^(\\w+) (-?[\\d.]+(?:[eE][-+]?\\d+)?)$", Pattern.MULTILINE);
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  private final Site.Access access;
+  private final HttpClient http;
+
+  NodeMetrics(Site.Access access) {
+    this.access = access;
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY);
+    http = (access.tls() == null ? builder : builder.sslContext(access.tls())).build();
+  }
+
+  /** By name; empty if the node does not answer. */
+  CompletableFuture<Map<String, Double>> of(int node) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(access.file().clientUrl(node) + "/metrics"))
+            .timeout(PATIENCE);
+    if (access.token() != null) {
+      request.header("Authorization", "Bearer " + access.token());
+    }
+    return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+        .handle((response, failure) -> failure == null ? parse(response.body()) : Map.of());
+  }
+
+  private static Map<String, Double> parse(String text) {
+    return UNLABELLED_SAMPLE
+        .matcher(text)
+        .results()
+        .collect(
+            Collectors.toMap(
+                sample -> sample.group(1), sample -> Double.valueOf(sample.group(2)), (a, b) -> b));
+  }
+}

@@ -1,0 +1,43 @@
+package io.tidemark.bench.meter;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * What the nodes and the generator used in the measured period. NaN stands for not known.
+ *
+ * @param stageMs the longest that any node reported for each stage on the way to a final
+ * @param rssMbByMinute of the largest node process, from the start of the run
+ */
+public record Usage(
+    double cpuSeconds,
+    double peakRssMb,
+    double messages,
+    double gossipBytes,
+    double payloadBytes,
+    double connections,
+    double generatorCpuSeconds,
+    Map<String, Double> stageMs,
+    List<Double> rssMbByMinute) {
+
+  /** Joins the usage of two parts' nodes. */
+  public Usage plus(Usage other) {
+    Map<String, Double> stages = new TreeMap<>(stageMs);
+    other.stageMs.forEach((stage, ms) -> stages.merge(stage, ms, Math::max));
+    return new Usage(
+        cpuSeconds + other.cpuSeconds,
+        Math.max(peakRssMb, other.peakRssMb),
+        messages + other.messages,
+        gossipBytes + other.gossipBytes,
+        payloadBytes + other.payloadBytes,
+        Math.max(connections, other.connections),
+        generatorCpuSeconds + other.generatorCpuSeconds,
+        stages,
+        IntStream.range(0, Math.min(rssMbByMinute.size(), other.rssMbByMinute.size()))
+            .mapToObj(
+                minute -> Math.max(rssMbByMinute.get(minute), other.rssMbByMinute.get(minute)))
+            .toList());
+  }
+}

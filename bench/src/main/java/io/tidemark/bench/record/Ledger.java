@@ -1,0 +1,122 @@
+package io.tidemark.bench.record;
+
+import io.tidemark.bench.traffic.Draw;
+import io.tidemark.bench.traffic.Role;
+import io.tidemark.bench.traffic.Traffic;
+import io.tidemark.bench.workload.Plan;
+import io.tidemark.time.Micros;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntConsumer;
+
+/**
+ * The generator's record of {@code saved} receipts. A batch's plain events share one stamp, which
+ * is kept under the node and tick that the batch was made for; the few others are kept singly. Any
+ * thread may write. Read only once the writing is over.
+ */
+public final class Ledger {
+  private static final int TICKS_PER_PAGE = 32;
+
+  private record Single(long serial, Copy copy) {}
+
+  private final Traffic traffic;
+  private final Plan plan;
+  private final int nodes;
+
+  /**
+   * Two longs for each tick and node: {@code earliest} (0 if none), then the width and the node.
+   */
+  private final long[][] pages;
+
+  private final long[] pageEarliest;
+  private final long[] pageLatest;
+
+  /** A linked list never stops to grow, which would show in the times of the receipts. */
+  private final Collection<Single> singles = new ConcurrentLinkedQueue<>();
+
+  private long latest;
+
+  public Ledger(Traffic traffic) {
+    this.traffic = traffic;
+    plan = traffic.plan();
+    nodes = plan.workload().nodes();
+    pages = new long[plan.ticks() / TICKS_PER_PAGE + 1][];
+    pageEarliest = new long[pages.length];
+    pageLatest = new long[pages.length];
+    Arrays.fill(pageEarliest, Micros.NEVER);
+  }
+
+  /** A copy of every plain event that was scheduled for this node and tick was saved. */
+  public synchronized void savedBatch(int node, int tick, Copy copy) {
+    int page = tick / TICKS_PER_PAGE;
+    if (pages[page] == null) {
+      pages[page] = new long[2 * TICKS_PER_PAGE * nodes];
+    }
+    Copy first = Copy.first(batch(node, tick), copy);
+    pages[page][place(node, tick)] = first.earliest();
+    pages[page][place(node, tick) + 1] = first.latest() - first.earliest() << 24 | first.node() + 1;
+    pageEarliest[page] = Math.min(pageEarliest[page], first.earliest());
+    pageLatest[page] = Math.max(pageLatest[page], first.latest());
+    latest = Math.max(latest, copy.latest());
+  }
+
+  public synchronized void savedSingle(long serial, Copy copy) {
+    singles.add(new Single(serial, copy));
+    latest = Math.max(latest, copy.latest());
+  }
+
+  /** No saved copy reaches beyond this. */
+  public synchronized long latest() {
+    return Math.max(latest, plan.end());
+  }
+
+  /** The first saved copy of a batch, or null. */
+  public Copy batch(int node, int tick) {
+    long[] page = pages[tick / TICKS_PER_PAGE];
+    int place = place(node, tick);
+    if (page == null || page[place] == 0) {
+      return null;
+    }
+    return new Copy(
+        page[place],
+        page[place] + (page[place + 1] >>> 24),
+        (int) (page[place + 1] & 0xFFFFFF) - 1);
+  }
+
+  /** The single copies that count, by serial number: those not beaten by their batch's. */
+  public Long2ObjectMap<Copy> countingSingles() {
+    Long2ObjectMap<Copy> counting = new Long2ObjectOpenHashMap<>();
+    Draw event = new Draw(traffic);
+    for (Single single : singles) {
+      event.at(single.serial);
+      Copy ofBatch = event.role() == Role.PLAIN ? batch(event.node(), event.tick()) : null;
+      if (Copy.first(ofBatch, single.copy) == single.copy) {
+        counting.merge(single.serial, single.copy, Copy::first);
+      }
+    }
+    return counting;
+  }
+
+  /** Shows every slot that may have an event whose batch's stamp touches these times. */
+  public void slotsTouching(long from, long to, IntConsumer visitor) {
+    long slotsPerPage = TICKS_PER_PAGE * plan.linger() / Traffic.SLOT;
+    long next = 0;
+    for (int page = 0; page < pages.length; page++) {
+      if (pageEarliest[page] <= to && pageLatest[page] >= from) {
+        long end = Math.min(traffic.slots(), (page + 1) * slotsPerPage + Traffic.COMPANION_SLOTS);
+        for (next = Math.max(next, page * slotsPerPage - Traffic.COMPANION_SLOTS);
+            next < end;
+            next++) {
+          visitor.accept((int) next);
+        }
+      }
+    }
+  }
+
+  private int place(int node, int tick) {
+    return 2 * (tick % TICKS_PER_PAGE * nodes + node);
+  }
+}

@@ -1,0 +1,238 @@
+package io.tidemark.bench.report;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.bench.check.Findings;
+import io.tidemark.bench.meter.Usage;
+import io.tidemark.bench.record.Failure;
+import io.tidemark.bench.record.Observations;
+import io.tidemark.bench.record.Tally;
+import io.tidemark.bench.record.Timeline;
+import io.tidemark.bench.workload.Fault;
+import io.tidemark.bench.workload.Plan;
+import io.tidemark.bench.workload.Workload;
+import io.tidemark.cluster.Regions;
+import io.tidemark.event.Refusal;
+import io.tidemark.server.runtime.ClockSpec;
+import io.tidemark.time.Micros;
+import java.io.PrintWriter;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+
+/** The figures of a run. {@code docs/benchmarking.md} says what each means. */
+public final class Report {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final long MINUTE = 60 * Micros.SECOND;
+  private static final double SUSTAINED_P99_MS = 2000;
+  private static final double SUSTAINED_GROWTH_MS = 100;
+
+  private final ObjectNode out = JSON.createObjectNode();
+  private final Observations seen;
+  private final Plan plan;
+  private final Workload workload;
+  private final Tally tally;
+  private final WindowTimes totals;
+  private final WindowTimes pairs;
+
+  private Report(Outcome outcome, Map<String, Object> flags) {
+    seen = outcome.seen();
+    plan = seen.plan();
+    workload = plan.workload();
+    tally = seen.tally();
+    totals = new WindowTimes(plan, seen.totals());
+    pairs = new WindowTimes(plan, seen.pairs());
+    identity(flags);
+    rates();
+    latencies(outcome.findings());
+    breakdown(outcome.usage());
+    usage(outcome.usage());
+    workload.faults().forEach(fault -> fault(out.withArrayProperty("faults").addObject(), fault));
+    minutes(outcome.usage());
+    checked(outcome.findings().counts());
+    new TreeMap<>(outcome.notes())
+        .forEach(
+            (name, value) ->
+                out.set(name, JSON.valueToTree(value instanceof Double d ? round(d, 1) : value)));
+    verdict();
+  }
+
+  /** Prints a table to {@code log}, then the JSON line to {@code out}. Returns the exit code. */
+  public static int print(
+      Outcome outcome, Map<String, Object> flags, PrintWriter out, PrintWriter log) {
+    ObjectNode report = new Report(outcome, flags).out;
+    Table.print(report, log);
+    out.println(report);
+    out.flush();
+    return outcome.seen().verdict().passed() ? 0 : 1;
+  }
+
+  private void identity(Map<String, Object> flags) {
+    out.put("workload", workload.name());
+    ObjectNode all = out.putObject("flags");
+    all.put("nodes", workload.nodes())
+        .put("rate", Math.round(workload.rate().highest()))
+        .put("seed", workload.seed());
+    all.put("seconds", workload.length() / 1e6)
+        .put("warmup_seconds", workload.warmup() / 1e6)
+        .put("linger_ms", plan.linger() / Micros.MILLI);
+    new TreeMap<>(flags).forEach((name, value) -> all.set(name, JSON.valueToTree(value)));
+  }
+
+  private void rates() {
+    out.put("offered_per_s", Math.round(tally.offered / plan.measuredSeconds()));
+    out.put("saved_per_s", Math.round(tally.saved / plan.measuredSeconds()));
+    ObjectNode refused = out.putObject("refused");
+    Arrays.stream(Refusal.values())
+        .filter(code -> tally.refused[code.ordinal()] > 0)
+        .forEach(code -> refused.put(code.code(), tally.refused[code.ordinal()]));
+  }
+
+  private void latencies(Findings findings) {
+    put(out, "ack_ms", Latency.of(tally.ack()));
+    put(out, "totals_final_ms", Latency.of(totals.measured()));
+    put(out, "pairs_final_ms", Latency.of(pairs.measured()));
+    put(out, "authorization_final_ms", Latency.of(findings.authorizationFinal()));
+    put(out, "provisional_ms", Latency.of(findings.provisional()));
+    ObjectNode byRegion = out.putObject("ack_ms_by_region");
+    for (int region = 0; region < Workload.REGIONS; region++) {
+      put(byRegion, Regions.STANDARD.names().get(region), Latency.of(tally.ackByRegion[region]));
+    }
+    if (!workload.hot().isEmpty()) {
+      byHeat(out.putObject("partitions_without_hot_key"), Timeline.Arrival::lastCold);
+      byHeat(out.putObject("partitions_with_hot_key"), Timeline.Arrival::lastHot);
+    }
+  }
+
+  private void byHeat(ObjectNode into, ToLongFunction<Timeline.Arrival> time) {
+    put(into, "totals_final_ms", Latency.of(totals.ending(plan.measuredFrom(), plan.end(), time)));
+    put(into, "pairs_final_ms", Latency.of(pairs.ending(plan.measuredFrom(), plan.end(), time)));
+  }
+
+  /** The usual window's wait: for the slowest clock, for a save, and for all that follows. */
+  private void breakdown(Usage usage) {
+    List<ClockSpec> clocks = workload.clocks().draw(workload.nodes(), workload.seed());
+    int slowest =
+        IntStream.range(0, clocks.size())
+            .boxed()
+            .max(
+                Comparator.comparingLong(
+                    node -> clocks.get(node).bound() - clocks.get(node).offset()))
+            .orElseThrow();
+    double clock = Latency.ms(clocks.get(slowest).bound() - clocks.get(slowest).offset());
+    double grace = Latency.ms(plan.settings().grace());
+    double save =
+        Latency.ms(
+            Math.max(
+                0,
+                tally.ackByRegion[slowest % Workload.REGIONS].getValueAtPercentile(50)
+                    - plan.linger() / 2));
+    double usual = Objects.requireNonNullElse(Latency.of(totals.measured()).p50(), Double.NaN);
+    ObjectNode parts =
+        out.putObject("totals_breakdown_ms")
+            .put("clock", clock)
+            .put("grace", grace)
+            .put("save", save);
+    parts.put("route_compute_deliver", round(usual - clock - grace - save, 1));
+    usage
+        .stageMs()
+        .forEach((stage, ms) -> out.withObjectProperty("worst_stage_ms").put(stage, round(ms, 1)));
+  }
+
+  private void usage(Usage usage) {
+    double nodeSeconds = workload.nodes() * plan.measuredSeconds();
+    out.put("cpu_s_per_million", round(usage.cpuSeconds() / tally.saved * 1e6, 3));
+    out.put("cpu_cores", round(usage.cpuSeconds() / plan.measuredSeconds(), 2));
+    out.put("peak_rss_mb", round(usage.peakRssMb(), 0));
+    out.put("messages_per_node_s", round(usage.messages() / nodeSeconds, 1));
+    out.put("connections_per_node", round(usage.connections(), 0));
+    out.put("gossip_bytes_per_node_s", round(usage.gossipBytes() / nodeSeconds, 0));
+    out.put("payload_bytes_per_node_s", round(usage.payloadBytes() / nodeSeconds, 0));
+    out.put("generator_cpu_cores", round(usage.generatorCpuSeconds() / plan.measuredSeconds(), 2));
+    put(out, "generator_lateness_ms", Latency.of(tally.lateness));
+  }
+
+  private void fault(ObjectNode into, Fault fault) {
+    long from = plan.start() + fault.at() - Micros.SECOND - 1;
+    long to = plan.start() + fault.end() + 10 * Micros.SECOND;
+    into.put("do", fault.type().label())
+        .put("at", fault.at() / 1e6)
+        .put("for", (fault.end() - fault.at()) / 1e6);
+    into.put("slowest_window_ms", Latency.of(totals.ending(from, to)).max());
+    into.put("slowest_pairs_ms", Latency.of(pairs.ending(from, to)).max());
+    into.set("victims", JSON.valueToTree(fault.victims()));
+  }
+
+  private void minutes(Usage usage) {
+    for (int minute = 0;
+        workload.length() >= 3 * MINUTE && minute * MINUTE < workload.length();
+        minute++) {
+      long from = plan.start() + minute * MINUTE;
+      Latency times = Latency.of(totals.ending(Math.max(from, plan.measuredFrom()), from + MINUTE));
+      ArrayNode rows = out.withArrayProperty("minutes");
+      rows.addObject()
+          .put("minute", minute)
+          .put("totals_p50_ms", times.p50())
+          .put("totals_max_ms", times.max())
+          .put(
+              "rss_mb",
+              minute < usage.rssMbByMinute().size()
+                  ? round(usage.rssMbByMinute().get(minute), 0)
+                  : null);
+    }
+  }
+
+  private void checked(Findings.Counts counts) {
+    out.putObject("checked")
+        .put("events", counts.events())
+        .put("results", counts.results())
+        .put("possible_pairs", counts.possiblePairs())
+        .put("events_against_true_time", counts.eventsWithTruth())
+        .put("true_pairs", counts.truePairs());
+    out.put("straddling_share", round((double) counts.straddling() / counts.events(), 4));
+    out.put(
+        "outside_true_window_share",
+        round((double) counts.misfiled() / counts.eventsWithTruth(), 4));
+  }
+
+  private void verdict() {
+    Double p99 = Latency.of(totals.measured()).p99();
+    out.put("lag_growth_ms", round(totals.growth(), 1));
+    out.put(
+        "sustained",
+        seen.verdict().passed()
+            && p99 != null
+            && p99 < SUSTAINED_P99_MS
+            && totals.growth() <= SUSTAINED_GROWTH_MS
+            && keptUp());
+    Arrays.stream(Failure.values())
+        .forEach(failure -> out.put(failure.label(), seen.verdict().count(failure)));
+    out.put("passed", seen.verdict().passed());
+    out.set("failures", JSON.valueToTree(seen.verdict().examples()));
+  }
+
+  /** Receipts kept pace, so no backlog grew in front of the nodes either. */
+  private boolean keptUp() {
+    Workload.Shares shares = workload.shares();
+    return tally.saved >= 0.98 * tally.offered * (1 - shares.invalid() - shares.late());
+  }
+
+  private static void put(ObjectNode into, String name, Latency latency) {
+    into.set(name, JSON.valueToTree(latency));
+  }
+
+  /** Null for what is not known. */
+  private static BigDecimal round(double value, int digits) {
+    return Double.isFinite(value)
+        ? BigDecimal.valueOf(value).setScale(digits, RoundingMode.HALF_UP)
+        : null;
+  }
+}

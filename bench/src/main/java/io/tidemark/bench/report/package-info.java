@@ -1,0 +1,2 @@
+/** The table for people, and the JSON line. */
+package io.tidemark.bench.report;

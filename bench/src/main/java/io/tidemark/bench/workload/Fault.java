@@ -1,0 +1,66 @@
+package io.tidemark.bench.workload;
+
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Something done to some nodes from {@code at} until {@code end}.
+ *
+ * @param size its {@code ms} in microseconds, or its {@code ppm}; 0 if it has neither
+ */
+public record Fault(long at, long end, Type type, long size, List<Integer> victims) {
+  public enum Type {
+    KILL,
+    PAUSE,
+    WIPE,
+    ROLLBACK,
+    CUT,
+    SLOW,
+    CLOCK_JUMP,
+    CLOCK_DRIFT,
+    CLOCK_FREEZE,
+    CLOCK_WIDEN;
+
+    /** As the workload file spells it. */
+    public String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+
+    public boolean stopsProcess() {
+      return compareTo(ROLLBACK) <= 0;
+    }
+
+    public boolean losesData() {
+      return this == WIPE || this == ROLLBACK;
+    }
+
+    public boolean hurtsClock() {
+      return compareTo(CLOCK_JUMP) >= 0;
+    }
+  }
+
+  static List<Integer> chooseVictims(long seed, long pick, int nodes, int region, int count) {
+    Map<String, Integer> byDigest = new TreeMap<>();
+    for (int node = 0; node < nodes; node++) {
+      if (region == Workload.ANY_REGION || node % Workload.REGIONS == region) {
+        byDigest.put(sha256(seed + ":" + pick + ":" + node), node);
+      }
+    }
+    return byDigest.values().stream().limit(count).toList();
+  }
+
+  private static String sha256(String text) {
+    try {
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("Every JDK has SHA-256.", e);
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.tidemark.bench.workload;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * A file of {@code workloads/}, read and scaled. Times are microseconds from the start of the run.
+ *
+ * @param length how long new events are sent, warm-up included
+ */
+public record Workload(
+    String name,
+    long seed,
+    long length,
+    long warmup,
+    int nodes,
+    Rate rate,
+    List<Double> regionWeights,
+    Shares shares,
+    Merchants merchants,
+    List<Hot> hot,
+    Clocks clocks,
+    List<Fault> faults) {
+
+  public static final int REGIONS = 6;
+
+  /** Stands for a {@code region} that was left out. */
+  public static final int ANY_REGION = -1;
+
+  /** What the command line may change. Null leaves the file's value. */
+  public record Flags(Integer nodes, Double rate, Double seconds, Long seed) {
+    public static final Flags NONE = new Flags(null, null, null, null);
+  }
+
+  public record Range(long least, long most) {
+    /** The value that lies {@code share} of the way through. */
+    public long at(double share) {
+      return least + Math.round(share * (most - least));
+    }
+  }
+
+  public record Shares(
+      double authorization,
+      double paired,
+      double refund,
+      double resend,
+      Range resendDelay,
+      double late,
+      Range lateAge,
+      double invalid) {}
+
+  public record Merchants(int count, double zipf, int devices) {}
+
+  public record Hot(long from, long to, int merchants, double share, int region, int devices) {
+    public double shareAt(long time) {
+      return time >= from && time < to ? share : 0;
+    }
+  }
+
+  /** The share of ordinary events that arise in a region. */
+  public double shareOf(int region) {
+    return regionWeights.get(region) / regionWeights.stream().mapToDouble(w -> w).sum();
+  }
+
+  /** The nodes whose process some fault kills or pauses. */
+  public Set<Integer> stoppedNodes() {
+    return faults.stream()
+        .filter(fault -> fault.type().stopsProcess())
+        .flatMap(fault -> fault.victims().stream())
+        .collect(Collectors.toSet());
+  }
+
+  public int nodesIn(int region) {
+    return (nodes - region + REGIONS - 1) / REGIONS;
+  }
+}

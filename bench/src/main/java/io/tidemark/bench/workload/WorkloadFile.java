@@ -1,0 +1,279 @@
+package io.tidemark.bench.workload;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidemark.bench.workload.Workload.Flags;
+import io.tidemark.bench.workload.Workload.Hot;
+import io.tidemark.bench.workload.Workload.Merchants;
+import io.tidemark.bench.workload.Workload.Range;
+import io.tidemark.bench.workload.Workload.Shares;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+
+/** Reads and scales a workload as {@code workloads/README.md} says. Errors are fit for the user. */
+public final class WorkloadFile {
+  private static final int LONGEST_SECONDS = 100_000;
+  private static final int MOST = Integer.MAX_VALUE;
+  private static final int MOST_HOT_ENTRIES = 100;
+  private static final long DATA_LOSS_GAP = 30 * Micros.SECOND;
+  private static final double ROUNDING = 1e-9;
+
+  private final Flags flags;
+  private final long seed;
+  private final int nodesInFile;
+  private final int nodes;
+  private final long length;
+  private final Rate rate;
+  private final double factor;
+
+  private WorkloadFile(Fields file, Flags flags) {
+    this.flags = flags;
+    seed =
+        Objects.requireNonNullElse(
+            flags.seed(), file.whole("seed", Long.MIN_VALUE, Long.MAX_VALUE));
+    nodesInFile = (int) file.whole("nodes", Workload.REGIONS, 100_000);
+    nodes = Objects.requireNonNullElse(flags.nodes(), nodesInFile);
+    length =
+        seconds(
+            Objects.requireNonNullElse(
+                flags.seconds(), file.number("seconds", 1, LONGEST_SECONDS)));
+    rate = rate(file);
+    factor = flags.rate() == null ? 1 : flags.rate() / rate.highest();
+    require(
+        nodes >= Workload.REGIONS,
+        "--nodes is " + nodes + ", but a workload needs at least 6, one in each region.");
+    require(
+        length >= Micros.SECOND && length <= seconds(LONGEST_SECONDS),
+        "--seconds must be from 1 to " + LONGEST_SECONDS + ".");
+    require(
+        factor > 0 && rate.highest() * factor <= 1e8,
+        "The rate must be above 0 and at most 100 million.");
+  }
+
+  public static Workload parse(String json, Flags flags) {
+    JsonNode tree;
+    try {
+      tree =
+          new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(json);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("The workload is not JSON: " + e.getOriginalMessage(), e);
+    }
+    return Fields.read(tree, "", file -> new WorkloadFile(file, flags).workload(file));
+  }
+
+  private Workload workload(Fields file) {
+    Merchants merchants = file.object("merchants", this::merchants);
+    return new Workload(
+        file.text("name"),
+        seed,
+        length,
+        warmup(file),
+        nodes,
+        rate.times(factor),
+        regionWeights(file),
+        shares(file),
+        merchants,
+        hot(file, merchants),
+        file.object("clocks", WorkloadFile::clocks),
+        faults(file));
+  }
+
+  /** A run too short for its warm-up measures its second half. */
+  private long warmup(Fields file) {
+    long warmup = seconds(file.number("warmup_seconds", 0, LONGEST_SECONDS, 10));
+    return warmup + Micros.SECOND <= length ? warmup : length / 2 / Micros.SECOND * Micros.SECOND;
+  }
+
+  private static Rate rate(Fields file) {
+    List<Rate.Point> points = new ArrayList<>();
+    for (List<Double> row : file.rows("rate", 2)) {
+      if (!points.isEmpty() && seconds(row.get(0)) < points.get(points.size() - 1).time()) {
+        throw file.bad("rate", "must have its points in order of time");
+      }
+      points.add(new Rate.Point(seconds(row.get(0)), row.get(1)));
+    }
+    if (points.stream().noneMatch(point -> point.perSecond() > 0)) {
+      throw file.bad("rate", "needs a point above 0");
+    }
+    return new Rate(points);
+  }
+
+  private static List<Double> regionWeights(Fields file) {
+    if (!file.has("region_weights")) {
+      return Collections.nCopies(Workload.REGIONS, 1.0);
+    }
+    List<Double> weights = file.numbers("region_weights", Workload.REGIONS);
+    if (Collections.max(weights) == 0) {
+      throw file.bad("region_weights", "needs a weight above 0");
+    }
+    return weights;
+  }
+
+  private static Shares shares(Fields file) {
+    Shares shares =
+        new Shares(
+            file.share("authorization_share", 0.5),
+            file.share("paired_share", 0.8),
+            file.share("refund_share", 0),
+            file.share("resend_share", 0),
+            file.has("resend_ms") ? range(file, "resend_ms") : new Range(0, millis(2000)),
+            file.share("late_share", 0),
+            file.has("late_ms") ? range(file, "late_ms") : new Range(millis(200), millis(5000)),
+            file.share("invalid_share", 0));
+    if (shares.authorization() * (1 + shares.paired()) > 1 + ROUNDING) {
+      throw file.bad(
+          "paired_share", "needs more signals than authorization_share leaves; lower one of them");
+    }
+    if (shares.late() + shares.invalid() > 1 + ROUNDING) {
+      throw file.bad("late_share", "and invalid_share add up to more than 1");
+    }
+    return shares;
+  }
+
+  private Merchants merchants(Fields merchants) {
+    return new Merchants(
+        scaled(merchants.whole("count", 1, MOST), factor),
+        merchants.number("zipf", 0, 10),
+        scaled(merchants.count("devices", 1, MOST, 100_000), factor));
+  }
+
+  private List<Hot> hot(Fields file, Merchants merchants) {
+    List<Hot> entries =
+        file.objects(
+            "hot",
+            (entry, position) ->
+                new Hot(
+                    seconds(entry.number("from", 0, LONGEST_SECONDS)),
+                    seconds(entry.number("to", 0, LONGEST_SECONDS)),
+                    (int) entry.whole("merchants", 1, 10_000_000),
+                    entry.number("share", 0, 1),
+                    region(entry),
+                    entry.has("devices")
+                        ? scaled(entry.whole("devices", 1, MOST), factor)
+                        : merchants.devices()));
+    if (entries.size() > MOST_HOT_ENTRIES) {
+      throw file.bad("hot", "has " + entries.size() + " entries; the limit is " + MOST_HOT_ENTRIES);
+    }
+    for (Hot entry : entries) {
+      if (entries.stream().mapToDouble(other -> other.shareAt(entry.from())).sum() > 1 + ROUNDING) {
+        throw file.bad("hot", "has overlapping shares that add up to more than 1");
+      }
+    }
+    return entries;
+  }
+
+  private static Clocks clocks(Fields clocks) {
+    long offset = millis(clocks.number("offset_ms", 0, 1e6));
+    Range bound = range(clocks, "bound_ms");
+    if (bound.most() < offset) {
+      throw clocks.bad("bound_ms", "must reach at least offset_ms");
+    }
+    return new Clocks(offset, bound, Math.round(clocks.number("drift_ppm", 0, 1e6, 0)));
+  }
+
+  /** Faults that would start after the last event are left out. */
+  private List<Fault> faults(Fields file) {
+    List<Fault> faults =
+        file.objects("faults", this::fault).stream().filter(fault -> fault.at() < length).toList();
+    for (int i = 0; i < faults.size(); i++) {
+      for (int k = 0; k < i; k++) {
+        requireApart(faults.get(k), faults.get(i));
+      }
+    }
+    return faults;
+  }
+
+  private Fault fault(Fields fault, int position) {
+    Fault.Type type = type(fault);
+    long at = seconds(fault.number("at", 0, LONGEST_SECONDS));
+    long end = at + seconds(fault.number("for", 0, LONGEST_SECONDS));
+    int region = region(fault);
+    int count = fault.count("nodes", 1, MOST, MOST);
+    if (count == MOST && region == Workload.ANY_REGION) {
+      throw fault.bad("nodes", "or region is needed");
+    }
+    long pick = fault.has("pick") ? fault.whole("pick", Long.MIN_VALUE, Long.MAX_VALUE) : position;
+    int wanted = count == 1 || count == MOST ? count : scaled(count, (double) nodes / nodesInFile);
+    List<Integer> victims = Fault.chooseVictims(seed, pick, nodes, region, wanted);
+    if (type.losesData() && victims.size() != 1) {
+      throw fault.bad("nodes", "must be 1 for a wipe or a rollback");
+    }
+    return new Fault(
+        at,
+        flags.seconds() == null ? end : Math.min(end, length),
+        type,
+        size(fault, type),
+        victims);
+  }
+
+  private static Fault.Type type(Fields fault) {
+    List<String> labels = Arrays.stream(Fault.Type.values()).map(Fault.Type::label).toList();
+    int index = labels.indexOf(fault.text("do"));
+    if (index < 0) {
+      throw fault.bad("do", "is '" + fault.text("do") + "', but must be one of " + labels);
+    }
+    return Fault.Type.values()[index];
+  }
+
+  private static long size(Fields fault, Fault.Type type) {
+    return switch (type) {
+      case ROLLBACK, SLOW, CLOCK_WIDEN -> millis(fault.number("ms", 0, 1e9));
+      case CLOCK_JUMP -> millis(fault.number("ms", -1e12, 1e12));
+      case CLOCK_DRIFT -> Math.round(fault.number("ppm", -1e9, 1e9));
+      default -> 0;
+    };
+  }
+
+  private static void requireApart(Fault a, Fault b) {
+    long gap = Math.max(a.at() - b.end(), b.at() - a.end());
+    String both =
+        "The %s at %s and the %s at %s"
+            .formatted(
+                a.type().label(), Micros.format(a.at()), b.type().label(), Micros.format(b.at()));
+    require(
+        !a.type().losesData() || !b.type().losesData() || gap >= DATA_LOSS_GAP,
+        both + " must be at least 30 s apart.");
+    require(
+        !a.type().stopsProcess()
+            || !b.type().stopsProcess()
+            || gap >= 0
+            || Collections.disjoint(a.victims(), b.victims()),
+        both + " stop the same node at once. Move one, or change its pick.");
+  }
+
+  private static int region(Fields fields) {
+    return fields.count("region", 0, Workload.REGIONS - 1, Workload.ANY_REGION);
+  }
+
+  private static Range range(Fields fields, String name) {
+    List<Double> ends = fields.numbers(name, 2);
+    if (ends.get(0) > ends.get(1)) {
+      throw fields.bad(name, "must have its smaller number first");
+    }
+    return new Range(millis(ends.get(0)), millis(ends.get(1)));
+  }
+
+  private static int scaled(long count, double factor) {
+    return (int) Math.max(1, Math.min(MOST, Math.round(count * factor)));
+  }
+
+  private static long seconds(double seconds) {
+    return Math.round(seconds * Micros.SECOND);
+  }
+
+  private static long millis(double millis) {
+    return Math.round(millis * Micros.MILLI);
+  }
+
+  private static void require(boolean holds, String message) {
+    if (!holds) {
+      throw new IllegalArgumentException(message);
+    }
+  }
+}
