@@ -15,6 +15,7 @@
     <module>server</module>
     <module>cli</module>
     <module>bench</module>
+    <module>connect</module>
   </modules>
 
   <properties>

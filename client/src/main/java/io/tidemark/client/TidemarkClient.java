@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -44,7 +45,8 @@ public final class TidemarkClient implements AutoCloseable {
   private final Nodes nodes;
   private final Producer producer;
   private final int homeNode;
-  private final Batcher batcher;
+  private final long lingerMicros;
+  private final Map<Integer, Batcher> batchers = new ConcurrentHashMap<>();
   private final Reads reads;
   private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
@@ -54,7 +56,7 @@ public final class TidemarkClient implements AutoCloseable {
     this.nodes = new Nodes(loop, config, seed);
     this.producer = new Producer(loop, nodes, config);
     this.homeNode = producer.steering().anyNearNode();
-    this.batcher = new Batcher(producer, homeNode, config.linger.toNanos() / 1000);
+    this.lingerMicros = config.linger.toNanos() / 1000;
     this.reads = new Reads(nodes.layout(), nodes.region(), new RemoteAsker(nodes), loop);
   }
 
@@ -99,8 +101,16 @@ public final class TidemarkClient implements AutoCloseable {
    * out of time. It counts once however often it is sent. Blocks while too much is in flight.
    */
   public CompletableFuture<Receipt> send(Event event) {
+    return send(homeNode, event);
+  }
+
+  /** The same, starting at a chosen node, such as one that has a {@link #hold}. */
+  public CompletableFuture<Receipt> send(int firstNode, Event event) {
     require(nodes.rights().maySend(), "send");
-    return batcher.add(event);
+    Objects.checkIndex(firstNode, layout().cluster().size());
+    return batchers
+        .computeIfAbsent(firstNode, node -> new Batcher(producer, node, lingerMicros))
+        .add(event);
   }
 
   /**
@@ -208,7 +218,7 @@ public final class TidemarkClient implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    batcher.flush();
+    batchers.values().forEach(Batcher::flush);
     if (loop.isCurrent()) {
       new Thread(this::close, "tidemark-client-close").start();
       return;

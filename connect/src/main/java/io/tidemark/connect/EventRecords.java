@@ -1,0 +1,125 @@
+package io.tidemark.connect;
+
+import io.tidemark.cluster.Keys;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.event.Refusal;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import java.util.Arrays;
+import java.util.Map;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.sink.SinkRecord;
+
+/**
+ * Reads a record as an event. Nothing comes from the moment of delivery, so a record that is
+ * delivered again is the same event, with the same {@code sent}, and can't count twice.
+ */
+final class EventRecords {
+  private EventRecords() {}
+
+  /** Throws a {@link DataException} for the dead-letter topic if the record is no event. */
+  static Event toEvent(SinkRecord record, Settings settings) {
+    Object value = record.value();
+    if (!(value instanceof Map || value instanceof Struct)) {
+      throw malformed("The value must be an object. Use a converter such as JsonConverter.");
+    }
+    Kind kind = kind(text(value, "kind"), settings);
+    Long amount = number(value, "amount");
+    if ((amount == null) != (kind == Kind.SIGNAL)) {
+      throw malformed("An authorization needs an 'amount', and a signal has none.");
+    }
+    String id = text(value, "id");
+    String key = text(value, "key");
+    Stamp stamp = stamp(number(value, "earliest"), number(value, "latest"));
+    return new Event(
+        id != null ? id : idFromPlace(record),
+        key == null && record.key() instanceof String recordKey ? recordKey : key,
+        kind,
+        amount == null ? 0 : amount,
+        text(value, "device"),
+        sent(record, stamp),
+        stamp);
+  }
+
+  private static String idFromPlace(SinkRecord record) {
+    return Long.toHexString(Keys.hash(record.originalTopic()))
+        + "-"
+        + record.originalKafkaPartition()
+        + "-"
+        + record.originalKafkaOffset();
+  }
+
+  private static long sent(SinkRecord record, Stamp stamp) {
+    Long sent = number(record.value(), "sent");
+    if (sent != null) {
+      return sent;
+    }
+    if (stamp != null) {
+      return stamp.earliest();
+    }
+    if (record.timestamp() == null) {
+      throw malformed("The record has no timestamp. Give it one, or a 'sent' field.");
+    }
+    return record.timestamp() * Micros.MILLI;
+  }
+
+  private static Kind kind(String name, Settings settings) {
+    return Arrays.stream(Kind.values())
+        .filter(kind -> settings.nameOf(kind).equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                malformed(
+                    "'kind' must be "
+                        + settings.authorizationKind()
+                        + " or "
+                        + settings.signalKind()
+                        + "."));
+  }
+
+  private static Stamp stamp(Long earliest, Long latest) {
+    if (earliest == null && latest == null) {
+      return null;
+    }
+    if (earliest == null || latest == null || latest < earliest) {
+      throw malformed("Give both 'earliest' and 'latest', in that order, or neither.");
+    }
+    return new Stamp(earliest, latest);
+  }
+
+  private static String text(Object value, String name) {
+    Object field = field(value, name);
+    if (field != null && !(field instanceof String)) {
+      throw malformed("'" + name + "' must be a string.");
+    }
+    return (String) field;
+  }
+
+  private static Long number(Object value, String name) {
+    Object field = field(value, name);
+    if (field instanceof Long
+        || field instanceof Integer
+        || field instanceof Short
+        || field instanceof Byte) {
+      return ((Number) field).longValue();
+    }
+    if (field != null) {
+      throw malformed("'" + name + "' must be a whole number.");
+    }
+    return null;
+  }
+
+  private static Object field(Object value, String name) {
+    if (value instanceof Struct struct) {
+      return struct.schema().field(name) == null ? null : struct.get(name);
+    }
+    return ((Map<?, ?>) value).get(name);
+  }
+
+  private static DataException malformed(String detail) {
+    return new DataException(Refusal.MALFORMED.code() + ": " + detail);
+  }
+}

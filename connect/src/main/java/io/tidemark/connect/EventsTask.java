@@ -1,0 +1,184 @@
+package io.tidemark.connect;
+
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.event.Event;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Refusal;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.time.Micros;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.errors.RetriableException;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.sink.SinkTask;
+
+/**
+ * The sink's task. {@link #put} returns only when each record is saved or has been handed to the
+ * dead-letter topic, so the worker can't commit an offset before its receipt.
+ */
+public final class EventsTask extends SinkTask {
+  /** How soon the worker calls again after a retry, or when the topic is idle. */
+  private static final long CALL_AGAIN_MS = 100;
+
+  private record Item(SinkRecord record, Event event, CompletableFuture<Receipt> receipt) {}
+
+  private record DeadLetter(SinkRecord record, DataException why) {}
+
+  private TidemarkClient client;
+  private StreamProgress<TopicPartition> progress;
+
+  /** Null unless records bring their own stamps. */
+  private MovingHold hold;
+
+  @Override
+  public void start(Map<String, String> values) {
+    Options options = new Options(Options.SINK, values);
+    long slack = options.getLong(Options.HOLD_MS) * Micros.MILLI;
+    client = options.connect();
+    progress = new StreamProgress<>(slack);
+    hold = slack == 0 ? null : new MovingHold(client, values.get(Options.TASK));
+    context.timeout(CALL_AGAIN_MS);
+  }
+
+  @Override
+  public void open(Collection<TopicPartition> partitions) {
+    partitions.forEach(partition -> progress.assigned(partition, now()));
+  }
+
+  @Override
+  public void close(Collection<TopicPartition> partitions) {
+    partitions.forEach(progress::revoked);
+  }
+
+  @Override
+  public void put(Collection<SinkRecord> records) {
+    context.timeout(CALL_AGAIN_MS);
+    List<Item> items = new ArrayList<>();
+    List<DeadLetter> dead = new ArrayList<>();
+    for (SinkRecord record : records) {
+      try {
+        Event event = EventRecords.toEvent(record, client.layout().settings());
+        items.add(new Item(record, event, send(event)));
+      } catch (DataException e) {
+        dead.add(new DeadLetter(record, e));
+      }
+    }
+    try {
+      items.forEach(
+          item -> refusal(item).ifPresent(why -> dead.add(new DeadLetter(item.record(), why))));
+    } catch (RetriableException e) {
+      // Renewed where it is: the partitions only seem silent.
+      moveHold(Micros.BEGINNING);
+      throw e;
+    }
+    dead.forEach(this::bury);
+    for (Item item : items) {
+      if (item.event().stamp() != null) {
+        var partition =
+            new TopicPartition(
+                item.record().originalTopic(), item.record().originalKafkaPartition());
+        progress.settled(partition, item.event().stamp().earliest(), now());
+      }
+    }
+    moveHold(progress.lowWater(now()));
+  }
+
+  private CompletableFuture<Receipt> send(Event event) {
+    return client
+        .send(hold == null ? client.homeNode() : hold.node(), event)
+        .thenCompose(
+            receipt ->
+                isLate(receipt)
+                    ? savedBefore(event, receipt)
+                    : CompletableFuture.completedFuture(receipt));
+  }
+
+  private static boolean isLate(Receipt receipt) {
+    return receipt instanceof Receipt.Refused refused
+        && (refused.refusal() == Refusal.PAST_HORIZON
+            || refused.refusal() == Refusal.FRONTIER_PASSED);
+  }
+
+  /** A record may be too late only because it is being delivered again, and already counts. */
+  private CompletableFuture<Receipt> savedBefore(Event event, Receipt late) {
+    var query =
+        new Query.FindEvent(
+            client.layout().partitionOf(event.key()),
+            event.key(),
+            event.kind(),
+            event.id(),
+            event.sent());
+    return client
+        .ask(query, Duration.ZERO)
+        .thenApply(
+            answer -> {
+              if (answer instanceof Answer.Unavailable unavailable) {
+                return new Receipt.Unknown(unavailable.detail());
+              }
+              return answer instanceof Answer.Found found
+                  ? new Receipt.Saved(found.event().stamp())
+                  : late;
+            });
+  }
+
+  /** Empty if the event is saved. Has the worker deliver the records again if that may help. */
+  private Optional<DataException> refusal(Item item) {
+    Receipt receipt = item.receipt().join();
+    if (receipt instanceof Receipt.Unknown unknown) {
+      throw new RetriableException(unknown.detail());
+    }
+    if (!(receipt instanceof Receipt.Refused refused)) {
+      return Optional.empty();
+    }
+    boolean wrongNode =
+        refused.refusal() == Refusal.FRONTIER_PASSED && hold != null && hold.covers(item.event());
+    if (wrongNode || refused.refusal().tryAnotherNode()) {
+      throw new RetriableException(refused.detail());
+    }
+    return Optional.of(new DataException(refused.refusal().code() + ": " + refused.detail()));
+  }
+
+  private void bury(DeadLetter letter) {
+    if (context.errantRecordReporter() == null) {
+      throw new ConnectException(
+          "Tidemark refused offset %d of %s-%d. To go on past refusals, set errors.tolerance=all and errors.deadletterqueue.topic.name."
+              .formatted(
+                  letter.record().originalKafkaOffset(),
+                  letter.record().originalTopic(),
+                  letter.record().originalKafkaPartition()),
+          letter.why());
+    }
+    context.errantRecordReporter().report(letter.record(), letter.why());
+  }
+
+  private void moveHold(long wanted) {
+    if (hold != null && progress.hasPartitions()) {
+      hold.moveTo(wanted, now());
+    }
+  }
+
+  private static long now() {
+    return System.currentTimeMillis() * Micros.MILLI;
+  }
+
+  @Override
+  public void stop() {
+    if (client != null) {
+      client.close();
+    }
+  }
+
+  @Override
+  public String version() {
+    return Options.VERSION;
+  }
+}

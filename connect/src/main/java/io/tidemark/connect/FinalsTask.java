@@ -1,0 +1,96 @@
+package io.tidemark.connect;
+
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.query.Answer;
+import io.tidemark.result.Result;
+import io.tidemark.result.Stage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.apache.kafka.connect.source.SourceTask;
+
+/** The source's task. Its offset is the window and key of the last final that was written. */
+public final class FinalsTask extends SourceTask {
+  private static final Map<String, String> STREAM = Map.of("stream", "finals");
+  private static final int RECORDS_PER_POLL = 10_000;
+
+  private TidemarkClient client;
+  private String topic;
+  private Stage stage;
+  private WholeWindows windows;
+  private Iterator<Result> unwritten = Collections.emptyIterator();
+  private long lastWindow;
+  private String lastKey = "";
+
+  @Override
+  public void start(Map<String, String> values) {
+    Options options = new Options(Options.SOURCE, values);
+    topic = options.getString(Options.TOPIC);
+    stage = options.getString(Options.FINAL).equals("totals") ? Stage.TOTALS_FINAL : Stage.FINAL;
+    lastWindow = options.getLong(Options.FROM);
+    Map<String, Object> offset = context.offsetStorageReader().offset(STREAM);
+    if (offset != null) {
+      lastWindow = ((Number) offset.get("window")).longValue();
+      lastKey = (String) offset.get("key");
+    }
+    client = options.connect();
+    windows = WholeWindows.subscribe(client, stage, lastWindow);
+  }
+
+  @Override
+  public List<SourceRecord> poll() throws InterruptedException {
+    if (!unwritten.hasNext()) {
+      checkForEnd();
+      unwritten = windows.next().iterator();
+    }
+    List<SourceRecord> records = new ArrayList<>();
+    while (unwritten.hasNext() && records.size() < RECORDS_PER_POLL) {
+      Result result = unwritten.next();
+      if (result.window() != lastWindow || result.key().compareTo(lastKey) > 0) {
+        lastWindow = result.window();
+        lastKey = result.key();
+        records.add(
+            new SourceRecord(
+                STREAM,
+                Map.of("window", lastWindow, "key", lastKey),
+                topic,
+                Schema.STRING_SCHEMA,
+                lastKey,
+                ResultRecords.RESULT,
+                ResultRecords.toValue(result, stage == Stage.FINAL)));
+      }
+    }
+    return records.isEmpty() ? null : records;
+  }
+
+  private void checkForEnd() {
+    Answer end = windows.end();
+    if (end instanceof Answer.Removed removed) {
+      if (lastWindow != 0) {
+        throw new ConnectException(
+            "The finals from window %d on are wanted, but the cluster keeps only those from %d. To skip the gap, reset this connector's offsets and leave out %s."
+                .formatted(lastWindow, removed.oldestWindow(), Options.FROM));
+      }
+      windows = WholeWindows.subscribe(client, stage, removed.oldestWindow());
+    } else if (end instanceof Answer.Invalid invalid) {
+      throw new ConnectException(invalid.detail());
+    }
+  }
+
+  @Override
+  public void stop() {
+    if (client != null) {
+      client.close();
+    }
+  }
+
+  @Override
+  public String version() {
+    return Options.VERSION;
+  }
+}

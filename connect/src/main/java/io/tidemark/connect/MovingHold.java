@@ -1,0 +1,97 @@
+package io.tidemark.connect;
+
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Keys;
+import io.tidemark.event.Event;
+import io.tidemark.event.Receipt;
+import io.tidemark.time.Micros;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One task's hold, which follows its records. Its name and node are the same after a restart, and
+ * it is never lifted but left to lapse, so it also covers the records of a short outage.
+ */
+final class MovingHold {
+  private static final Logger LOG = LoggerFactory.getLogger(MovingHold.class);
+  private static final long PERIOD = 100 * Micros.MILLI;
+  private static final long CHANGE_NODE_AFTER = 2 * Micros.SECOND;
+
+  private final TidemarkClient client;
+  private final String name;
+  private int node;
+  private long from = Micros.NEVER;
+  private long triedAt;
+  private long failingSince = Micros.NEVER;
+
+  /**
+   * A hold can't be placed behind the frontier. So a second one first stops the frontier where it
+   * is, without moving the one that an earlier run may have left.
+   */
+  private boolean stopping;
+
+  MovingHold(TidemarkClient client, String name) {
+    this.client = client;
+    this.name = "kafka/" + Long.toHexString(Keys.hash(name));
+    int[] near = client.layout().nodesIn(client.layout().cluster().region(client.homeNode()));
+    this.node = near[Math.floorMod(name.hashCode(), near.length)];
+  }
+
+  int node() {
+    return node;
+  }
+
+  /** Whether {@link #node} should still take the event, whatever other nodes have said. */
+  boolean covers(Event event) {
+    return event.stamp() != null && event.stamp().earliest() >= from;
+  }
+
+  void moveTo(long wanted, long now) {
+    if (now < triedAt + PERIOD) {
+      return;
+    }
+    triedAt = now;
+    long next = from == Micros.NEVER ? wanted : Math.max(from, wanted);
+    try {
+      Optional<Receipt.Refused> refused = place(name, next);
+      if (refused.isPresent() && refused.get().refusal().tryAnotherNode()) {
+        onFailure(refused.get().detail(), now);
+      } else {
+        failingSince = Micros.NEVER;
+        from = refused.isEmpty() ? next : Micros.NEVER;
+        keepStopping(refused.isPresent(), now);
+      }
+    } catch (CompletionException e) {
+      onFailure(e.getCause().toString(), now);
+    }
+  }
+
+  private void keepStopping(boolean needed, long now) {
+    if (needed && !stopping) {
+      stopping = place(name + "/start", now + PERIOD).isEmpty();
+    } else if (!needed && stopping) {
+      client.liftHold(node, name + "/start");
+      stopping = false;
+    }
+  }
+
+  private Optional<Receipt.Refused> place(String hold, long time) {
+    return client.hold(node, hold, time).orTimeout(1, TimeUnit.SECONDS).join();
+  }
+
+  private void onFailure(String why, long now) {
+    failingSince = Math.min(failingSince, now);
+    if (now - failingSince >= CHANGE_NODE_AFTER) {
+      Cluster cluster = client.layout().cluster();
+      LOG.warn("{} can't keep the hold, so it moves to another node: {}", cluster.name(node), why);
+      node = (node + 1) % cluster.size();
+      from = Micros.NEVER;
+      failingSince = Micros.NEVER;
+      stopping = false;
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.tidemark.connect;
+
+import io.tidemark.result.PairCounts;
+import io.tidemark.result.Result;
+import io.tidemark.result.Totals;
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+
+/** A final as a record's value, with the contract's field names. */
+final class ResultRecords {
+  private static final Schema TOTALS =
+      numbers("Totals", "count", "sum", "sum_low", "sum_high", "signals").build();
+  private static final Schema PAIRS =
+      numbers("Pairs", "certain", "likely", "possible")
+          .field("digest", Schema.STRING_SCHEMA)
+          .optional()
+          .build();
+
+  static final Schema RESULT =
+      SchemaBuilder.struct()
+          .name("io.tidemark.Result")
+          .field("key", Schema.STRING_SCHEMA)
+          .field("window", Schema.INT64_SCHEMA)
+          .field("totals", TOTALS)
+          .field("pairs", PAIRS)
+          .build();
+
+  private ResultRecords() {}
+
+  static Struct toValue(Result result, boolean withPairs) {
+    return new Struct(RESULT)
+        .put("key", result.key())
+        .put("window", result.window())
+        .put("totals", toStruct(result.totals()))
+        .put("pairs", withPairs ? toStruct(result.pairs()) : null);
+  }
+
+  private static Struct toStruct(Totals totals) {
+    return new Struct(TOTALS)
+        .put("count", totals.count())
+        .put("sum", totals.sum())
+        .put("sum_low", totals.sumLow())
+        .put("sum_high", totals.sumHigh())
+        .put("signals", totals.signals());
+  }
+
+  private static Struct toStruct(PairCounts pairs) {
+    return new Struct(PAIRS)
+        .put("certain", pairs.certain())
+        .put("likely", pairs.likely())
+        .put("possible", pairs.possible())
+        .put("digest", HexFormat.of().toHexDigits(pairs.digest()));
+  }
+
+  private static SchemaBuilder numbers(String name, String... fields) {
+    SchemaBuilder struct = SchemaBuilder.struct().name("io.tidemark." + name);
+    Arrays.stream(fields).forEach(field -> struct.field(field, Schema.INT64_SCHEMA));
+    return struct;
+  }
+}

@@ -1,0 +1,47 @@
+package io.tidemark.connect;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.connect.connector.Task;
+import org.apache.kafka.connect.sink.SinkConnector;
+
+/** Sends a topic's records to Tidemark as events. */
+public final class TidemarkSinkConnector extends SinkConnector {
+  private Map<String, String> values;
+
+  @Override
+  public void start(Map<String, String> values) {
+    this.values = values;
+  }
+
+  @Override
+  public List<Map<String, String>> taskConfigs(int maxTasks) {
+    List<Map<String, String>> tasks = new ArrayList<>();
+    for (int task = 0; task < maxTasks; task++) {
+      tasks.add(new HashMap<>(values));
+      tasks.get(task).put(Options.TASK, values.get("name") + "/" + task);
+    }
+    return tasks;
+  }
+
+  @Override
+  public Class<? extends Task> taskClass() {
+    return EventsTask.class;
+  }
+
+  @Override
+  public ConfigDef config() {
+    return Options.SINK;
+  }
+
+  @Override
+  public String version() {
+    return Options.VERSION;
+  }
+
+  @Override
+  public void stop() {}
+}

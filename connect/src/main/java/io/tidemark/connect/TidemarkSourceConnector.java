@@ -1,0 +1,48 @@
+package io.tidemark.connect;
+
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.connect.connector.Task;
+import org.apache.kafka.connect.source.ExactlyOnceSupport;
+import org.apache.kafka.connect.source.SourceConnector;
+
+/** Writes Tidemark's finals to a topic, in order of window and then key. */
+public final class TidemarkSourceConnector extends SourceConnector {
+  private Map<String, String> values;
+
+  @Override
+  public void start(Map<String, String> values) {
+    this.values = values;
+  }
+
+  /** One task, so that the finals have one order and one offset. */
+  @Override
+  public List<Map<String, String>> taskConfigs(int maxTasks) {
+    return List.of(values);
+  }
+
+  /** Finals never change, and an offset names exactly one. */
+  @Override
+  public ExactlyOnceSupport exactlyOnceSupport(Map<String, String> values) {
+    return ExactlyOnceSupport.SUPPORTED;
+  }
+
+  @Override
+  public Class<? extends Task> taskClass() {
+    return FinalsTask.class;
+  }
+
+  @Override
+  public ConfigDef config() {
+    return Options.SOURCE;
+  }
+
+  @Override
+  public String version() {
+    return Options.VERSION;
+  }
+
+  @Override
+  public void stop() {}
+}

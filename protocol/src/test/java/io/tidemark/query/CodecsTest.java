@@ -1,0 +1,124 @@
+package io.tidemark.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.binary.Directory;
+import io.tidemark.binary.ReceiptCodec;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
+import io.tidemark.event.Refusal;
+import io.tidemark.result.Grade;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Pair;
+import io.tidemark.result.PairCounts;
+import io.tidemark.result.Result;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
+import io.tidemark.result.Totals;
+import io.tidemark.time.Stamp;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class CodecsTest {
+  private static final long WINDOW = 1_799_070_000_000_000L;
+  private static final PairCounts COUNTS = new PairCounts(1, 2, 19_000_000_000L, -7);
+  private static final Event EVENT =
+      Event.authorization("a1", "m42", -5).withDevice("d").withStamp(new Stamp(WINDOW, WINDOW + 9));
+  private static final ResultBlock BLOCK =
+      new ResultBlock(3, WINDOW, Stage.TOTALS_FINAL, false, new byte[] {1, 2, 3});
+
+  private static final List<Query> QUERIES =
+      List.of(
+          new Query.Finals(1, WINDOW, Stage.FINAL, new KeyFilter(2, 6, List.of("m1", "m2"))),
+          new Query.Changes(2, -3, KeyFilter.ALL, true),
+          new Query.Window(3, WINDOW),
+          new Query.KeyResult(4, "m42", -1_000_000),
+          new Query.Pairs(5, "m42", WINDOW, Grade.LIKELY, null, "cursor", 100),
+          new Query.FindEvent(6, "m42", Kind.SIGNAL, "s1", WINDOW),
+          new Query.FindEvent(6, "m42", Kind.SIGNAL, "s1", null),
+          new Query.Events(7, "m42", WINDOW, 10),
+          new Query.Busiest(300, 20));
+
+  private static final List<Answer> ANSWERS =
+      List.of(
+          new Answer.Blocks(399, List.of(BLOCK, BLOCK), WINDOW),
+          new Answer.Changes(1, List.of(BLOCK), -9),
+          new Answer.OneResult(
+              2, new Result("m42", WINDOW, Stage.FINAL, new Totals(3, -4, -5, 6, 7), COUNTS)),
+          new Answer.PairPage(true, List.of(new Pair("a", "s", Grade.CERTAIN)), null),
+          new Answer.Found(EVENT, false, COUNTS),
+          new Answer.Found(EVENT, true, null),
+          new Answer.NotFound(),
+          new Answer.Events(List.of(EVENT, Event.signal("s", "m42"))),
+          new Answer.Unavailable("catching up"),
+          new Answer.Removed(WINDOW),
+          new Answer.Invalid("forged"));
+
+  private static final List<Receipts> RECEIPTS =
+      List.of(
+          new Receipts(
+              new Receipt.Saved(EVENT.stamp()),
+              Map.of(
+                  0,
+                  new Receipt.Unknown("late"),
+                  700,
+                  new Receipt.Refused(Refusal.DISK_FULL, "full"))));
+
+  private static final Directory DIRECTORY =
+      new Directory(
+          Cluster.standard(2, Settings.of(Map.of("grace", "3s"))),
+          List.of("http://a:1", "http://b:2"));
+
+  @Test
+  void queries() {
+    check(QUERIES, QueryCodec::write, QueryCodec::read);
+  }
+
+  @Test
+  void answers() {
+    check(ANSWERS, AnswerCodec::write, AnswerCodec::read);
+  }
+
+  @Test
+  void receipts() {
+    check(RECEIPTS, ReceiptCodec::write, ReceiptCodec::read);
+  }
+
+  @Test
+  void directories() {
+    check(List.of(DIRECTORY), (out, directory) -> directory.write(out), Directory::read);
+  }
+
+  /** Each value comes back as it was, and no damaged byte brings any other kind of exception. */
+  private static <T> void check(
+      List<T> values, BiConsumer<Writer, T> write, Function<Reader, T> read) {
+    for (T value : values) {
+      Writer out = new Writer();
+      write.accept(out, value);
+      Reader in = new Reader(out.toBytes());
+      assertThat(read.apply(in)).hasSameClassAs(value).usingRecursiveComparison().isEqualTo(value);
+      assertThat(in.remaining()).isZero();
+      for (int position = 0; position < out.size(); position++) {
+        for (int damage = 0; damage < 256; damage++) {
+          byte[] bytes = out.toBytes();
+          bytes[position] = (byte) damage;
+          try {
+            read.apply(new Reader(bytes));
+          } catch (MalformedException expected) {
+            assertThat(expected).hasMessageEndingWith(".");
+          }
+        }
+      }
+    }
+  }
+}

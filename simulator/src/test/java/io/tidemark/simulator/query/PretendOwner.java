@@ -1,0 +1,92 @@
+package io.tidemark.simulator.query;
+
+import io.tidemark.node.Queries;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.PairCounts;
+import io.tidemark.result.Result;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
+import io.tidemark.result.Totals;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** An owner whose every window has one result, which is final a set time after the window's end. */
+final class PretendOwner implements Queries.Local {
+  static final long USUAL_LAG = 100 * Micros.MILLI;
+  private static final long WINDOW = Micros.SECOND;
+
+  private final World world;
+  private final int node;
+  long lag = USUAL_LAG;
+  boolean catchingUp;
+  int asks;
+  int blocksSent;
+
+  PretendOwner(World world, int node) {
+    this.world = world;
+    this.node = node;
+  }
+
+  @Override
+  public Cancellable ask(Query query, long waitMicros, Consumer<Answer> reply) {
+    asks++;
+    if (catchingUp) {
+      reply.accept(new Answer.Unavailable("It is catching up."));
+      return Cancellable.NOTHING;
+    }
+    long deadline = world.now() + waitMicros;
+    Cancellable[] poll = new Cancellable[1];
+    poll[0] =
+        world
+            .machine(node)
+            .host()
+            .loop()
+            .every(
+                5 * Micros.MILLI,
+                () -> {
+                  if (isReady(query) || world.now() >= deadline) {
+                    poll[0].cancel();
+                    reply.accept(answer(query));
+                  }
+                });
+    return poll[0];
+  }
+
+  private long finalBefore() {
+    return Math.floorDiv(world.now() - lag, WINDOW) * WINDOW;
+  }
+
+  private boolean isReady(Query query) {
+    if (query instanceof Query.Finals finals) {
+      return finals.from() < finalBefore();
+    }
+    return !(query instanceof Query.KeyResult result) || result.window() < finalBefore();
+  }
+
+  private Answer answer(Query query) {
+    if (query instanceof Query.KeyResult result) {
+      Stage stage = isReady(query) ? Stage.FINAL : Stage.PROVISIONAL;
+      return new Answer.OneResult(
+          node, new Result(result.key(), result.window(), stage, Totals.ZERO, PairCounts.ZERO));
+    }
+    if (query instanceof Query.Finals finals) {
+      List<ResultBlock> blocks = new ArrayList<>();
+      long next = finals.from();
+      for (; next < finalBefore() && blocks.size() < 3; next += WINDOW) {
+        blocks.add(block(query, next, Stage.FINAL));
+        blocksSent++;
+      }
+      return new Answer.Blocks(node, blocks, next);
+    }
+    return new Answer.Changes(node, List.of(block(query, finalBefore(), Stage.PROVISIONAL)), 1);
+  }
+
+  private static ResultBlock block(Query query, long window, Stage stage) {
+    return new ResultBlock(query.partition(), window, stage, true, new byte[0]);
+  }
+}

@@ -1,0 +1,267 @@
+package io.tidemark.simulator.query;
+
+import static io.tidemark.simulator.world.World.EPOCH;
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.node.Queries;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Interest;
+import io.tidemark.query.Position;
+import io.tidemark.query.Query;
+import io.tidemark.query.Reads;
+import io.tidemark.query.Subscription;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
+import io.tidemark.simulator.world.Weather;
+import io.tidemark.simulator.world.World;
+import io.tidemark.wire.Reader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads and subscriptions from a node that does not own {@link #KEY}, in simulated time. */
+class ReadsTest {
+  private static final String KEY = "m42";
+  private static final Interest ONE_KEY =
+      Interest.ALL_FINALS.withKeys(KeyFilter.only(List.of(KEY)));
+
+  enum Trouble {
+    KILLED,
+    PAUSED,
+    CUT_OFF,
+    LAGGING,
+    CATCHING_UP
+  }
+
+  private final List<PretendOwner> owners = new ArrayList<>();
+  private final Recorder recorder = new Recorder();
+  private World world;
+  private Reads reads;
+  private int reader;
+  private int partition;
+  private int nearest;
+
+  private void start(long seed) {
+    world = new World(seed, Cluster.standard(6, Settings.DEFAULTS));
+    partition = world.layout().partitionOf(KEY);
+    reader =
+        IntStream.range(0, 6)
+            .filter(node -> !world.layout().ownedBy(node).contains(partition))
+            .findFirst()
+            .orElseThrow();
+    IntStream.range(0, 6).forEach(node -> owners.add(new PretendOwner(world, node)));
+    world.boot(
+        host -> {
+          Queries queries = new Queries(host, owners.get(host.self()));
+          if (host.self() == reader) {
+            reads = Reads.at(reader, host.layout(), queries, host.loop());
+          }
+          return (from, message) ->
+              queries.receive(from, new Reader(message, 1, message.length - 1));
+        });
+    world.runFor(10 * MILLI);
+    nearest = reads.nearestOwner(partition);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aWaitingReadIsNotStuckBehindOneOwner(Trouble trouble) {
+    start(1);
+    inflict(trouble, nearest);
+
+    Answer answer = read(EPOCH, 30 * SECOND);
+
+    assertThat(((Answer.OneResult) answer).result().stage()).isEqualTo(Stage.FINAL);
+    assertThat(world.now()).isLessThan(EPOCH + SECOND + 300 * MILLI);
+  }
+
+  @Test
+  void aFinalFromTheSecondOwnerBeatsAProvisionalFromTheFirst() {
+    start(1);
+    inflict(Trouble.LAGGING, nearest);
+    world.runFor(2 * SECOND);
+
+    assertThat(((Answer.OneResult) read(EPOCH, 0)).result().stage()).isEqualTo(Stage.FINAL);
+    assertThat(((Answer.OneResult) read(EPOCH + 9 * SECOND, SECOND)).result().stage())
+        .isEqualTo(Stage.PROVISIONAL);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"KILLED", "CATCHING_UP"})
+  void withoutAnyOwnerAReadEnds(Trouble trouble) {
+    start(1);
+    Arrays.stream(world.layout().owners(partition)).forEach(node -> inflict(trouble, node));
+
+    assertThat(read(EPOCH, SECOND)).isInstanceOf(Answer.Unavailable.class);
+    assertThat(world.now()).isLessThan(EPOCH + 6 * SECOND);
+  }
+
+  @Test
+  void inSteadyStateOnlyTheNearestOwnerIsAskedOnceForEachWindow() {
+    start(1);
+    subscribe(ONE_KEY, Position.at(EPOCH));
+    world.runFor(60 * SECOND);
+
+    assertThat(recorder.delays).hasSize(59);
+    assertThat(owners.get(nearest).blocksSent).isEqualTo(59);
+    assertThat(asks()).isEqualTo(60);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFailingOwnerDelaysOneWindowAndIsUsedAgainOnceItIsWell(Trouble trouble) {
+    start(1);
+    subscribe(ONE_KEY, Position.at(EPOCH));
+    world.runFor(5500 * MILLI);
+    inflict(trouble, nearest);
+    world.runFor(20 * SECOND);
+    mend(nearest);
+    world.runFor(10 * SECOND);
+
+    assertThat(recorder.delays).hasSize(35).allMatch(delay -> delay < 600 * MILLI);
+    assertThat(recorder.delays)
+        .filteredOn(delay -> delay > 300 * MILLI)
+        .hasSizeLessThanOrEqualTo(1);
+    assertThat(recorder.lastOwner).isEqualTo(nearest);
+  }
+
+  @Test
+  void aLongStallCostsFewAsksAndItsBacklogIsFetchedOnce() {
+    start(1);
+    subscribe(ONE_KEY, Position.at(EPOCH));
+    world.runFor(3500 * MILLI);
+    owners.forEach(owner -> owner.lag = 3600 * SECOND);
+    world.runFor(600 * SECOND);
+    assertThat(asks()).isLessThan(600 * 3 / 2 + 10);
+
+    owners.forEach(owner -> owner.lag = PretendOwner.USUAL_LAG);
+    world.runFor(60 * SECOND);
+
+    assertThat(recorder.delays).hasSize(663);
+    assertThat(owners.stream().mapToInt(owner -> owner.blocksSent).sum()).isLessThan(663 + 15);
+  }
+
+  @Test
+  void aPausedSubscriptionAsksNothing() {
+    start(1);
+    Subscription subscription =
+        subscribe(Interest.ALL_FINALS.withProvisional(), Position.at(EPOCH));
+    subscription.pause();
+    world.runFor(3 * SECOND);
+    int asked = asks();
+    world.runFor(30 * SECOND);
+
+    assertThat(asks()).isEqualTo(asked);
+    assertThat(recorder.delays).isEmpty();
+    assertThat(recorder.provisionals).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void eachFinalComesOnceThroughStormsPausesAndResumptions(long seed) {
+    start(seed);
+    world.network().setWeather(Weather.STORMY);
+    Interest interest = Interest.ALL_FINALS.withProvisional();
+    Subscription subscription = subscribe(interest, Position.at(EPOCH));
+    for (int round = 0; round < 20; round++) {
+      int victim = (reader + 1 + world.random().nextInt(5)) % 6;
+      inflict(Trouble.values()[world.random().nextInt(Trouble.values().length)], victim);
+      world.runFor(world.random().nextLong(3 * SECOND));
+      subscription.pause();
+      world.runFor(world.random().nextLong(SECOND));
+      subscription.resume();
+      if (world.random().nextBoolean()) {
+        subscription.cancel();
+        subscription = subscribe(interest, subscription.position());
+      }
+      mend(victim);
+    }
+    long end = world.now();
+
+    assertThat(world.runUntil(() -> recorder.completeBefore > end, 20 * SECOND)).isTrue();
+    assertThat(recorder.provisionals).isPositive();
+  }
+
+  private Subscription subscribe(Interest interest, Position from) {
+    return new Subscription(reads, interest, from, recorder);
+  }
+
+  private Answer read(long window, long wait) {
+    List<Answer> answers = new ArrayList<>();
+    reads.ask(new Query.KeyResult(partition, KEY, window), wait, answers::add);
+    world.runUntil(() -> !answers.isEmpty(), 100 * SECOND);
+    return answers.get(0);
+  }
+
+  private int asks() {
+    return owners.stream().mapToInt(owner -> owner.asks).sum();
+  }
+
+  private void inflict(Trouble trouble, int node) {
+    switch (trouble) {
+      case KILLED -> world.machine(node).kill();
+      case PAUSED -> world.machine(node).pause();
+      case CUT_OFF -> world.network().isolate(node);
+      case LAGGING -> owners.get(node).lag = 10 * SECOND;
+      case CATCHING_UP -> owners.get(node).catchingUp = true;
+    }
+  }
+
+  private void mend(int node) {
+    if (!world.machine(node).isUp()) {
+      world.machine(node).start();
+    }
+    world.machine(node).resume();
+    world.network().heal();
+    owners.get(node).lag = PretendOwner.USUAL_LAG;
+    owners.get(node).catchingUp = false;
+  }
+
+  /** Checks the order of what it is given, and notes how late each final is. */
+  private final class Recorder implements Subscription.Listener {
+    final Map<Integer, Long> next = new HashMap<>();
+    final List<Long> delays = new ArrayList<>();
+    long completeBefore = EPOCH;
+    int provisionals;
+    int lastOwner;
+
+    @Override
+    public void onFinal(ResultBlock block, int owner) {
+      assertThat(block.window()).isEqualTo(next.getOrDefault(block.partition(), EPOCH));
+      next.put(block.partition(), block.window() + SECOND);
+      delays.add(world.now() - block.window() - SECOND);
+      lastOwner = owner;
+    }
+
+    @Override
+    public void onProvisional(ResultBlock block, int owner) {
+      assertThat(block.window())
+          .isGreaterThanOrEqualTo(next.getOrDefault(block.partition(), EPOCH));
+      provisionals++;
+    }
+
+    @Override
+    public void onCompleteBefore(long window) {
+      assertThat(window).isGreaterThan(completeBefore).isEqualTo(Collections.min(next.values()));
+      completeBefore = window;
+    }
+
+    @Override
+    public void onEnd(Answer why) {
+      throw new AssertionError(why);
+    }
+  }
+}
