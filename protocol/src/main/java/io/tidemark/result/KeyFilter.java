@@ -14,12 +14,23 @@ public final class KeyFilter {
   private final List<String> keys;
   private final long[] sortedHashes;
 
+  /** A bit for each named key, which turns most others away without a search. */
+  private final long[] sieve;
+
   /** With {@code shares} of 0, only the named keys pass. */
   public KeyFilter(int share, int shares, List<String> keys) {
     this.share = share;
     this.shares = shares;
     this.keys = List.copyOf(keys);
     this.sortedHashes = keys.stream().mapToLong(Keys::hash).sorted().toArray();
+    this.sieve = new long[Integer.highestOneBit(2 * keys.size() + 1)];
+    for (long hash : sortedHashes) {
+      sieve[sieveWord(hash)] |= 1L << hash;
+    }
+  }
+
+  private int sieveWord(long hash) {
+    return (int) (hash >>> 6) & sieve.length - 1;
   }
 
   public static KeyFilter only(List<String> keys) {
@@ -32,9 +43,14 @@ public final class KeyFilter {
   }
 
   public boolean accepts(byte[] key, int offset, int length) {
-    long hash = Keys.hash(key, offset, length);
+    return accepts(Keys.hash(key, offset, length), key, offset, length);
+  }
+
+  /** For a caller that already has the key's {@link Keys#hash}. */
+  public boolean accepts(long hash, byte[] key, int offset, int length) {
     return shares > 0 && shareOf(hash, shares) == share
-        || Arrays.binarySearch(sortedHashes, hash) >= 0
+        || (sieve[sieveWord(hash)] >>> hash & 1) != 0
+            && Arrays.binarySearch(sortedHashes, hash) >= 0
             && keys.contains(new String(key, offset, length, StandardCharsets.US_ASCII));
   }
 

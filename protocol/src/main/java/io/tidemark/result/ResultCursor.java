@@ -46,6 +46,11 @@ public final class ResultCursor {
     return true;
   }
 
+  /** Where in the block's bytes this result ends, and the next one starts. */
+  public int end() {
+    return in.position();
+  }
+
   void copyTo(Writer out) {
     out.raw(block.bytes(), start, in.position() - start);
   }

@@ -1,0 +1,128 @@
+package io.tidemark.join;
+
+import io.tidemark.result.Grade;
+import io.tidemark.result.PairCounts;
+import io.tidemark.time.Stamp;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One key's pairs: counted at once, and formed only a page at a time. For one thread at a time. */
+public final class PairList {
+  /** A pair, and where in the list it is. */
+  public record Entry(Place authorization, Place signal, Grade grade) {}
+
+  private final long within;
+  private final Roster authorizations;
+  private final Roster signals;
+  private final Join join;
+
+  public PairList(long within, Roster authorizations, Roster signals, int groups) {
+    this.within = within;
+    this.authorizations = authorizations;
+    this.signals = signals;
+    join = new Join(within);
+    join.reset(1);
+    for (int a = 0; a < authorizations.size(); a++) {
+      join.addAuthorization(
+          0,
+          authorizations.group(a),
+          authorizations.earliest(a),
+          authorizations.latest(a),
+          authorizations.hash(a));
+    }
+    for (int s = 0; s < signals.size(); s++) {
+      join.addSignal(0, signals.group(s), signals.earliest(s), signals.latest(s), signals.hash(s));
+    }
+    join.count(groups);
+  }
+
+  public PairCounts counts() {
+    return join.of(0);
+  }
+
+  /**
+   * Up to {@code limit} pairs of this grade or better that follow {@code after}, or null's: the
+   * first.
+   */
+  public List<Entry> page(Grade grade, Entry after, int limit) {
+    authorizations.sort(false);
+    signals.sort(true);
+    int[] counts = join.counts(grade);
+    List<Entry> page = new ArrayList<>();
+    int from = after == null ? 0 : authorizations.firstFrom(-1, after.authorization().earliest());
+    for (int to; from < authorizations.size() && page.size() < limit; from = to) {
+      to = authorizations.runEnd(from, authorizations.size());
+      if (!anyPaired(counts, from, to)) {
+        continue;
+      }
+      authorizations.sortRunById(from, to);
+      for (int position = from; position < to && page.size() < limit; position++) {
+        int a = authorizations.at(position);
+        int side = after == null ? 1 : authorizations.compare(a, after.authorization());
+        if (side >= 0 && counts[a] > 0) {
+          list(
+              a,
+              grade,
+              side == 0 ? after.signal() : null,
+              page,
+              Math.min(limit, page.size() + counts[a]));
+        }
+      }
+    }
+    return page;
+  }
+
+  private boolean anyPaired(int[] counts, int from, int to) {
+    for (int position = from; position < to; position++) {
+      if (counts[authorizations.at(position)] > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void list(int a, Grade wanted, Place after, List<Entry> page, int limit) {
+    Place authorization = authorizations.place(a);
+    long start = firstCandidate(authorization, wanted);
+    int group = authorizations.group(a);
+    int from = signals.firstFrom(group, after == null ? start : Math.max(start, after.earliest()));
+    int end = signals.firstFrom(group, authorization.latest() + within + 1);
+    for (int to; from < end && page.size() < limit; from = to) {
+      to = signals.runEnd(from, end);
+      Grade grade = grade(authorization, signals.at(from));
+      if (grade == null || grade.compareTo(wanted) > 0) {
+        continue;
+      }
+      signals.sortRunById(from, to);
+      for (int position = from; position < to && page.size() < limit; position++) {
+        int s = signals.at(position);
+        if (after == null || signals.compare(s, after) > 0) {
+          page.add(new Entry(authorization, signals.place(s), grade));
+        }
+      }
+    }
+  }
+
+  /** No signal with a lower {@code earliest} can earn the grade. */
+  private long firstCandidate(Place a, Grade grade) {
+    return switch (grade) {
+      case CERTAIN -> a.latest() - within;
+      case LIKELY -> Stamp.midpoint(a.earliest(), a.latest()) - within - signals.widest() / 2;
+      case POSSIBLE -> a.earliest() - within - signals.widest();
+    };
+  }
+
+  /** The best grade that the two earn, or null if they are no pair. */
+  private Grade grade(Place a, int signal) {
+    long earliest = signals.earliest(signal);
+    long latest = signals.latest(signal);
+    if (Math.max(latest - a.earliest(), a.latest() - earliest) <= within) {
+      return Grade.CERTAIN;
+    }
+    long apart = Stamp.midpoint(a.earliest(), a.latest()) - Stamp.midpoint(earliest, latest);
+    if (Math.abs(apart) <= within) {
+      return Grade.LIKELY;
+    }
+    return Math.max(earliest - a.latest(), a.earliest() - latest) <= within ? Grade.POSSIBLE : null;
+  }
+}

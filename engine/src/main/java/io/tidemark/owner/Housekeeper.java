@@ -1,0 +1,148 @@
+package io.tidemark.owner;
+
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * Frees a shard's memory: what is stored and old, and under pressure whatever the disk can hold.
+ */
+final class Housekeeper {
+  /** Most resends and most reads come within this, and then need no disk. */
+  private static final long LINGER_MICROS = 3 * Micros.SECOND;
+
+  private static final int MOST_PAGES_AT_ONCE = 512;
+
+  private final Ledger ledger;
+  private final Jobs jobs;
+  private final Station station;
+  private final ArchiveWriter writer;
+  private boolean spillingPages;
+  private boolean spillingIds;
+  private long retryAt = Long.MIN_VALUE;
+
+  Housekeeper(Ledger ledger, Jobs jobs, Station station, ArchiveWriter writer) {
+    this.ledger = ledger;
+    this.jobs = jobs;
+    this.station = station;
+    this.writer = writer;
+  }
+
+  /** {@code usage} is that of all the node's shards. */
+  void tidy(Usage usage) {
+    long budget = station.host.memoryBudget();
+    boolean pressed = usage.hasTooManyWindows(budget);
+    releaseBefore(
+        Math.min(
+            ledger.storedBefore,
+            pressed ? Micros.NEVER : ledger.settings.windowOf(ledger.frontier - LINGER_MICROS)));
+    if (ledger.storedBefore > Micros.BEGINNING) {
+      ledger.expireBefore(ledger.storedBefore - ledger.reach.remembered());
+    }
+    if (pressed && !spillingPages && station.loop.now() >= retryAt) {
+      spillPages();
+    }
+    if (usage.hasTooManyIds(budget) && !spillingIds && station.loop.now() >= retryAt) {
+      spillIds(usage.ids() + usage.windows() - budget);
+    }
+  }
+
+  private void releaseBefore(long time) {
+    if (time > ledger.releasedBefore) {
+      for (Window window : ledger.windows.subMap(ledger.releasedBefore, time).values()) {
+        window.finals = null;
+        evict(window.pages);
+      }
+      ledger.releasedBefore = time;
+    }
+  }
+
+  private void evict(List<PageSlot> slots) {
+    List<Page> pages =
+        slots.stream().filter(slot -> slot.page != null).map(ledger.pages::evict).toList();
+    jobs.afterRunning(() -> ledger.pages.recycle(pages));
+  }
+
+  private void spillPages() {
+    List<PageSlot> slots =
+        ledger.windows.tailMap(ledger.totalsFinalBefore(), true).descendingMap().values().stream()
+            .flatMap(
+                window ->
+                    window.pages.stream()
+                        .filter(slot -> slot.page != null && slot != window.filling))
+            .limit(MOST_PAGES_AT_ONCE)
+            .toList();
+    if (slots.isEmpty()) {
+      return;
+    }
+    List<PageView> views = slots.stream().map(PageSlot::view).toList();
+    spillingPages = true;
+    jobs.run(
+        Jobs.Line.WRITE,
+        () -> writer.spill(views),
+        extents -> {
+          spillingPages = false;
+          if (extents == null) {
+            retryLater();
+            return;
+          }
+          for (int i = 0; i < slots.size(); i++) {
+            slots.get(i).extent = extents.get(i);
+          }
+          evict(slots);
+        });
+  }
+
+  private void spillIds(long excess) {
+    int table = ledger.ids.nextToSpill();
+    if (table < 0) {
+      return;
+    }
+    int bytes = ledger.ids.spillBytes(table);
+    spillingIds = true;
+    jobs.run(
+        Jobs.Line.WRITE,
+        () -> placeOnDisk(bytes),
+        place -> {
+          spillingIds = false;
+          if (place == null) {
+            retryLater();
+            return;
+          }
+          ledger.ids.spill(table, place);
+          if (excess > bytes) {
+            spillIds(excess - bytes);
+          }
+        });
+  }
+
+  private ByteBuffer placeOnDisk(int bytes) {
+    try {
+      return station.host.disk().spill(bytes);
+    } catch (IOException full) {
+      return null;
+    }
+  }
+
+  private void retryLater() {
+    retryAt = station.loop.now() + Micros.SECOND;
+  }
+
+  static Usage usageOf(Ledger ledger) {
+    long windows =
+        ledger.pages.memoryBytes() + ledger.resultBytes(ledger.releasedBefore, Micros.NEVER);
+    long stored = ledger.resultBytes(ledger.releasedBefore, ledger.storedBefore);
+    for (Window window :
+        ledger
+            .windows
+            .subMap(ledger.releasedBefore, Math.max(ledger.releasedBefore, ledger.storedBefore))
+            .values()) {
+      stored +=
+          window.pages.stream()
+              .mapToLong(slot -> slot.page == null ? 0 : slot.page.memoryBytes())
+              .sum();
+    }
+    return new Usage(ledger.ids.heapBytes(), windows, windows - stored);
+  }
+}

@@ -1,0 +1,105 @@
+package io.tidemark.owner;
+
+import io.tidemark.host.Worker;
+import java.util.ArrayDeque;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * A shard's work away from its loop. Each kind has its own line, so that none waits for another.
+ */
+final class Jobs {
+  enum Line {
+    /** Counts the pairs of finished windows. */
+    COUNT,
+    /** Writes and syncs the archive. */
+    WRITE,
+    /** Reads the copies that a new one may repeat. */
+    CONFIRM,
+    /** Answers queries. */
+    QUERY,
+    /** Searches whole horizons of the archive for an id. */
+    SEARCH
+  }
+
+  interface Reading<T> {
+    T from(Archive archive) throws DamagedException;
+  }
+
+  private record Outcome<T>(T value, DamagedException damage) {}
+
+  private record Deferred(long afterJob, Runnable task) {}
+
+  private final Station station;
+  private final Consumer<DamagedException> onDamage;
+  private final TreeSet<Long> running = new TreeSet<>();
+  private final ArrayDeque<Deferred> deferred = new ArrayDeque<>();
+  private long started;
+  private boolean closed;
+
+  Jobs(Station station, Consumer<DamagedException> onDamage) {
+    this.station = station;
+    this.onDamage = onDamage;
+  }
+
+  <T> void run(Line line, Worker.Job<T> job, Consumer<T> done) {
+    long number = ++started;
+    running.add(number);
+    station
+        .worker(line)
+        .submit(
+            job,
+            value -> {
+              running.remove(number);
+              while (!deferred.isEmpty() && running.floor(deferred.peek().afterJob()) == null) {
+                deferred.poll().task().run();
+              }
+              if (!closed) {
+                done.accept(value);
+              }
+            });
+  }
+
+  /** Work that the shard can't go on without. Damage is reported, and the shard is then rebuilt. */
+  <T> void read(Line line, Reading<T> reading, Consumer<T> done) {
+    read(line, reading, done, onDamage);
+  }
+
+  <T> void read(
+      Line line, Reading<T> reading, Consumer<T> done, Consumer<DamagedException> failed) {
+    run(
+        line,
+        () -> {
+          try (Archive archive = station.openArchive()) {
+            return new Outcome<>(reading.from(archive), null);
+          } catch (DamagedException e) {
+            return new Outcome<T>(null, e);
+          }
+        },
+        outcome -> {
+          if (outcome.damage() == null) {
+            done.accept(outcome.value());
+          } else {
+            failed.accept(outcome.damage());
+          }
+        });
+  }
+
+  /** Runs the task once all jobs that have been started so far are over. */
+  void afterRunning(Runnable task) {
+    if (running.isEmpty()) {
+      task.run();
+    } else {
+      deferred.add(new Deferred(started, task));
+    }
+  }
+
+  int running() {
+    return running.size();
+  }
+
+  /** From now on no job reports back. */
+  void close() {
+    closed = true;
+  }
+}

@@ -1,0 +1,113 @@
+package io.tidemark.owner;
+
+import io.tidemark.cluster.Keys;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.join.PairList;
+import io.tidemark.join.Roster;
+import io.tidemark.time.Micros;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Gathers one key's authorizations and the signals around them, in a job. */
+final class KeyJoin {
+  /**
+   * @param lastLatest the highest {@code latest} of the authorizations; {@code BEGINNING} if none
+   */
+  record Joined(PairList pairs, long lastLatest) {}
+
+  private final Settings settings;
+  private final Archive archive;
+  private final byte[] key;
+  private final int keyHash;
+  private final Devices devices;
+  private final Roster authorizations = new Roster();
+  private final Roster signals = new Roster();
+  private long firstEarliest = Micros.NEVER;
+  private long lastLatest = Micros.BEGINNING;
+
+  KeyJoin(Settings settings, Archive archive, String key) {
+    this.settings = settings;
+    this.archive = archive;
+    this.key = key.getBytes(StandardCharsets.UTF_8);
+    this.keyHash = (int) Keys.hash(key);
+    this.devices = new Devices(settings);
+  }
+
+  /** Joins the authorizations that are filed in a window: all, or only those with this id. */
+  Joined ofWindow(long window, String onlyId, Scope scope) throws DamagedException {
+    byte[] id = onlyId == null ? null : onlyId.getBytes(StandardCharsets.UTF_8);
+    List<PageView> neighbours = new ArrayList<>();
+    for (PageView view : scope.pages(archive)) {
+      if (view.overlaps(window, window + settings.window() - 1)) {
+        addAll(view, window, id);
+      } else {
+        neighbours.add(view);
+      }
+    }
+    return withSignalsOf(neighbours);
+  }
+
+  Joined of(Event authorization, Scope scope) throws DamagedException {
+    EventWriter writer = new EventWriter(64);
+    writer.add(authorization);
+    addAuthorization(Page.forReading(1).decode(writer.toBytes()), 0);
+    return withSignalsOf(scope.pages(archive));
+  }
+
+  private void addAll(PageView view, long window, byte[] id) throws DamagedException {
+    Page page = archive.load(view);
+    for (int i = 0; i < view.count(); i++) {
+      if (page.hasKey(i, keyHash, key) && view.marks().counts(i)) {
+        long sinceStart = page.midpoint(i) - window;
+        if (page.signal(i) == 1) {
+          add(signals, page, i);
+        } else if (sinceStart >= 0
+            && sinceStart < settings.window()
+            && (id == null || page.hasId(i, id))) {
+          addAuthorization(page, i);
+        }
+      }
+    }
+  }
+
+  private Joined withSignalsOf(List<PageView> views) throws DamagedException {
+    long from = firstEarliest - settings.within();
+    long to = lastLatest + settings.within();
+    for (PageView view : views) {
+      if (view.overlaps(from, to)) {
+        Page page = archive.load(view);
+        for (int i = 0; i < view.count(); i++) {
+          if (page.hasKey(i, keyHash, key)
+              && page.signal(i) == 1
+              && page.latest[i] >= from
+              && page.earliest[i] <= to
+              && view.marks().counts(i)) {
+            add(signals, page, i);
+          }
+        }
+      }
+    }
+    return new Joined(
+        new PairList(settings.within(), authorizations, signals, devices.groups(1)), lastLatest);
+  }
+
+  private void addAuthorization(Page page, int i) {
+    add(authorizations, page, i);
+    firstEarliest = Math.min(firstEarliest, page.earliest[i]);
+    lastLatest = Math.max(lastLatest, page.latest[i]);
+  }
+
+  private void add(Roster roster, Page page, int i) {
+    roster.add(
+        devices.group(0, page, i),
+        page.earliest[i],
+        page.latest[i],
+        devices.hash(page, i),
+        page.bytes(),
+        page.idOffset(i),
+        page.idLength(i));
+  }
+}

@@ -1,0 +1,44 @@
+package io.tidemark.owner;
+
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.Arrays;
+
+/** Two bits for each copy of a page. They may change after its bytes have gone to the disk. */
+final class Marks {
+  /** The copy does not count. */
+  static final int DROPPED = 0;
+
+  /** The copy can't affect any other, so its id need not be remembered. */
+  static final int FORGOTTEN = 1;
+
+  private final long[] words;
+
+  Marks(int copies) {
+    words = new long[(copies + 31) / 32];
+  }
+
+  static Marks read(int copies, Reader in) {
+    Marks marks = new Marks(copies);
+    Arrays.setAll(marks.words, word -> in.varint());
+    return marks;
+  }
+
+  void write(int copies, Writer out) {
+    for (int word = 0; word < (copies + 31) / 32; word++) {
+      out.varint(words[word]);
+    }
+  }
+
+  void set(int copy, int mark) {
+    words[copy >> 5] |= 1L << 2 * copy + mark;
+  }
+
+  boolean has(int copy, int mark) {
+    return (words[copy >> 5] >>> 2 * copy + mark & 1) != 0;
+  }
+
+  boolean counts(int copy) {
+    return !has(copy, DROPPED);
+  }
+}

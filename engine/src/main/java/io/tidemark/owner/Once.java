@@ -1,0 +1,210 @@
+package io.tidemark.owner;
+
+import io.tidemark.event.Event;
+import io.tidemark.event.EventCursor;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Counters;
+import io.tidemark.time.Micros;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Takes copies into a ledger so that each event counts once.
+ *
+ * <p>A copy is dropped if any other precedes it by two horizons or less. That is a rule about two
+ * copies at a time, and more copies can only drop more. So a copy counts as soon as it comes, and
+ * is then held against each one that came before it, in any order, now or after a read from the
+ * disk.
+ */
+final class Once {
+  private static final int BATCH = 64;
+
+  /** A copy that must still be held against one that may share its id, but is not in memory. */
+  private record Doubt(Copy copy, PageSlot slot, int index) {}
+
+  private final Ledger ledger;
+  private final Jobs jobs;
+  private final Counters counters;
+  private final Runnable onSettled;
+  private final long[] keyHashes = new long[BATCH];
+  private final long[] identities = new long[BATCH + 1];
+  private final IntArrayList matches = new IntArrayList();
+  private List<Doubt> waiting = new ArrayList<>();
+  private long waitingFrom = Micros.NEVER;
+  private long readingFrom = Micros.NEVER;
+
+  Once(Ledger ledger, Jobs jobs, Counters counters, Runnable onSettled) {
+    this.ledger = ledger;
+    this.jobs = jobs;
+    this.counters = counters;
+    this.onSettled = onSettled;
+  }
+
+  /** Takes a run of events. Those before {@code from} have all been here before. */
+  void take(byte[] bytes, int offset, int length, long from) {
+    ledger.version++;
+    EventCursor ahead = new EventCursor(bytes, offset, length);
+    EventCursor event = new EventCursor(bytes, offset, length);
+    for (int count; (count = prepare(ahead)) > 0; ) {
+      for (int i = 0; i < count; i++) {
+        event.next();
+        if (event.earliest() >= from) {
+          take(event, keyHashes[i], identities[i]);
+        }
+      }
+    }
+    readDoubts();
+  }
+
+  private int prepare(EventCursor ahead) {
+    int count = 0;
+    for (; count < BATCH && ahead.next(); count++) {
+      keyHashes[count] = Page.keyHash(ahead);
+      identities[count] = Page.identity(ahead);
+    }
+    long touched = 0;
+    for (int i = 0; i < count; i++) {
+      touched += ledger.ids.touch(identities[i]) + ledger.touch(keyHashes[i]);
+    }
+    // Stored only so that the compiler keeps the reads.
+    identities[BATCH] = touched;
+    return count;
+  }
+
+  private void take(EventCursor event, long keyHash, long identity) {
+    PageSlot slot = ledger.pageFor(event.earliest());
+    ledger.ids.add(identity, slot.locator(slot.count), matches);
+    if (matches.isEmpty()) {
+      ledger.add(slot, event, keyHash, identity);
+    } else {
+      takeSuspect(event, keyHash, identity, slot);
+      matches.clear();
+    }
+  }
+
+  private void takeSuspect(EventCursor event, long keyHash, long identity, PageSlot slot) {
+    Copy copy = new Copy(event.toEvent(), slot, slot.count);
+    List<Copy> others = inMemory(copy.event(), matches);
+    if (others.stream().anyMatch(other -> Copy.ORDER.compare(other.event(), copy.event()) == 0)) {
+      ledger.ids.remove(identity, slot.locator(copy.index()));
+      counters.add(Counter.REPEATED_COPIES, 1);
+      return;
+    }
+    ledger.add(slot, event, keyHash, identity);
+    others.forEach(other -> settle(copy, other));
+    for (int locator : matches) {
+      PageSlot there = ledger.pages.find(locator);
+      boolean matters = copy.counts() || there.window >= slot.window;
+      if (there.page == null && there.window >= ledger.expiredBefore && matters) {
+        waiting.add(new Doubt(copy, there, PageSlot.indexOf(locator)));
+        waitingFrom = Math.min(waitingFrom, copy.earliest());
+      }
+    }
+    others.add(copy);
+    forgetMiddles(others, identity);
+  }
+
+  private List<Copy> inMemory(Event event, IntArrayList locators) {
+    List<Copy> copies = new ArrayList<>();
+    for (int locator : locators) {
+      PageSlot slot = ledger.pages.find(locator);
+      int index = PageSlot.indexOf(locator);
+      if (slot.page != null && index < slot.count) {
+        copies.add(new Copy(slot.page.event(index), slot, index));
+      }
+    }
+    copies.removeIf(copy -> !Copy.sameIdentity(copy.event(), event));
+    return copies;
+  }
+
+  private void settle(Copy newer, Copy older) {
+    Copy second = Copy.ORDER.compare(older.event(), newer.event()) <= 0 ? newer : older;
+    if (Math.abs(newer.earliest() - older.earliest()) <= ledger.reach.repeats()
+        && second.counts()) {
+      second.slot().marks.set(second.index(), Marks.DROPPED);
+      ledger.recount(second.event(), -1);
+      counters.add(Counter.REPEATED_COPIES, 1);
+      if (newer.event().amount() != older.event().amount()
+          || !Objects.equals(newer.event().device(), older.event().device())) {
+        counters.add(Counter.CONFLICTING_COPIES, 1);
+      }
+    }
+  }
+
+  /**
+   * A copy between two that are within two horizons of each other can drop nothing that they don't.
+   * Forgetting it keeps an id that is sent again and again from costing more each time.
+   */
+  private void forgetMiddles(List<Copy> copies, long identity) {
+    copies.sort(Comparator.comparing(Copy::event, Copy.ORDER));
+    Copy kept = copies.get(0);
+    for (int i = 1; i < copies.size() - 1; i++) {
+      Copy middle = copies.get(i);
+      if (!middle.counts()
+          && copies.get(i + 1).earliest() - kept.earliest() <= ledger.reach.repeats()) {
+        ledger.ids.remove(identity, middle.slot().locator(middle.index()));
+        // A job may be storing the marks of a closed window.
+        if (middle.earliest() >= ledger.frontier) {
+          middle.slot().marks.set(middle.index(), Marks.FORGOTTEN);
+        }
+      } else {
+        kept = middle;
+      }
+    }
+  }
+
+  private void readDoubts() {
+    if (waiting.isEmpty() || readingFrom != Micros.NEVER) {
+      return;
+    }
+    List<Doubt> doubts = waiting;
+    doubts.sort(Comparator.comparingInt(doubt -> doubt.slot().number));
+    List<PageView> views = doubts.stream().map(doubt -> doubt.slot().view()).toList();
+    readingFrom = waitingFrom;
+    waiting = new ArrayList<>();
+    waitingFrom = Micros.NEVER;
+    jobs.read(
+        Jobs.Line.CONFIRM,
+        archive -> read(archive, doubts, views),
+        events -> settle(doubts, events));
+  }
+
+  private static Event[] read(Archive archive, List<Doubt> doubts, List<PageView> views)
+      throws DamagedException {
+    Event[] events = new Event[doubts.size()];
+    Page page = null;
+    for (int i = 0; i < events.length; i++) {
+      if (i == 0 || doubts.get(i).slot() != doubts.get(i - 1).slot()) {
+        page = archive.load(views.get(i));
+      }
+      int index = doubts.get(i).index();
+      events[i] = index < views.get(i).count() ? page.event(index) : null;
+    }
+    return events;
+  }
+
+  private void settle(List<Doubt> doubts, Event[] events) {
+    ledger.version++;
+    for (int i = 0; i < events.length; i++) {
+      Doubt doubt = doubts.get(i);
+      if (events[i] != null && Copy.sameIdentity(events[i], doubt.copy().event())) {
+        settle(doubt.copy(), new Copy(events[i], doubt.slot(), doubt.index()));
+      }
+    }
+    readingFrom = Micros.NEVER;
+    readDoubts();
+    onSettled.run();
+  }
+
+  /** The frontier must not pass this: a copy there or later may yet turn out to be a repeat. */
+  long settledBefore() {
+    return Math.min(waitingFrom, readingFrom);
+  }
+
+  long doubtBytes() {
+    return 256L * waiting.size();
+  }
+}

@@ -1,0 +1,90 @@
+package io.tidemark.owner;
+
+import io.tidemark.clock.Clock;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Host;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.Stage;
+import io.tidemark.route.Feeds;
+import io.tidemark.time.Micros;
+import java.util.List;
+
+/**
+ * Keeps provisional results going while a lane is stuck and the exact shards have no room for more.
+ * It is a second set of shards that is fed from the present, keeps what fits, and is thrown away.
+ */
+final class Preview implements Crew.Policy {
+  private static final long HEAD_START_MICROS = 3 * Micros.SECOND;
+
+  private final Host host;
+  private final Settings settings;
+  private final Clock clock;
+  private final long openedFrom;
+  private final Crew crew;
+  private long from;
+  private long nextStepAt;
+
+  Preview(Host host, Clock clock, List<Station> stations, Feeds.Opener opener) {
+    this.host = host;
+    this.settings = host.layout().settings();
+    this.clock = clock;
+    this.openedFrom = settings.windowOf(clock.passed() - HEAD_START_MICROS);
+    this.from = openedFrom;
+    this.nextStepAt = host.loop().now();
+    this.crew = new Crew(host, stations, opener, this, new Digests(host));
+    crew.open();
+  }
+
+  Crew crew() {
+    return crew;
+  }
+
+  /** Whether it has more of what a query is about than the exact shards' provisional answer. */
+  boolean improvesOn(Query query, Answer answer) {
+    if (query instanceof Query.KeyResult key && answer instanceof Answer.OneResult one) {
+      return one.result().stage() == Stage.PROVISIONAL && covers(key.window());
+    } else if (query instanceof Query.Window window && answer instanceof Answer.Blocks blocks) {
+      return blocks.blocks().get(0).stage() == Stage.PROVISIONAL && covers(window.window());
+    } else if (query instanceof Query.Pairs pairs && answer instanceof Answer.PairPage page) {
+      return !page.isFinal() && covers(pairs.window());
+    } else if (query instanceof Query.Events events && answer instanceof Answer.Events list) {
+      return list.events().isEmpty() && covers(events.window());
+    }
+    return answer instanceof Answer.NotFound;
+  }
+
+  private boolean covers(long window) {
+    return window >= from + settings.maxUncertainty();
+  }
+
+  @Override
+  public void open(Shard shard, int partition) {
+    shard.openPreview(openedFrom);
+  }
+
+  /** Gives up the oldest window whenever memory is short, but never the last few seconds. */
+  @Override
+  public long frontier(long fed) {
+    Usage usage = crew.usage();
+    boolean full = usage.ids() + usage.windows() > host.memoryBudget() / 4;
+    if (full && host.loop().now() >= nextStepAt) {
+      nextStepAt = host.loop().now() + Micros.SECOND / 4;
+      long step = Math.max(Micros.SECOND, settings.window());
+      from =
+          Math.max(
+              from, settings.windowOf(Math.min(from + step, clock.passed() - HEAD_START_MICROS)));
+    }
+    return from;
+  }
+
+  @Override
+  public long lead(Crew ignored) {
+    return Micros.NEVER;
+  }
+
+  @Override
+  public void damaged(int partition, DamagedException damage) {
+    throw new IllegalStateException("A preview reads no archive.", damage);
+  }
+}

@@ -1,0 +1,89 @@
+package io.tidemark.owner;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a ledger from the last two horizons of an archive, in one job. Whatever is damaged is cut
+ * off with all that follows it, to be fed again.
+ */
+final class Recovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
+  private final Station station;
+  private final ArchiveWriter writer;
+  private final long idBudget;
+  private final IntArrayList matches = new IntArrayList();
+
+  Recovery(Station station, ArchiveWriter writer, long idBudget) {
+    this.station = station;
+    this.writer = writer;
+    this.idBudget = idBudget;
+  }
+
+  Ledger run(long damagedFrom) throws IOException {
+    for (long cut = damagedFrom; ; ) {
+      writer.cutAt(cut);
+      try (Archive archive = station.openArchive()) {
+        return read(archive);
+      } catch (DamagedException e) {
+        LOG.warn("{} It will be computed again from the lanes.", e.getMessage());
+        cut = e.window();
+      }
+    }
+  }
+
+  private Ledger read(Archive archive) throws IOException {
+    Ledger ledger = new Ledger(station.settings, station.partition);
+    Seal last = archive.last();
+    if (last == null) {
+      return ledger;
+    }
+    ledger.oldest = last.oldest();
+    ledger.frontier = last.until();
+    ledger.finalBefore = last.until();
+    ledger.storedBefore = last.until();
+    ledger.releasedBefore = last.until();
+    ledger.expiredBefore = last.until() - ledger.reach.remembered();
+    long next = Math.min(ledger.expiredBefore, Math.max(last.syncedBefore(), last.oldest()));
+    while (next < last.until()) {
+      Seal seal = archive.covering(next);
+      if (archive.windowOf(seal) < ledger.expiredBefore) {
+        archive.verify(seal);
+      } else {
+        archive.finals(seal);
+        for (PageView view : archive.pages(seal)) {
+          remember(ledger, view, archive.load(view));
+        }
+        spillIds(ledger.ids);
+      }
+      next = seal.until();
+    }
+    return ledger;
+  }
+
+  private void remember(Ledger ledger, PageView view, Page page) {
+    PageSlot slot = ledger.adopt(view);
+    for (int i = 0; i < view.count(); i++) {
+      if (!view.marks().has(i, Marks.FORGOTTEN)) {
+        ledger.ids.add(page.identities[i], slot.locator(i), matches);
+        matches.clear();
+      }
+      if (page.latest[i] >= ledger.finalBefore && view.marks().counts(i)) {
+        ledger.recount(page.event(i), 1);
+      }
+    }
+  }
+
+  private void spillIds(IdTable ids) {
+    try {
+      for (int table; ids.heapBytes() > idBudget && (table = ids.nextToSpill()) >= 0; ) {
+        ids.spill(table, station.host.disk().spill(ids.spillBytes(table)));
+      }
+    } catch (IOException full) {
+      LOG.warn("Ids stay in memory, over the budget: {}. Free some disk space.", full.toString());
+    }
+  }
+}
