@@ -1,0 +1,176 @@
+package io.tidemark.node;
+
+import io.tidemark.clock.CheckedClock;
+import io.tidemark.clock.Seats;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
+import io.tidemark.event.Refusal;
+import io.tidemark.gossip.Gossip;
+import io.tidemark.gossip.Progress;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Counters;
+import io.tidemark.host.Host;
+import io.tidemark.host.Topic;
+import io.tidemark.ingest.Ingest;
+import io.tidemark.lane.Lane;
+import io.tidemark.lane.Lanes;
+import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.lane.raft.RaftLanes;
+import io.tidemark.lane.store.Journal;
+import io.tidemark.lane.store.LaneStore;
+import io.tidemark.owner.Owner;
+import io.tidemark.query.Asker;
+import io.tidemark.route.Feeds;
+import io.tidemark.route.Routes;
+import io.tidemark.time.Stamp;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node: every part, wired in the order in which an event meets them. */
+public final class Node implements Service {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Topic[] TOPICS = Topic.values();
+
+  private final Host host;
+  private final CheckedClock clock;
+  private final Gossip gossip;
+  private final Lanes lanes;
+  private final Ingest ingest;
+  private final Routes routes;
+  private final Owner owner;
+  private final Queries queries;
+  private final Survey survey;
+
+  /** Reads the disk, and starts. Call it on the node's loop. */
+  public static Node open(Host host) throws IOException {
+    return new Node(host, Journal.open(host));
+  }
+
+  /** As {@link #open}, on a store that is already open. */
+  public Node(Host host, LaneStore store) throws IOException {
+    this.host = host;
+    Seats seats = new Seats(host.layout());
+    Progress progress = new Progress(host.layout());
+    clock = new CheckedClock(host, seats);
+    gossip = new Gossip(host, seats, clock, progress);
+    lanes =
+        "fenced".equals(System.getProperty("tidemark.lanes"))
+            ? new FencedLanes(host, store)
+            : new RaftLanes(host, store);
+    routes = new Routes(host, clock, lanes, progress);
+    ingest = new Ingest(host, clock, lanes, routes::ownersStrained);
+    owner = Owner.open(host, clock, routes);
+    queries = new Queries(host, owner::ask);
+    survey = new Survey(host, this::sighting);
+    Retention.start(host, clock, progress, lanes, owner);
+  }
+
+  /** Takes a message from another node, or from this one. */
+  public void receive(int from, byte[] message) {
+    try {
+      Reader in = new Reader(message);
+      Topic topic = TOPICS[in.below(TOPICS.length)];
+      switch (topic) {
+        case LANE, LANE_REPAIR -> lanes.receive(topic, from, in);
+        case ROUTE -> routes.receive(from, in);
+        case GOSSIP -> gossip.receive(from, in);
+        case QUERY -> queries.receive(from, in);
+        case DIGEST -> owner.receive(from, in);
+        case SURVEY -> survey.receive(from, in);
+      }
+    } catch (MalformedException e) {
+      host.counters().add(Counter.MALFORMED_MESSAGES, 1);
+      LOG.warn("Dropped a message from {}: {}", name(from), e.getMessage());
+    }
+  }
+
+  @Override
+  public void submit(byte[] events, int offset, int length, Consumer<Receipts> done) {
+    ingest.submit(events, offset, length, done);
+  }
+
+  @Override
+  public Receipt.Refused hold(String name, long from) {
+    return ingest.hold(name, from);
+  }
+
+  @Override
+  public boolean liftHold(String name) {
+    return ingest.holds().lift(name);
+  }
+
+  @Override
+  public Asker asker() {
+    return queries;
+  }
+
+  @Override
+  public void survey(Consumer<List<Sighting>> done) {
+    survey.all(done);
+  }
+
+  @Override
+  public Status status() {
+    Stamp trusted = clock.trusted();
+    Feeds feeds = owner.feeds();
+    return new Status(
+        name(host.self()),
+        notReady(),
+        feeds.frontier(),
+        Arrays.stream(feeds.heldBackBy()).mapToObj(this::name).toList(),
+        host.clock().read(),
+        trusted != null,
+        trusted != null ? trusted.midpoint() : clock.passed(),
+        owner.caughtUp(),
+        lanes.all().stream()
+            .map(
+                lane ->
+                    new Status.LaneStatus(
+                        name(lane.id()), lane.leads(), lane.caughtUp(), lane.committed()))
+            .toList(),
+        ingest.holds().byName());
+  }
+
+  public Lanes lanes() {
+    return lanes;
+  }
+
+  private List<String> notReady() {
+    List<String> reasons = new ArrayList<>();
+    Receipt.Refused obstacle = ingest.obstacle();
+    if (obstacle != null) {
+      reasons.add(obstacle.detail());
+    }
+    for (Lane lane : lanes.all()) {
+      if (!lane.caughtUp()) {
+        reasons.add("Its copy of " + name(lane.id()) + "'s lane is catching up.");
+      }
+    }
+    if (!owner.caughtUp()) {
+      reasons.add("It is catching up on the results of its keys.");
+    }
+    return reasons;
+  }
+
+  private Sighting sighting() {
+    Counters counters = host.counters();
+    return new Sighting(
+        host.self(),
+        host.clock().read(),
+        clock.trusted() != null,
+        notReady().isEmpty(),
+        counters.get(Counter.EVENTS_SAVED),
+        Arrays.stream(Refusal.values()).mapToLong(counters::get).sum());
+  }
+
+  private String name(int node) {
+    return host.layout().cluster().name(node);
+  }
+}
