@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -24,10 +25,13 @@ import picocli.CommandLine.Spec;
     name = "tidemark bench",
     description =
         "Starts a cluster, runs a workload, checks every answer, and prints one JSON line last.",
+    subcommands = {MergeCommand.class, ClusterFileCommand.class},
     footer = {
       "%nExamples:",
       "  tidemark bench workloads/steady.json --nodes 12 --rate 200000",
-      "  tidemark bench workloads/failures.json --nodes 24 --rate 200000 --wan"
+      "  tidemark bench workloads/failures.json --nodes 24 --rate 200000 --wan",
+      "  tidemark bench workloads/steady.json --cluster cluster.toml --part 0/6 \\",
+      "      --start-at 1799070000 --out 0.part"
     })
 public final class Main implements Callable<Integer> {
   /** Beyond this many nodes, they share processes unless told otherwise. */
@@ -35,6 +39,11 @@ public final class Main implements Callable<Integer> {
 
   @Spec private CommandSpec command;
   @Mixin private WorkloadOptions scaling;
+
+  @ArgGroup(
+      exclusive = false,
+      heading = "%nTo run one part against a cluster that is already running:%n")
+  private PartOptions part;
 
   @Parameters(
       arity = "0..1",
@@ -103,6 +112,9 @@ public final class Main implements Callable<Integer> {
           command.commandLine(), "Name a workload, such as workloads/steady.json.");
     }
     PrintWriter log = command.commandLine().getErr();
+    if (part != null) {
+      return part.run(file, scaling, log) ? 0 : 1;
+    }
     Workload workload = scaling.read(file, nodes);
     int sharing =
         Objects.requireNonNullElse(perProcess, workload.nodes() > MOST_PROCESSES ? 25 : 1);

@@ -39,7 +39,7 @@ final class WorkloadOptions {
     return WorkloadFile.parse(text(file), new Workload.Flags(nodes, rate, seconds, seed));
   }
 
-  static String text(Path file) throws IOException {
+  private static String text(Path file) throws IOException {
     if (!Files.isReadable(file) || Files.isDirectory(file)) {
       throw new IllegalArgumentException(
           "There is no workload file " + file + ". Try workloads/steady.json.");

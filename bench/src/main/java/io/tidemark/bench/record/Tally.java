@@ -3,6 +3,8 @@ package io.tidemark.bench.record;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.event.Refusal;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** What the producers counted and timed in the measured period. Times are in microseconds. */
@@ -19,6 +21,10 @@ public final class Tally {
 
   public static Histogram newHistogram() {
     return new Histogram(3);
+  }
+
+  public List<Histogram> histograms() {
+    return Stream.concat(Arrays.stream(ackByRegion), Stream.of(lateness)).toList();
   }
 
   public Histogram ack() {

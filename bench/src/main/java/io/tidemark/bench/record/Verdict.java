@@ -1,12 +1,16 @@
 package io.tidemark.bench.record;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 
 /** Counts failures, and keeps the first few of each kind in words. Any thread may use it. */
 public final class Verdict {
   private static final int EXAMPLES_OF_EACH = 5;
+
+  /** {@code counts} are in the order of {@link Failure}. */
+  public record Summary(long[] counts, List<String> examples) {}
 
   private final long[] counts = new long[Failure.values().length];
   private final int[] described = new int[counts.length];
@@ -22,6 +26,15 @@ public final class Verdict {
     }
   }
 
+  public synchronized void add(Summary other) {
+    Arrays.setAll(counts, failure -> counts[failure] + other.counts[failure]);
+    examples.addAll(other.examples);
+  }
+
+  public synchronized Summary summary() {
+    return new Summary(counts.clone(), examples());
+  }
+
   public synchronized long count(Failure failure) {
     return counts[failure.ordinal()];
   }
@@ -31,6 +44,6 @@ public final class Verdict {
   }
 
   public synchronized List<String> examples() {
-    return examples.stream().sorted().toList();
+    return examples.stream().distinct().sorted().toList();
   }
 }

@@ -149,7 +149,7 @@ public final class Draw {
     return share < shares.invalid() + shares.late() ? Role.LATE : Role.PLAIN;
   }
 
-  boolean isResent() {
+  public boolean isResent() {
     return Dice.share(own(Roll.RESENT)) < shares.resend();
   }
 

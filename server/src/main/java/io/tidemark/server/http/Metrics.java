@@ -53,6 +53,7 @@ final class Metrics {
       registry.register(timeToFinal.histogram());
       registerCounters(engine.counters());
       registerGauges();
+      ProcessMetrics.register(registry);
     }
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try {

@@ -1,0 +1,108 @@
+package io.tidemark.bench;
+
+import io.tidemark.bench.workload.Workload;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.server.runtime.Address;
+import io.tidemark.server.runtime.ClockSpec;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.NodeEntry;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The same flags give the same file, so each machine can write its own. */
+@Command(
+    name = "cluster-file",
+    description =
+        "Writes the file of a test cluster, without TLS, with a workload's simulated clocks.",
+    footer = {
+      "%nExample:",
+      "  tidemark bench cluster-file workloads/steady.json --hosts a,b,c,d,e,f --out cluster.toml"
+    })
+final class ClusterFileCommand implements Callable<Integer> {
+  @Mixin private WorkloadOptions scaling;
+
+  @Parameters(paramLabel = "WORKLOAD", description = "Gives the clocks.")
+  private Path file;
+
+  @Option(
+      names = "--hosts",
+      required = true,
+      split = ",",
+      paramLabel = "HOST",
+      description = "One for each node. Host i, from 0, belongs in region i mod 6.")
+  private List<String> hosts;
+
+  @Option(names = "--out", required = true, paramLabel = "FILE", description = "Where to write it.")
+  private Path out;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "For clients; peers use the next. Nodes on one host count on. Default: 7400.")
+  private int port = 7400;
+
+  @Option(
+      names = "--data",
+      paramLabel = "FOLDER",
+      description = "Each node keeps its data in FOLDER/NAME. Default: data, beside the file.")
+  private Path data = Path.of("data");
+
+  @Option(
+      names = "--slack-ms",
+      paramLabel = "MS",
+      description =
+          "Added to every clock's bound, to cover how far the machines' own clocks are off.")
+  private int slackMs;
+
+  @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Overrides a setting.")
+  private Map<String, String> settings = new LinkedHashMap<>();
+
+  @Override
+  public Integer call() throws IOException {
+    Workload workload = scaling.read(file, hosts.size());
+    Cluster cluster = Cluster.standard(hosts.size(), Settings.of(settings));
+    List<ClockSpec> clocks = workload.clocks().draw(hosts.size(), workload.seed());
+    List<NodeEntry> nodes =
+        IntStream.range(0, hosts.size())
+            .mapToObj(node -> entry(node, cluster.name(node), clocks.get(node)))
+            .toList();
+    String id =
+        UUID.nameUUIDFromBytes(hosts.toString().getBytes(StandardCharsets.UTF_8)).toString();
+    new ClusterFile(id, cluster, nodes, true, false, 0, null).write(out);
+    System.err.printf(
+        "Wrote %s. On %s: ./tidemark node --config %1$s --name %s --insecure%n",
+        out, hosts.get(0), cluster.name(0));
+    return 0;
+  }
+
+  private NodeEntry entry(int node, String name, ClockSpec clock) {
+    String host = hosts.get(node);
+    int first = port + 2 * Collections.frequency(hosts.subList(0, node), host);
+    ClockSpec slackened =
+        new ClockSpec(
+            clock.offset(),
+            clock.bound() + slackMs * Micros.MILLI,
+            clock.driftPpm(),
+            clock.maxOffset());
+    return new NodeEntry(
+        new Address(host, first + 1),
+        new Address(host, first),
+        null,
+        data.resolve(name),
+        slackened);
+  }
+}

@@ -1,0 +1,83 @@
+package io.tidemark.bench;
+
+import io.tidemark.bench.load.Part;
+import io.tidemark.bench.load.Site;
+import io.tidemark.bench.parts.PartRun;
+import io.tidemark.bench.workload.Plan;
+import io.tidemark.bench.workload.Workload;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.Right;
+import io.tidemark.server.security.Credentials;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Option;
+
+/** The flags that make {@code bench} run one part of a workload against a running cluster. */
+final class PartOptions {
+  private static final Pattern PART = Pattern.compile("(\\d{1,5})/(\\d{1,5})");
+
+  @Option(
+      names = "--cluster",
+      required = true,
+      paramLabel = "FILE",
+      description = "Its cluster file. If it is secure, tokens/ must lie beside it.")
+  private Path cluster;
+
+  @Option(
+      names = "--part",
+      required = true,
+      paramLabel = "I/N",
+      description = "Part I, from 0, of at least 6. It belongs in region I mod 6.")
+  private String part;
+
+  @Option(
+      names = "--start-at",
+      required = true,
+      paramLabel = "EPOCH",
+      description = "When all parts start, in seconds as `date +%%s` gives them.")
+  private long startAt;
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "FILE",
+      description = "Where this part writes what it saw, for `bench merge`.")
+  private Path out;
+
+  boolean run(Path workloadFile, WorkloadOptions scaling, PrintWriter log)
+      throws IOException, InterruptedException {
+    Matcher numbers = PART.matcher(part);
+    if (!numbers.matches()) {
+      throw new IllegalArgumentException("--part is '" + part + "'. Write I/N, such as 0/6.");
+    }
+    ClusterFile file = ClusterFile.read(cluster);
+    Workload workload =
+        scaling.read(workloadFile, Math.max(Workload.REGIONS, file.cluster().size()));
+    Plan plan =
+        new Plan(
+            workload,
+            file.cluster().settings(),
+            startAt * Micros.SECOND,
+            scaling.linger(workload),
+            startAt);
+    return PartRun.run(
+        plan,
+        new Part(Integer.parseInt(numbers.group(1)), Integer.parseInt(numbers.group(2))),
+        access(file),
+        out,
+        log);
+  }
+
+  private Site.Access access(ClusterFile file) {
+    return file.security() == null
+        ? new Site.Access(file, null, null)
+        : new Site.Access(
+            file,
+            new Credentials(cluster.toAbsolutePath().getParent()).token(Right.ADMINISTER),
+            Credentials.trusting(file.security().authority()));
+  }
+}
