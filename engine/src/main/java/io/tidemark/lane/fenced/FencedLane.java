@@ -37,6 +37,7 @@ final class FencedLane implements Lane {
   private long spentTerm = Micros.NEVER;
 
   private long adriftAt;
+ private long abstainUntil;
   private Report announced;
   private boolean settleDue;
   private long warnAt;
@@ -136,9 +137,11 @@ final class FencedLane implements Lane {
   }
 
   void tick() {
-    patience.tick();
+    patience.tick(holders::delay);
     if (leader != null && leader.isFailing()) {
       LOG.warn("Lane {} can't commit from here. This node stops leading it.", name());
+      // Its log is the longest, so it would be chosen again.
+      abstainUntil = clock.now() + patience.contact();
       stopLeading();
     } else if (leader != null && host.self() != id && leader.homeIsReady()) {
       // The vote follows the last entries down the same link, so the home can lead on arrival.
@@ -245,7 +248,7 @@ final class FencedLane implements Lane {
       LOG.debug("This node leads lane {} in term {}.", name(), spentTerm);
       leadListeners.forEach(Runnable::run);
     } else if (own.is(Report.ADRIFT)) {
-      int successor = holders.successor(own, patience.contact());
+      int successor = holders.successor(own, patience.contact() + holders.delay());
       if (successor >= 0) {
         announce(own);
         fence(holders.nextTermOf(successor, log.term()));
@@ -266,7 +269,7 @@ final class FencedLane implements Lane {
     Replica.State saved = replica.saved();
     boolean fenced = saved.term() == log.term();
     int flags =
-        (admission.votes() ? Report.VOTES : 0)
+        (admission.votes() && clock.now() >= abstainUntil ? Report.VOTES : 0)
             | (fenced && isAdrift() ? Report.ADRIFT : 0)
             | (fenced && replica.hasGap() ? Report.GAP : 0)
             | (saved.blank() ? Report.BLANK : 0)

@@ -58,6 +58,11 @@ final class Holders {
     return peers.stream().mapToLong(peer -> peer.roundTrip).max().orElse(0);
   }
 
+  /** The delay within which a majority last answered. */
+  long delay() {
+    return majority == 1 ? 0 : peers.stream().mapToLong(Peer::delay).sorted().toArray()[majority - 2];
+  }
+
   boolean allHeardFrom() {
     return peers.stream().allMatch(peer -> peer.lastKnown() != null);
   }

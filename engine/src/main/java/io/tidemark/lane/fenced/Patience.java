@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import java.util.function.LongSupplier;
 import io.tidemark.time.Micros;
 
 /** A lane's time limits. They stretch while elections are frequent, and shrink again in peace. */
@@ -21,8 +22,11 @@ final class Patience {
     changedAt = clock.now();
   }
 
-  void tick() {
-    if (elections > 0 && clock.now() - changedAt > FORGET_ONE_AFTER) {
+  /** {@code delay} is how slow the links are. Limits don't shrink to less than that. */
+  void tick(LongSupplier delay) {
+    if (elections > FREE_ELECTIONS && delay.getAsLong() > silence() / 2) {
+      changedAt = clock.now();
+    } else if (elections > 0 && clock.now() - changedAt > FORGET_ONE_AFTER) {
       elections--;
       changedAt = clock.now();
     }

@@ -34,7 +34,8 @@ final class Peer {
   private long sessionStart;
   private long theirStamp;
   private long echoed = Micros.BEGINNING;
-  private boolean newest;
+  private long delay;
+ private boolean newest;
   private Report report;
   private boolean reportIsCurrent;
   private Position firstEnd;
@@ -82,6 +83,7 @@ final class Peer {
       return unknown ? Arrival.RESTARTED : Arrival.STALE;
     }
     echoed = Math.max(echoed, echo);
+ delay = Math.max(0, clock.now() - echoed - roundTrip);
     return Arrival.CURRENT;
   }
 
@@ -120,7 +122,12 @@ final class Peer {
     return clock.now() - echoed < roundTrip + slack;
   }
 
-  long sinceOwnReport() {
+  /** How much longer than the round trip the latest answer took. */
+ long delay() {
+ return delay;
+}
+
+ long sinceOwnReport() {
     return clock.now() - reportedAt;
   }
 

@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
  * saw.
  */
 final class LaneRig {
-  private static final int SEGMENT_BYTES = 64 << 10;
+  private static final int SEGMENT_BYTES = 16 << 10;
   private static final long APPEND_PERIOD = 20 * Micros.MILLI;
 
   final World world;
@@ -59,11 +59,16 @@ final class LaneRig {
       history.add(new TreeMap<>());
       confirmed.add(new HashSet<>());
     }
+    world.machines().forEach(machine -> machine.setMemoryBudget(256 << 10));
     world.boot(this::open);
   }
 
   Lane lane(int node, int lane) {
     return lanes[node].get(lane);
+  }
+
+  Lanes lanes(int node) {
+    return lanes[node];
   }
 
   int confirmed(int lane) {
@@ -130,7 +135,8 @@ final class LaneRig {
   /** The frontier doubles as the entry's name. */
   private void append(Host host, Lane lane) {
     if (lane.leads()) {
-      long name = ++serial;
+      serial = Math.max(serial + 1, lane.promised());
+      long name = serial;
       long start = world.now();
       lane.append(
           new Entry(Entry.header(name, name, 0).toBytes()),
@@ -162,7 +168,10 @@ final class LaneRig {
                   "Node %d has another entry %d in lane %d.".formatted(node, number, lane.id()));
             }
           }
-          checked[node][lane.id()] = Math.max(checked[node][lane.id()], number);
+          if (!entries.isEmpty() && number > checked[node][lane.id()]) {
+  checked[node][lane.id()] = number;
+  check(node, lane);
+}
         });
   }
 }

@@ -1,0 +1,225 @@
+package io.tidemark.simulator.lane;
+
+import io.tidemark.host.Counter;
+import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.lane.fenced.SalvageMark;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.SimulatedDisk;
+import io.tidemark.simulator.world.World;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All times here are simulated. Lane 0 is held by nodes 0, 1 and 2, at 76 and 80 ms from home. */
+class FencedLanesTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 6);
+
+  private final LaneRig rig = started(1, 3);
+  private final World world = rig.world;
+
+  private static LaneRig started(long seed, int holders) {
+    LaneRig rig = new LaneRig(seed, holders, holders, FencedLanes::new);
+    rig.assertRecovers();
+    return rig;
+  }
+
+  @Test
+  void atAColdStartEachHomeLeadsFirst() {
+    assertThat(takeovers()).isEqualTo(3);
+  }
+
+  @Test
+  void anEntryIsConfirmedInOneRoundTripEvenIfTheLeadersDiskIsStuck() {
+    world.machine(0).disk().setDelay(60 * SECOND);
+    rig.confirmTimes.clear();
+    world.runFor(3 * SECOND);
+    assertThat(rig.confirmTimes).hasSizeGreaterThan(400).allMatch(time -> time < 150 * MILLI);
+  }
+
+  @Test
+  void aReplicaTakesOverAndTheHomeGetsItsLaneBackOnce() {
+    world.machine(0).pause();
+    assertThat(confirmsWithin(900 * MILLI)).isTrue();
+    world.runFor(3 * SECOND);
+    world.machine(0).resume();
+    world.runFor(SECOND);
+    rig.assertRecovers();
+    assertThat(takeovers()).isEqualTo(3 + 2);
+  }
+
+  @Test
+  void aFollowerThatWasCutOffDoesNotDisturbTheLeader() {
+    world.network().cutOneWay(0, 2);
+    world.runFor(5 * SECOND);
+    world.network().heal();
+    assertThat(world.runUntil(() -> !rig.lane(0, 0).leads(), 5 * SECOND)).isFalse();
+  }
+
+  @Test
+  void aLeaderThatHearsNobodyStepsDownAndIsNotChosenAgain() {
+    world.network().cutOneWay(1, 0);
+    world.network().cutOneWay(2, 0);
+    world.runFor(100 * MILLI);
+    assertThat(confirmsWithin(1100 * MILLI)).isTrue();
+    assertThat(world.runUntil(rig.lane(0, 0)::leads, 5 * SECOND)).isFalse();
+  }
+
+  @Test
+  void aLaggingHomeGetsItsLaneBackOnlyWhenItIsWell() {
+    world.network().slow(0, SECOND);
+    world.runFor(2 * SECOND);
+    assertThat(world.runUntil(rig.lane(0, 0)::leads, 10 * SECOND)).isFalse();
+    world.network().heal();
+    rig.assertRecovers();
+  }
+
+  @Test
+  void whenAllStallTogetherNobodyIsAccused() {
+    world.machines().forEach(Machine::pause);
+    world.runFor(3 * SECOND);
+    world.machines().forEach(Machine::resume);
+    assertThat(world.runUntil(() -> !rig.atRest(), 3 * SECOND)).isFalse();
+  }
+
+  @Test
+  void slowDisksCostTimeButNotTheLeader() {
+    world.machines().forEach(machine -> machine.disk().setDelay(700 * MILLI));
+    assertThat(world.runUntil(() -> !rig.atRest(), 20 * SECOND)).isFalse();
+  }
+
+  @Test
+  void limitsStretchUntilAnOverloadedClusterGetsOn() {
+    for (Machine machine : world.machines()) {
+      machine.setLateness(300 * MILLI);
+      machine.disk().setDelay(SECOND);
+      world.network().slow(machine.node(), 400 * MILLI);
+    }
+    world.runFor(20 * SECOND);
+    int before = rig.confirmed(0);
+    world.runFor(30 * SECOND);
+    assertThat(rig.confirmed(0) - before).isGreaterThan(100);
+  }
+
+  @Test
+  void aReplicasFullDiskStopsEventsButNotFrontiers() {
+    world.machine(2).disk().fill(100 << 20);
+    world.runFor(SECOND);
+    assertThat(rig.lanes(0).diskFull()).isTrue();
+    assertThat(confirmsWithin(200 * MILLI)).isTrue();
+  }
+
+  @Test
+  void aWipedNodeDoesNotElectALogThatLacksWhatItOnceAcknowledged() {
+    world.network().isolate(2);
+    world.runFor(2 * SECOND);
+
+    // Node 0 alone has the last entries. It greets the others, but none of its entries get through.
+    world.network().heal();
+    world.network().drop((from, to, message) -> from == 0 && to == 2);
+    wipeAndStart(1);
+    world.runFor(90 * MILLI);
+    world.machine(0).pause();
+    world.runFor(5 * SECOND);
+    assertThat(rig.lane(1, 0).leads() || rig.lane(2, 0).leads()).isFalse();
+
+    world.network().heal();
+    world.machine(0).resume();
+    rig.assertRecovers();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void theWholeClusterRestartsWithOneDiskLost(int lost) {
+    world.network().isolate((lost + 1) % 3);
+    world.runFor(2 * SECOND);
+    world.machines().forEach(Machine::crash);
+    world.network().heal();
+    wipeAndStart(lost);
+    world.machines().forEach(Machine::start);
+    rig.assertRecovers();
+  }
+
+  @Test
+  void aWipedNodeGoesOnFromWhereKeepHasCutTheOthers() {
+    world.runFor(10 * SECOND);
+    rig.removeAllSoFar();
+ world.runFor(SECOND);
+    wipeAndStart(1);
+    assertThat(world.runUntil(rig::atRest, 5 * SECOND)).isTrue();
+    assertThat(rig.lane(1, 0).seek(Micros.BEGINNING).after()).isPositive();
+  }
+
+  @Test
+  void aLaneThatLostTwoDisksWaitsForTheOperator() throws IOException {
+    wipeAndStart(0);
+    wipeAndStart(1);
+    assertThat(confirmsWithin(20 * SECOND)).isFalse();
+    world.machines().forEach(Machine::crash);
+    world.machines().forEach(Machine::start);
+    assertThat(confirmsWithin(20 * SECOND)).isFalse();
+
+    long beyondAllPromises = 1_000_000;
+    world.machine(2).kill();
+    SalvageMark.write(world.machine(2).disk(), 0, beyondAllPromises);
+    world.machine(2).start();
+    assertThat(world.runUntil(rig.lane(2, 0)::leads, 5 * SECOND)).isTrue();
+    assertThat(rig.lane(2, 0).promised()).isGreaterThanOrEqualTo(beyondAllPromises);
+    assertThat(world.runUntil(rig.lane(0, 0)::leads, 5 * SECOND)).isTrue();
+    assertThat(rig.lane(1, 1).leads()).as("a lane without a mark").isFalse();
+
+    // The mark is spent: it does not cover a second loss.
+    wipeAndStart(0);
+    wipeAndStart(1);
+    assertThat(confirmsWithin(20 * SECOND)).isFalse();
+  }
+
+  @Test
+  void oneOfTwoLostDisksComingBackIsEnough() {
+    world.machine(1).crash();
+    SimulatedDisk found = world.machine(1).disk().snapshot();
+    wipeAndStart(0);
+    wipeAndStart(1);
+    world.runFor(5 * SECOND);
+    world.machine(1).kill();
+    world.machine(1).disk().rollBackTo(found);
+    world.machine(1).start();
+    rig.assertRecovers();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 9})
+  void nothingConfirmedIsLostUnderRandomFaults(int holders) {
+    for (long seed = 0; seed < SEEDS * 3 / Math.max(3, holders * holders / 3); seed++) {
+      Torment torment = new Torment(started(seed, holders));
+      assertThatCode(torment::run).as("seed %d", seed).doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void oneSeedGivesOneTrace() throws IOException {
+    assertThat(new Torment(started(7, 3)).run()).isEqualTo(new Torment(started(7, 3)).run());
+  }
+
+  private void wipeAndStart(int node) {
+    world.machine(node).crash();
+    world.machine(node).disk().wipe();
+    world.machine(node).start();
+  }
+
+  private boolean confirmsWithin(long micros) {
+    int before = rig.confirmed(0);
+    return world.runUntil(() -> rig.confirmed(0) > before, micros);
+  }
+
+  private long takeovers() {
+    return world.machines().stream().mapToLong(machine -> machine.host().counters().get(Counter.LANE_TAKEOVERS)).sum();
+  }
+}

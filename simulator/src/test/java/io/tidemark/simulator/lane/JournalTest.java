@@ -1,0 +1,259 @@
+package io.tidemark.simulator.lane;
+
+import java.util.stream.LongStream;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Counter;
+import io.tidemark.lane.Entry;
+import io.tidemark.lane.store.Journal;
+import io.tidemark.lane.store.JournalReader;
+import io.tidemark.lane.store.LaneLog;
+import io.tidemark.lane.store.UnusableFolderException;
+import io.tidemark.wire.Reader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.SimulatedDisk;
+import io.tidemark.simulator.world.World;
+
+/** Three journals with no replication above them. Segments and caches hold a few dozen entries. */
+class JournalTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 40);
+  private static final String SECOND_SEGMENT = "lanes/0000000002.log";
+  private static final String SECOND_SUMMARY = "lanes/0000000002.sum";
+
+  private final Journal[] journals = new Journal[3];
+  private World world = boot(1, Settings.DEFAULTS, 3);
+
+  private World boot(long seed, Settings settings, int nodes) {
+    World booted = new World(seed, Cluster.standard(nodes, settings));
+    booted.machines().forEach(machine -> machine.setMemoryBudget(32 << 10));
+    booted.boot(host -> {
+      Journal journal = Journal.open(host, 8 << 10);
+      journals[host.self()] = journal;
+      return (from, message) -> journal.receive(from, new Reader(message, 1, message.length - 1));
+    });
+    return booted;
+  }
+
+  @Test
+  void oldEntriesAreFoundAgainAfterARestart() throws IOException {
+    fill(300);
+    restart();
+    assertThat(readAll()).isEqualTo(LongStream.rangeClosed(1, 300).boxed().toList());
+    assertThat(log().termAt(149)).isEqualTo(2);
+    assertThat(log().termAt(150)).isEqualTo(3);
+    assertThat(log().seek(200).after()).isBetween(150L, 199L);
+    assertThat(damage()).isEmpty();
+  }
+
+  @Test
+  void aDamagedEntryIsNeverServedAndIsRepairedInPlace() throws IOException {
+    fill(300);
+    restart();
+    world.runFor(2 * SECOND);
+    disk().corrupt(SECOND_SEGMENT, 100);
+    assertThat(damage()).singleElement().asString().contains(SECOND_SEGMENT);
+    assertThat(readAll()).hasSizeLessThan(300);
+    assertRepaired(SECOND);
+    assertThat(world.machine(0).host().counters().get(Counter.ENTRIES_REPAIRED)).isOne();
+  }
+
+  @Test
+  void theScrubFindsWhatNobodyReads() throws IOException {
+    fill(300);
+    disk().corrupt(SECOND_SEGMENT, 5);
+    disk().corrupt(SECOND_SEGMENT, 100);
+    disk().corrupt("lanes/0000000003.sum", 30);
+    assertRepaired(60 * SECOND);
+  }
+
+  @Test
+  void aMissingSegmentIsRebuiltFromWhicheverHolderAnswers() throws IOException {
+    fill(300);
+    world.machine(1).kill();
+    world.machine(0).kill();
+    disk().delete(SECOND_SEGMENT);
+    assertThat(damage()).contains(SECOND_SEGMENT + " is missing");
+    restart();
+    assertRepaired(2 * SECOND);
+  }
+
+  @Test
+  void whatCannotBeRepairedMakesTheDiskAnOldOne() throws IOException {
+    fill(300);
+    world.machine(0).kill();
+    disk().delete(SECOND_SUMMARY);
+    disk().corrupt(SECOND_SEGMENT, 5);
+    restart();
+    assertThat(readAll()).hasSize((int) log().last()).hasSizeBetween(20, 60);
+    assertThat(disk().paths()).contains(SECOND_SEGMENT + ".damaged", "lanes/0000000003.log.damaged");
+  }
+
+  @Test
+  void theOnlyCopyIsNotCutShort() {
+    world = boot(1, Settings.DEFAULTS, 1);
+    fill(10);
+    world.machine(0).kill();
+    disk().corrupt("lanes/0000000001.log", 5);
+    assertThatThrownBy(this::restart).cause().isInstanceOf(UnusableFolderException.class).hasMessageContaining("backup");
+  }
+
+  @Test
+  void otherSettingsAreRefusedByName() {
+    SimulatedDisk written = disk();
+    world = boot(2, Settings.of(Map.of("window", "2s")), 3);
+    world.machine(0).kill();
+    disk().rollBackTo(written);
+    assertThatThrownBy(this::restart).cause().hasMessageContainingAll("window is 2s", "written with 1s");
+  }
+
+  @Test
+  void anotherNodesFolderIsRefused() {
+    world.machine(0).kill();
+    disk().rollBackTo(world.machine(1).disk());
+    assertThatThrownBy(this::restart).cause().hasMessageContainingAll("virginia-0", "us-west-0");
+  }
+
+  @Test
+  void keepFreesWholeSegmentsAndRemembersWhereTheyEnded() throws IOException {
+    log().vote(7, 2);
+    fill(300);
+    journals[0].removeBefore(200);
+    world.runFor(SECOND);
+    restart();
+    assertThat(disk().paths()).doesNotContain(SECOND_SEGMENT, SECOND_SUMMARY);
+    assertThat(log().removed()).isBetween(150L, 199L).isEqualTo(log().frontierAt(log().removed()));
+    assertThat(readAll()).hasSize(300 - (int) log().removed());
+    assertThat(log().term()).isEqualTo(7);
+    assertThat(damage()).isEmpty();
+  }
+
+  @Test
+  void aFullDiskMustGainSomeRoomBeforeItCountsAsFree() {
+    List<Boolean> full = new ArrayList<>();
+    for (long freeMegabytes : new long[] {300, 200, 300, 400}) {
+      disk().fill(freeMegabytes << 20);
+      world.runFor(SECOND);
+      full.add(journals[0].diskFull());
+    }
+    assertThat(full).containsExactly(false, true, true, false);
+  }
+
+  @Test
+  void aPowerCutLeavesSomeStateSinceTheLastSyncAndNoDamage() {
+    for (long seed = 0; seed < SEEDS; seed++) {
+      world = boot(seed, Settings.DEFAULTS, 3);
+      assertThatCode(this::changeAndCutPower).as("seed %d", seed).doesNotThrowAnyException();
+    }
+  }
+
+  private void changeAndCutPower() throws IOException {
+    SplittableRandom random = world.random();
+    List<Long> names = new ArrayList<>();
+    long serial = 0;
+    for (int life = 0; life < 6; life++) {
+      List<List<Long>> states = new ArrayList<>(List.of(List.copyOf(names)));
+      int[] synced = {0};
+      disk().cutPowerAtChange(1 + random.nextInt(150));
+      for (int step = 0; step < 300 && world.machine(0).isUp(); step++) {
+        int choice = random.nextInt(20);
+        if (choice == 0) {
+          log().truncateAfter(random.nextLong(log().committed(), log().last() + 1));
+          names.subList((int) log().last(), names.size()).clear();
+        } else if (choice == 1) {
+          log().committed(random.nextLong(log().committed(), log().last() + 1));
+        } else if (choice == 2) {
+          journals[0].removeBefore(serial - 100);
+        } else {
+          names.add(++serial);
+          log().append(life, entry(serial));
+        }
+        states.add(List.copyOf(names));
+        int state = states.size() - 1;
+        journals[0].sync(() -> synced[0] = state);
+        world.runFor(random.nextLong(MILLI));
+      }
+      world.machine(0).crash();
+      disk().mend();
+      assertThat(damage()).isEmpty();
+      restart();
+      int removed = (int) log().removed();
+      List<Long> found = readAll();
+      names = new ArrayList<>(states.subList(synced[0], states.size()).stream()
+          .filter(state -> state.size() == log().last() && state.subList(removed, state.size()).equals(found))
+          .findFirst().orElseThrow());
+    }
+  }
+
+  /** Gives all nodes the same committed entries, each named by its number. */
+  private void fill(int count) {
+    for (long number = 1; number <= count; number++) {
+      for (Machine machine : world.machines()) {
+        Journal journal = journals[machine.node()];
+        journal.log(0).append(number / 50, entry(number));
+        journal.log(0).committed(number);
+        journal.sync(() -> {});
+      }
+      world.runFor(5 * MILLI);
+    }
+    world.runFor(2 * SECOND);
+  }
+
+  private static Entry entry(long name) {
+    return new Entry(Entry.header(name, name, 200).raw(new byte[200]).toBytes());
+  }
+
+  private void assertRepaired(long within) throws IOException {
+    world.runFor(within);
+    assertThat(damage()).isEmpty();
+    assertThat(readAll()).hasSize(300);
+  }
+
+  /** The entries' names, up to the first that is not served. */
+  private List<Long> readAll() {
+    List<Long> names = new ArrayList<>();
+    for (int before = -1; names.size() > before; ) {
+      before = names.size();
+      boolean[] done = {false};
+      log().read(log().removed() + before, log().last(), 2_000, entries -> {
+        entries.forEach(entry -> names.add(entry.frontier()));
+        done[0] = true;
+      });
+      world.runUntil(() -> done[0], SECOND);
+    }
+    return names;
+  }
+
+  private List<String> damage() throws IOException {
+    JournalReader reader = JournalReader.open(disk().snapshot());
+    JournalReader.Cursor cursor = reader.entries(0, 0);
+    while (cursor.next()) {
+      assertThat(cursor.number()).isLessThanOrEqualTo(reader.last(0));
+    }
+    return reader.damage();
+  }
+
+  private void restart() {
+    world.machine(0).crash();
+    world.machine(0).start();
+  }
+
+  private LaneLog log() {
+    return journals[0].log(0);
+  }
+
+  private SimulatedDisk disk() {
+    return world.machine(0).disk();
+  }
+}
