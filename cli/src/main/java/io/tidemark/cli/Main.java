@@ -2,6 +2,7 @@ package io.tidemark.cli;
 
 import io.tidemark.cli.operate.DownCommand;
 import io.tidemark.cli.operate.FaultCommand;
+import io.tidemark.cli.operate.SalvageCommand;
 import io.tidemark.cli.operate.StartCommand;
 import io.tidemark.cli.operate.UpCommand;
 import io.tidemark.cli.use.GetCommand;
@@ -26,6 +27,7 @@ import picocli.CommandLine.ScopeType;
       StartCommand.class,
       DownCommand.class,
       FaultCommand.class,
+      SalvageCommand.class,
       SendCommand.class,
       TailCommand.class,
       GetCommand.class,

@@ -52,6 +52,11 @@ public final class DataFolders {
     return layout;
   }
 
+  /** The folders that were found, by node number. */
+  public Map<Integer, Path> byNode() {
+    return new TreeMap<>(byNode);
+  }
+
   /** Empty if that node's folder is absent, as after a lost disk. */
   Optional<Disk> disk(int node) {
     return Optional.ofNullable(byNode.get(node)).map(FolderDisk::new);

@@ -37,7 +37,7 @@ final class FencedLane implements Lane {
   private long spentTerm = Micros.NEVER;
 
   private long adriftAt;
- private long abstainUntil;
+  private long abstainUntil;
   private Report announced;
   private boolean settleDue;
   private long warnAt;

@@ -60,7 +60,9 @@ final class Holders {
 
   /** The delay within which a majority last answered. */
   long delay() {
-    return majority == 1 ? 0 : peers.stream().mapToLong(Peer::delay).sorted().toArray()[majority - 2];
+    return majority == 1
+        ? 0
+        : peers.stream().mapToLong(Peer::delay).sorted().toArray()[majority - 2];
   }
 
   boolean allHeardFrom() {

@@ -1,7 +1,7 @@
 package io.tidemark.lane.fenced;
 
-import java.util.function.LongSupplier;
 import io.tidemark.time.Micros;
+import java.util.function.LongSupplier;
 
 /** A lane's time limits. They stretch while elections are frequent, and shrink again in peace. */
 final class Patience {

@@ -35,7 +35,7 @@ final class Peer {
   private long theirStamp;
   private long echoed = Micros.BEGINNING;
   private long delay;
- private boolean newest;
+  private boolean newest;
   private Report report;
   private boolean reportIsCurrent;
   private Position firstEnd;
@@ -83,7 +83,7 @@ final class Peer {
       return unknown ? Arrival.RESTARTED : Arrival.STALE;
     }
     echoed = Math.max(echoed, echo);
- delay = Math.max(0, clock.now() - echoed - roundTrip);
+    delay = Math.max(0, clock.now() - echoed - roundTrip);
     return Arrival.CURRENT;
   }
 
@@ -123,11 +123,11 @@ final class Peer {
   }
 
   /** How much longer than the round trip the latest answer took. */
- long delay() {
- return delay;
-}
+  long delay() {
+    return delay;
+  }
 
- long sinceOwnReport() {
+  long sinceOwnReport() {
     return clock.now() - reportedAt;
   }
 

@@ -9,7 +9,7 @@ import java.util.List;
 /** This node's copy of a lane: what it holds, and how much of that is on its disk. */
 final class Replica {
   /** Terms have one owner each, so the log's vote is free to record whether the copy is blank. */
-  private static final int BLANK = -1;
+  static final int BLANK = -1;
 
   private static final int ONCE_WHOLE = 0;
 

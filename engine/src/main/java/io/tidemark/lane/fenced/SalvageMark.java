@@ -1,6 +1,7 @@
 package io.tidemark.lane.fenced;
 
 import io.tidemark.host.Disk;
+import io.tidemark.lane.store.JournalReader;
 import java.io.IOException;
 import java.util.regex.Pattern;
 
@@ -13,6 +14,11 @@ public final class SalvageMark {
   private static final Pattern NAME = Pattern.compile("lane-(\\d{1,9})-from-(\\d{1,18})");
 
   private SalvageMark() {}
+
+  /** Whether the folder has a copy of the lane that was once whole, and so can be gone on from. */
+  public static boolean survives(JournalReader journal, int lane) {
+    return journal.votedFor(lane) != Replica.BLANK && journal.last(lane) > 0;
+  }
 
   /** {@code frontier} must be above any that the lost disks may have promised. */
   public static void write(Disk disk, int lane, long frontier) throws IOException {

@@ -75,7 +75,7 @@ public final class JournalReader {
     return lanes.keySet().stream().mapToInt(lane -> lane).toArray();
   }
 
-  /** As {@link LaneLog#removed}; the next five are likewise. */
+  /** As {@link LaneLog#removed}; those below are likewise. */
   public long removed(int lane) {
     return lanes.get(lane).removed();
   }
@@ -86,6 +86,10 @@ public final class JournalReader {
 
   public long committed(int lane) {
     return lanes.get(lane).committed();
+  }
+
+  public int votedFor(int lane) {
+    return lanes.get(lane).votedFor();
   }
 
   public long termAt(int lane, long number) {

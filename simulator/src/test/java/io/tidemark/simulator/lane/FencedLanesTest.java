@@ -1,20 +1,19 @@
 package io.tidemark.simulator.lane;
 
-import io.tidemark.host.Counter;
-import io.tidemark.lane.fenced.FencedLanes;
-import io.tidemark.lane.fenced.SalvageMark;
-import io.tidemark.time.Micros;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-
 import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.tidemark.host.Counter;
+import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.lane.fenced.SalvageMark;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -151,7 +150,7 @@ class FencedLanesTest {
   void aWipedNodeGoesOnFromWhereKeepHasCutTheOthers() {
     world.runFor(10 * SECOND);
     rig.removeAllSoFar();
- world.runFor(SECOND);
+    world.runFor(SECOND);
     wipeAndStart(1);
     assertThat(world.runUntil(rig::atRest, 5 * SECOND)).isTrue();
     assertThat(rig.lane(1, 0).seek(Micros.BEGINNING).after()).isPositive();
@@ -220,6 +219,8 @@ class FencedLanesTest {
   }
 
   private long takeovers() {
-    return world.machines().stream().mapToLong(machine -> machine.host().counters().get(Counter.LANE_TAKEOVERS)).sum();
+    return world.machines().stream()
+        .mapToLong(machine -> machine.host().counters().get(Counter.LANE_TAKEOVERS))
+        .sum();
   }
 }

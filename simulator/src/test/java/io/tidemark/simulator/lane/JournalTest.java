@@ -1,6 +1,11 @@
 package io.tidemark.simulator.lane;
 
-import java.util.stream.LongStream;
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
@@ -9,22 +14,17 @@ import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.LaneLog;
 import io.tidemark.lane.store.UnusableFolderException;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.SimulatedDisk;
+import io.tidemark.simulator.world.World;
 import io.tidemark.wire.Reader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-
-import static io.tidemark.time.Micros.MILLI;
-import static io.tidemark.time.Micros.SECOND;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.SimulatedDisk;
-import io.tidemark.simulator.world.World;
 
 /** Three journals with no replication above them. Segments and caches hold a few dozen entries. */
 class JournalTest {
@@ -38,11 +38,13 @@ class JournalTest {
   private World boot(long seed, Settings settings, int nodes) {
     World booted = new World(seed, Cluster.standard(nodes, settings));
     booted.machines().forEach(machine -> machine.setMemoryBudget(32 << 10));
-    booted.boot(host -> {
-      Journal journal = Journal.open(host, 8 << 10);
-      journals[host.self()] = journal;
-      return (from, message) -> journal.receive(from, new Reader(message, 1, message.length - 1));
-    });
+    booted.boot(
+        host -> {
+          Journal journal = Journal.open(host, 8 << 10);
+          journals[host.self()] = journal;
+          return (from, message) ->
+              journal.receive(from, new Reader(message, 1, message.length - 1));
+        });
     return booted;
   }
 
@@ -97,7 +99,8 @@ class JournalTest {
     disk().corrupt(SECOND_SEGMENT, 5);
     restart();
     assertThat(readAll()).hasSize((int) log().last()).hasSizeBetween(20, 60);
-    assertThat(disk().paths()).contains(SECOND_SEGMENT + ".damaged", "lanes/0000000003.log.damaged");
+    assertThat(disk().paths())
+        .contains(SECOND_SEGMENT + ".damaged", "lanes/0000000003.log.damaged");
   }
 
   @Test
@@ -106,7 +109,10 @@ class JournalTest {
     fill(10);
     world.machine(0).kill();
     disk().corrupt("lanes/0000000001.log", 5);
-    assertThatThrownBy(this::restart).cause().isInstanceOf(UnusableFolderException.class).hasMessageContaining("backup");
+    assertThatThrownBy(this::restart)
+        .cause()
+        .isInstanceOf(UnusableFolderException.class)
+        .hasMessageContaining("backup");
   }
 
   @Test
@@ -115,7 +121,9 @@ class JournalTest {
     world = boot(2, Settings.of(Map.of("window", "2s")), 3);
     world.machine(0).kill();
     disk().rollBackTo(written);
-    assertThatThrownBy(this::restart).cause().hasMessageContainingAll("window is 2s", "written with 1s");
+    assertThatThrownBy(this::restart)
+        .cause()
+        .hasMessageContainingAll("window is 2s", "written with 1s");
   }
 
   @Test
@@ -190,9 +198,15 @@ class JournalTest {
       restart();
       int removed = (int) log().removed();
       List<Long> found = readAll();
-      names = new ArrayList<>(states.subList(synced[0], states.size()).stream()
-          .filter(state -> state.size() == log().last() && state.subList(removed, state.size()).equals(found))
-          .findFirst().orElseThrow());
+      names =
+          new ArrayList<>(
+              states.subList(synced[0], states.size()).stream()
+                  .filter(
+                      state ->
+                          state.size() == log().last()
+                              && state.subList(removed, state.size()).equals(found))
+                  .findFirst()
+                  .orElseThrow());
     }
   }
 
@@ -226,10 +240,15 @@ class JournalTest {
     for (int before = -1; names.size() > before; ) {
       before = names.size();
       boolean[] done = {false};
-      log().read(log().removed() + before, log().last(), 2_000, entries -> {
-        entries.forEach(entry -> names.add(entry.frontier()));
-        done[0] = true;
-      });
+      log()
+          .read(
+              log().removed() + before,
+              log().last(),
+              2_000,
+              entries -> {
+                entries.forEach(entry -> names.add(entry.frontier()));
+                done[0] = true;
+              });
       world.runUntil(() -> done[0], SECOND);
     }
     return names;

@@ -169,9 +169,9 @@ final class LaneRig {
             }
           }
           if (!entries.isEmpty() && number > checked[node][lane.id()]) {
-  checked[node][lane.id()] = number;
-  check(node, lane);
-}
+            checked[node][lane.id()] = number;
+            check(node, lane);
+          }
         });
   }
 }

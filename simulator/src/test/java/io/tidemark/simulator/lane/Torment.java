@@ -1,15 +1,15 @@
 package io.tidemark.simulator.lane;
 
-import io.tidemark.lane.store.JournalReader;
-import java.io.IOException;
-import java.util.SplittableRandom;
-
 import static io.tidemark.time.Micros.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.lane.store.JournalReader;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.Weather;
 import io.tidemark.simulator.world.World;
+import java.io.IOException;
+import java.util.SplittableRandom;
 
 /** Random faults for a {@link LaneRig}, in rounds. In each, one node's disk may be damaged. */
 final class Torment {
