@@ -1,0 +1,160 @@
+package io.tidemark.server.binary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.tidemark.binary.Frame;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
+import io.tidemark.host.Host;
+import io.tidemark.node.Service;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Asker;
+import io.tidemark.query.Query;
+import io.tidemark.query.QueryCodec;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
+import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.server.runtime.Right;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import io.tidemark.wire.Writer;
+import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What one connection may cost a node whose service answers only when the test says so. */
+class BackPressureTest {
+  private static final int MEBIBYTE = 1 << 20;
+
+  private final EmbeddedChannel channel = new EmbeddedChannel();
+  private final Layout layout = new Layout(Cluster.standard(1, Settings.DEFAULTS));
+  private final List<Consumer<Receipts>> submitted = new ArrayList<>();
+  private final List<Consumer<Answer>> asked = new ArrayList<>();
+  private long lastCall;
+
+  @BeforeEach
+  void greet() {
+    BinaryApi.install(channel.pipeline(), node());
+    channel.writeInbound(Unpooled.copyInt(BinaryApi.MAGIC));
+    send(Frame.HELLO, new Writer().varint(Frame.VERSION).optional(null));
+    channel.releaseOutbound();
+  }
+
+  @Test
+  void readingStopsWhileTooManyEventsWaitForReceipts() {
+    while (channel.config().isAutoRead() && submitted.size() < 100) {
+      send(Frame.SUBMIT, new Writer().raw(new byte[MEBIBYTE]));
+    }
+    assertThat(submitted).hasSize(16);
+
+    submitted.get(0).accept(new Receipts(new Receipt.Unknown("late"), Map.of()));
+    channel.runPendingTasks();
+
+    assertThat(channel.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void aClientThatNeverReadsGetsOnlySoManyAnswers() {
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext context) {}
+            });
+    ask(100);
+    var block = new ResultBlock(0, 0, Stage.FINAL, true, new byte[MEBIBYTE]);
+    List.copyOf(asked).forEach(reply -> reply.accept(new Answer.Blocks(0, List.of(block), 1)));
+    channel.runPendingTasks();
+
+    assertThat(channel.bytesBeforeWritable()).isBetween(16L * MEBIBYTE, 18L * MEBIBYTE);
+    assertThat(channel.config().isAutoRead()).isFalse();
+    channel.finishAndReleaseAll();
+  }
+
+  @Test
+  void openAsksAreBoundedAndWithdrawnWhenTheClientLeaves() {
+    ask(10_001);
+    assertThat(asked).hasSize(10_000);
+    ByteBuf reply = channel.readOutbound();
+    assertThat(new String(ByteBufUtil.getBytes(reply), StandardCharsets.US_ASCII))
+        .contains("10000 open asks");
+
+    channel.close();
+
+    assertThat(asked).isEmpty();
+  }
+
+  private void ask(int times) {
+    for (int i = 0; i < times; i++) {
+      send(Frame.ASK, QueryCodec.write(new Writer().varint(0).varint(0), new Query.Window(0, 0)));
+    }
+  }
+
+  private void send(Frame type, Writer body) {
+    channel.writeInbound(
+        Unpooled.wrappedBuffer(type.header(lastCall++, body.size()), body.toBytes()));
+  }
+
+  @SuppressWarnings("unchecked")
+  private NodeContext node() {
+    Asker asker =
+        (node, query, wait, reply) -> {
+          asked.add(reply);
+          return () -> asked.remove(reply);
+        };
+    Loop loop =
+        fake(
+            Loop.class,
+            Map.of(
+                "execute",
+                    args -> {
+                      ((Runnable) args[0]).run();
+                      return null;
+                    },
+                "schedule", args -> Cancellable.NOTHING));
+    Service service =
+        fake(
+            Service.class,
+            Map.of(
+                "asker",
+                args -> asker,
+                "submit",
+                args -> submitted.add((Consumer<Receipts>) args[3])));
+    Host host =
+        fake(Host.class, Map.of("layout", args -> layout, "self", args -> 0, "loop", args -> loop));
+    return fake(
+        NodeContext.class,
+        Map.of(
+            "host",
+            args -> host,
+            "service",
+            args -> service,
+            "rights",
+            args -> Set.of(Right.values())));
+  }
+
+  private static <T> T fake(Class<T> type, Map<String, Function<Object[], Object>> methods) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (self, method, args) -> methods.get(method.getName()).apply(args)));
+  }
+}
