@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import io.tidemark.cli.audit.AuditCommand;
 import io.tidemark.cli.operate.DownCommand;
 import io.tidemark.cli.operate.FaultCommand;
 import io.tidemark.cli.operate.SalvageCommand;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
       DownCommand.class,
       FaultCommand.class,
       SalvageCommand.class,
+      AuditCommand.class,
       SendCommand.class,
       TailCommand.class,
       GetCommand.class,

@@ -24,7 +24,7 @@ record Crew(int threads, Consumer<String> progress) {
   /**
    * @param doing such as "Read %d of %d lanes"
    */
-  <T> List<T> run(int count, Supplier<String> sofar, String doing, Job<T> job) throws IOException {
+  <T> List<T> run(int count, String doing, Supplier<String> sofar, Job<T> job) throws IOException {
     ExecutorService pool = Executors.newFixedThreadPool(threads);
     try {
       List<Future<T>> futures =

@@ -19,7 +19,13 @@ final class Findings {
   /** The same damage may be met once for each lane of a folder. */
   synchronized void damage(String node, String detail) {
     Finding finding =
-        new Finding(Finding.Kind.DAMAGE, node, null, null, null, node + ": " + detail + ".");
+        new Finding(
+            Finding.Kind.DAMAGE,
+            node,
+            null,
+            null,
+            null,
+            node + ": " + detail + (detail.endsWith(".") ? "" : "."));
     if (!damage.contains(finding) && damageCount++ < KEPT) {
       damage.add(finding);
     }

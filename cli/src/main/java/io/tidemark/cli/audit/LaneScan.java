@@ -15,7 +15,7 @@ import java.util.Optional;
 /** Reads one lane's saved copies, and checks that each entry keeps the promises before it. */
 final class LaneScan {
   interface Sink {
-    void accept(int partition, List<Event> copies, Sections section) throws IOException;
+    void accept(int partition, List<Event> copies) throws IOException;
   }
 
   private final Layout layout;
@@ -41,7 +41,7 @@ final class LaneScan {
       try {
         scan(entry.orElseThrow(() -> new MalformedException("No holder has it whole")), sink);
       } catch (MalformedException e) {
-        damage("is lost: " + e.getMessage().replaceAll("\\.$", ""));
+        damage("is lost: " + e.getMessage());
       }
     }
     entries.finish();
@@ -54,7 +54,7 @@ final class LaneScan {
         copies.add(check(events, sections.partition()));
       }
       if (!copies.isEmpty()) {
-        sink.accept(sections.partition(), copies, sections);
+        sink.accept(sections.partition(), copies);
       }
     }
     if (entry.frontier() < frontier) {

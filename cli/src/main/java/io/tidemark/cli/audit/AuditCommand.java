@@ -1,0 +1,179 @@
+package io.tidemark.cli.audit;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.cfg.EnumFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.tidemark.server.runtime.SetupException;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "audit",
+    description = "Replays the logs, and compares the results with every node's stored finals.",
+    sortOptions = false,
+    footer = {
+      "%nExits with 0 if all match, 1 on any difference or damage, and 2 on misuse.",
+      "%nExamples:",
+      "  tidemark audit --dir /tmp/six --records saved.ndjson --results results.ndjson",
+      "  tidemark audit --data /backup/* --from 2027-01-04T09:00Z --to 2027-01-04T10:00Z"
+    })
+public final class AuditCommand implements Callable<Integer> {
+  private static final int FINDINGS_SHOWN = 20;
+
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "A cluster's folder, running or stopped, or any folder of data folders.")
+  private Path dir;
+
+  @Option(
+      names = "--data",
+      arity = "1..*",
+      paramLabel = "DIR",
+      description = "Nodes' data folders, or copies of them.")
+  private List<Path> data = new ArrayList<>();
+
+  @Option(
+      names = "--from",
+      paramLabel = "TIME",
+      description =
+          "Only windows that start at this time or later: microseconds since the epoch, or ISO 8601.")
+  private String from;
+
+  @Option(
+      names = "--to",
+      paramLabel = "TIME",
+      description = "Only windows that start before this time.")
+  private String to;
+
+  @Option(
+      names = "--records",
+      paramLabel = "FILE",
+      description = "Exports every saved copy, as NDJSON.")
+  private Path records;
+
+  @Option(
+      names = "--results",
+      paramLabel = "FILE",
+      description = "Exports the replayed results, as NDJSON.")
+  private Path results;
+
+  @Option(
+      names = "--scratch",
+      paramLabel = "DIR",
+      defaultValue = "${sys:java.io.tmpdir}",
+      description = "Where to sort (default: ${DEFAULT-VALUE}).")
+  private Path scratch;
+
+  @Option(names = "--json", description = "Prints the report as one line of JSON.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws IOException {
+    PrintWriter err = spec.commandLine().getErr();
+    Report report;
+    try {
+      report = prepare().progress(err::println).run();
+    } catch (SetupException e) {
+      err.println(e.getMessage());
+      return ExitCode.USAGE;
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      out.println(
+          JsonMapper.builder()
+              .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+              .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+              .defaultPropertyInclusion(JsonInclude.Value.ALL_NON_NULL)
+              .build()
+              .writeValueAsString(report));
+    } else {
+      print(report, out);
+    }
+    out.flush();
+    return report.ok() ? 0 : 1;
+  }
+
+  /** The report as a person reads it, with the verdict last. */
+  public static void print(Report report, PrintWriter out) {
+    report.notes().forEach(note -> out.println("Note: " + note));
+    for (Finding.Kind kind : Finding.Kind.values()) {
+      report.findings().stream()
+          .filter(finding -> finding.kind() == kind)
+          .limit(FINDINGS_SHOWN)
+          .forEach(finding -> out.println(kind + "  " + finding.detail()));
+    }
+    out.printf(
+        "Replayed %,d saved copies of %,d events into %,d results.%n",
+        report.copies(), report.events(), report.results());
+    if (report.ok()) {
+      out.printf(
+          "All %,d stored finals match to the cent, and the logs are whole.%n",
+          report.finalsCompared());
+    } else {
+      out.printf(
+          "FAILED. Stored finals compared: %,d. Differences: %,d. Damage: %,d.%n",
+          report.finalsCompared(), report.differences(), report.damage());
+    }
+  }
+
+  private Audit prepare() throws IOException {
+    List<Path> roots = new ArrayList<>(data);
+    if (dir != null) {
+      roots.add(dir);
+    }
+    require(!roots.isEmpty(), "Say what to audit, with --dir D or --data DIR...");
+    require(Files.isDirectory(scratch), "--scratch " + scratch + " is not a folder.");
+    require(
+        records == null || !records.equals(results), "--records and --results need a file each.");
+    Span span = new Span(time(from, Span.ALL.from()), time(to, Span.ALL.to()));
+    require(span.from() < span.to(), "--from must be before --to.");
+    return new Audit(DataFolders.find(roots))
+        .span(span)
+        .records(records)
+        .results(results)
+        .scratch(scratch);
+  }
+
+  private static long time(String text, long absent) {
+    if (text == null) {
+      return absent;
+    }
+    if (text.matches("\\d{1,18}")) {
+      return Long.parseLong(text);
+    }
+    try {
+      Instant time = OffsetDateTime.parse(text).toInstant();
+      return Math.multiplyExact(time.getEpochSecond(), Micros.SECOND) + time.getNano() / 1000;
+    } catch (DateTimeException | ArithmeticException e) {
+      throw new SetupException(
+          "'"
+              + text
+              + "' is not a time. Write microseconds since the epoch, or 2027-01-04T09:00:00Z.",
+          e);
+    }
+  }
+
+  private static void require(boolean holds, String remedy) {
+    if (!holds) {
+      throw new SetupException(remedy);
+    }
+  }
+}

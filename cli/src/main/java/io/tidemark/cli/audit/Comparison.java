@@ -1,0 +1,162 @@
+package io.tidemark.cli.audit;
+
+import io.tidemark.host.Disk;
+import io.tidemark.owner.ArchiveReader;
+import io.tidemark.result.PairCounts;
+import io.tidemark.result.Result;
+import io.tidemark.result.Totals;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Holds one partition's stored finals, on each of its owners, against the replayed results. */
+final class Comparison {
+  private final Findings findings;
+  private final List<StoredFinals> owners = new ArrayList<>();
+  private final Map<String, Result> expected = new LinkedHashMap<>();
+  private Span span;
+  private long window = Micros.BEGINNING;
+  private long compared;
+
+  /** Finals that are stored after this returns are left out. */
+  Comparison(DataFolders folders, int partition, Findings findings) throws IOException {
+    this.findings = findings;
+    for (int node : folders.layout().owners(partition)) {
+      Optional<Disk> disk = folders.disk(node);
+      if (disk.isPresent()) {
+        owners.add(
+            new StoredFinals(
+                folders.name(node),
+                new ArchiveReader(disk.get(), folders.layout().settings(), partition),
+                findings));
+      }
+    }
+  }
+
+  /**
+   * @param frontier the lowest that any lane's log ends with
+   */
+  void begin(Span comparable, long frontier) {
+    span = comparable;
+    for (StoredFinals owner : owners) {
+      if (owner.until() > frontier) {
+        findings.damage(
+            owner.node(),
+            "it has finals up to %d, but a lane's log ends at the frontier %d"
+                .formatted(owner.until(), frontier));
+      }
+    }
+  }
+
+  /** Takes the replayed results, in the order of their windows. */
+  void expect(Result result) {
+    if (result.window() != window) {
+      compareBefore(result.window());
+    }
+    expected.put(result.key(), result);
+  }
+
+  /** Returns how many stored finals were compared. */
+  long finish(boolean verifyAll) throws IOException {
+    compareBefore(Micros.NEVER);
+    for (StoredFinals owner : owners) {
+      if (verifyAll) {
+        owner.verify();
+      }
+      owner.close();
+    }
+    return compared;
+  }
+
+  /** Compares the current window, and then those for which only an owner has results. */
+  private void compareBefore(long next) {
+    while (window < next) {
+      if (span.contains(window)) {
+        compareWindow();
+      }
+      expected.clear();
+      long from = Math.max(window + 1, span.from());
+      long stored =
+          owners.stream().mapToLong(owner -> owner.nextWindow(from)).min().orElse(Micros.NEVER);
+      window = stored < span.to() ? Math.min(stored, next) : next;
+    }
+  }
+
+  private void compareWindow() {
+    Map<String, Long> digests = new HashMap<>();
+    for (StoredFinals owner : owners) {
+      owner.finals(window).ifPresent(finals -> compare(owner.node(), finals, digests));
+    }
+  }
+
+  private void compare(String node, List<Result> finals, Map<String, Long> digests) {
+    Map<String, Result> unseen = new LinkedHashMap<>(expected);
+    for (Result stored : finals) {
+      compared++;
+      String key = stored.key();
+      Result replayed = unseen.remove(key);
+      long digest = stored.pairs().digest();
+      if (replayed == null) {
+        findings.difference(
+            node,
+            key,
+            window,
+            stored.totals().sum(),
+            "stored " + describe(stored) + ", which the logs do not have");
+      } else if (!agree(stored, replayed)) {
+        long cents = stored.totals().sum() - replayed.totals().sum();
+        findings.difference(
+            node,
+            key,
+            window,
+            cents,
+            "off by %+d cents; stored %s, but the logs give %s"
+                .formatted(cents, describe(stored), describe(replayed)));
+      } else if (digests.computeIfAbsent(key, first -> digest) != digest) {
+        findings.difference(
+            node,
+            key,
+            window,
+            0,
+            "its digest of the pairs is %016x, but another owner's is %016x"
+                .formatted(digest, digests.get(key)));
+      }
+    }
+    for (Result missing : unseen.values()) {
+      findings.difference(
+          node,
+          missing.key(),
+          window,
+          -missing.totals().sum(),
+          "stored nothing, but the logs give " + describe(missing));
+    }
+  }
+
+  private static boolean agree(Result stored, Result replayed) {
+    PairCounts pairs = stored.pairs();
+    return stored.totals().equals(replayed.totals())
+        && replayed
+            .pairs()
+            .equals(new PairCounts(pairs.certain(), pairs.likely(), pairs.possible(), 0));
+  }
+
+  private static String describe(Result result) {
+    Totals totals = result.totals();
+    PairCounts pairs = result.pairs();
+    return "%d cents (count %d, bounds %d to %d, signals %d, pairs %d/%d/%d)"
+        .formatted(
+            totals.sum(),
+            totals.count(),
+            totals.sumLow(),
+            totals.sumHigh(),
+            totals.signals(),
+            pairs.certain(),
+            pairs.likely(),
+            pairs.possible());
+  }
+}
