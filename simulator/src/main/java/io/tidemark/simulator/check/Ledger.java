@@ -94,9 +94,9 @@ public final class Ledger {
     return histories.stream().flatMap(history -> history.events().stream()).toList();
   }
 
-  /** The lowest committed frontier of any lane. */
-  public long frontier() {
-    return histories.stream().mapToLong(LaneHistory::frontier).min().orElseThrow();
+  /** The highest committed frontier of any lane. */
+  public long highestFrontier() {
+    return histories.stream().mapToLong(LaneHistory::frontier).max().orElseThrow();
   }
 
   /** When the last lane committed a frontier of at least {@code time}. For the end of a run. */

@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 
 /** One node's hardware. Its disk and clock outlive the processes that run on it. */
 public final class Machine {
+  public static final long USUAL_LATENESS = 200;
   private static final long CLOCK_BOUND = 100 * Micros.MILLI;
 
   final World world;
@@ -17,7 +18,7 @@ public final class Machine {
   private Program program;
   private Incarnation incarnation;
   private long memoryBudget = 64L << 20;
-  private long lateness = 200;
+  private long lateness = USUAL_LATENESS;
 
   Machine(World world, int node, SplittableRandom random) {
     this.world = world;

@@ -23,11 +23,13 @@ public final class SimulatedDisk implements Disk {
     }
   }
 
+  public static final long USUAL_DELAY = Micros.MILLI;
+
   private final SplittableRandom random;
   private final LongConsumer trace;
   private final NavigableMap<String, SimulatedFile> files = new TreeMap<>();
   private long capacity = Long.MAX_VALUE;
-  private long delay = Micros.MILLI;
+  private long delay = USUAL_DELAY;
   private int changesUntilPowerCut;
   private boolean failNextSync;
 
@@ -95,6 +97,10 @@ public final class SimulatedDisk implements Disk {
     }
     return false;
   }
+
+  public long size(String path) {
+ return files.get(path).size();
+}
 
   public long usedBytes() {
     return files.values().stream().mapToLong(SimulatedFile::size).sum();

@@ -1,0 +1,167 @@
+package io.tidemark.simulator;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.simulator.log.SimulatedLog;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "tidemark simulate",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    description = {
+      "Runs the production nodes in a seeded world of faults, and checks every promise.",
+      "Exits 1 on a broken promise. Prints one JSON line last."
+    },
+    footer = {
+      "%nExamples:",
+      "  ./tidemark simulate --seeds 1..500",
+      "  ./tidemark simulate --seeds 42 --verbose",
+      "  ./tidemark simulate --seeds 1 --nodes 400 --calm"
+    })
+public final class Main implements Callable<Integer> {
+  private static final Pattern RANGE = Pattern.compile("(\\d{1,18})(?:\\.\\.(\\d{1,18}))?");
+  private static final int MOST_SEEDS = 1_000_000;
+  private static final int CALM_NODES = 6;
+  private static final long PROGRESS_NANOS = 10_000_000_000L;
+
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--seeds",
+      required = true,
+      paramLabel = "A..B",
+      description = "The seeds to run, both ends included; or just one.")
+  private String seeds;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "The cluster's size. By default each seed chooses one from 1 to 13.")
+  private int nodes;
+
+  @Option(names = "--calm", description = "No faults: measure messages and time to final instead.")
+  private boolean calm;
+
+  @Option(names = "--threads", paramLabel = "N", description = "By default, one for each core.")
+  private int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--verbose", description = "Show the faults and the nodes' logs, in simulated time.")
+  private boolean verbose;
+
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new Main()).execute(args));
+  }
+
+  @Override
+  public Integer call() throws InterruptedException, ExecutionException {
+    long[] range = parseSeeds();
+    require(nodes >= 0 && threads > 0, "--nodes and --threads must be 1 or more.");
+    SimulatedLog.show(verbose);
+    ExecutorService pool = Executors.newFixedThreadPool(verbose ? 1 : threads);
+    try {
+      List<Outcome> outcomes =
+          gather(Arrays.stream(range).mapToObj(seed -> pool.submit(() -> run(seed))).toList());
+      spec.commandLine().getOut().println(report(outcomes));
+      return outcomes.stream().allMatch(outcome -> outcome.violation() == null) ? 0 : 1;
+    } finally {
+      pool.shutdownNow();
+    }
+  }
+
+  private Outcome run(long seed) {
+    return calm ? CalmRun.run(seed, nodes == 0 ? CALM_NODES : nodes) : Trial.run(seed, nodes);
+  }
+
+  private List<Outcome> gather(List<Future<Outcome>> runs)
+      throws InterruptedException, ExecutionException {
+    PrintWriter err = spec.commandLine().getErr();
+    List<Outcome> outcomes = new ArrayList<>();
+    long toldAt = System.nanoTime();
+    for (Future<Outcome> run : runs) {
+      Outcome outcome = run.get();
+      outcomes.add(outcome);
+      if (outcome.violation() != null) {
+        explain(outcome, err);
+      }
+      if (System.nanoTime() - toldAt > PROGRESS_NANOS) {
+        toldAt = System.nanoTime();
+        err.printf("%d of %d seeds done%n", outcomes.size(), runs.size());
+      }
+    }
+    return outcomes;
+  }
+
+  private void explain(Outcome outcome, PrintWriter err) {
+    Throwable violation = outcome.violation();
+    err.printf("Seed %d: %s%n", outcome.seed(), violation.getMessage());
+    for (Throwable note : violation.getSuppressed()) {
+      err.println("  " + note.getMessage());
+    }
+    if (verbose) {
+      (violation.getCause() == null ? violation : violation.getCause()).printStackTrace(err);
+    }
+    err.printf(
+        "  Replay: ./tidemark simulate --seeds %d%s%s --verbose%n",
+        outcome.seed(), nodes == 0 ? "" : " --nodes " + nodes, calm ? " --calm" : "");
+  }
+
+  /** Each figure is the mean over the seeds that kept their promises. */
+  private static ObjectNode report(List<Outcome> outcomes) {
+    long trace = 0;
+    Map<String, List<Double>> figures = new TreeMap<>(Map.of("messages_per_node_s", new ArrayList<>()));
+    for (Outcome outcome : outcomes) {
+      trace = trace * 31 + outcome.trace();
+      outcome
+          .figures()
+          .forEach((name, value) -> figures.computeIfAbsent(name, n -> new ArrayList<>()).add(value));
+    }
+    ObjectNode report = new ObjectMapper().createObjectNode();
+    report.put("seeds", outcomes.size());
+    report.put("violations", outcomes.stream().filter(one -> one.violation() != null).count());
+    report.put("trace", "%016x".formatted(trace));
+    figures.forEach(
+        (name, values) -> {
+          double mean = values.stream().mapToDouble(value -> value).average().orElse(0);
+          report.put(name, Math.round(mean * 10) / 10.0);
+        });
+    return report;
+  }
+
+  private long[] parseSeeds() {
+    Matcher range = RANGE.matcher(seeds);
+    require(range.matches(), "'" + seeds + "' is no range of seeds. Write one such as 1..500.");
+    long first = Long.parseLong(range.group(1));
+    long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
+    require(
+        first <= last && last - first < MOST_SEEDS,
+        "--seeds " + seeds + " must count upwards, over at most a million seeds.");
+    return LongStream.rangeClosed(first, last).toArray();
+  }
+
+  private void require(boolean holds, String message) {
+    if (!holds) {
+      throw new ParameterException(spec.commandLine(), message);
+    }
+  }
+}

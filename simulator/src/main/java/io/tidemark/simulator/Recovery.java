@@ -1,0 +1,157 @@
+package io.tidemark.simulator;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Partitions;
+import io.tidemark.event.Event;
+import io.tidemark.event.Receipt;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Stage;
+import io.tidemark.simulator.check.Excuses;
+import io.tidemark.simulator.check.Oracle;
+import io.tidemark.simulator.check.Promise;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+import io.tidemark.simulator.check.Fleet;
+import io.tidemark.simulator.client.Inquirer;
+import io.tidemark.simulator.client.Merchants;
+import io.tidemark.simulator.client.Subscriber;
+
+/** What a cluster must manage by itself, once nothing is wrong with it any more. */
+final class Recovery {
+  private static final long PATIENCE = 30 * Micros.SECOND;
+  private static final long STEP = 100 * Micros.MILLI;
+  private static final int SEARCHES = 5;
+
+  private final Fleet fleet;
+  private final World world;
+  private final Layout layout;
+
+  Recovery(Fleet fleet) {
+    this.fleet = fleet;
+    this.world = fleet.world();
+    this.layout = world.layout();
+  }
+
+  void require(Merchants merchants, Inquirer inquirer, List<Subscriber> subscribers) {
+    if (isAheadOfTime()) {
+      return;
+    }
+    awaitReady();
+    awaitAll("to save an event", everyNode(), (node, done) -> save(node, merchants.key(), done));
+    awaitAll("to show its logs whole", everyNode(), fleet::whenWhole);
+    long end = world.now();
+    awaitAll("to give all its finals", everyNode(), (node, done) -> readAll(node, end, done));
+    await(
+        "subscribers to catch up",
+        () -> subscribers.stream().map(Subscriber::completeBefore).filter(w -> w < end).toList());
+    if (layout.settings().keep() == 0) {
+      awaitAll("to be found", settledEvents(end), inquirer::findSettled);
+    }
+  }
+
+  void awaitReady() {
+    await(
+        "every node to be ready",
+        () ->
+            everyNode().stream()
+                .flatMap(node -> fleet.notReady(node).stream().map(why -> node + ": " + why))
+                .toList());
+  }
+
+  /** When most clocks have lied, frontiers may be far in the future, and only time can mend that. */
+  private boolean isAheadOfTime() {
+    if (fleet.excuses().liars() != Excuses.Liars.MAJORITY) {
+      return false;
+    }
+    world.runFor(5 * Micros.SECOND);
+    return fleet.ledger().highestFrontier() > world.now() + PATIENCE / 3;
+  }
+
+  private void save(int node, String key, Runnable done) {
+    List<Event> fresh = List.of(Event.signal("last-" + world.now(), key));
+    Cancellable again = world.loop().schedule(Micros.SECOND, () -> save(node, key, done));
+    fleet.submit(
+        node,
+        fresh,
+        receipts -> {
+          if (receipts.get(0) instanceof Receipt.Saved) {
+            again.cancel();
+            done.run();
+          }
+        });
+  }
+
+  private void readAll(int node, long end, Runnable done) {
+    Partitions owned = layout.ownedBy(node);
+    long start = layout.settings().windowOf(World.EPOCH - 2 * Micros.SECOND);
+    Runnable chain = done;
+    for (int partition = owned.first(); partition < owned.end(); partition++) {
+      Query.Finals first = new Query.Finals(partition, start, Stage.FINAL, KeyFilter.ALL);
+      Runnable rest = chain;
+      chain = () -> read(node, first, end, rest);
+    }
+    chain.run();
+  }
+
+  private void read(int owner, Query.Finals query, long end, Runnable done) {
+    if (query.from() >= end) {
+      done.run();
+      return;
+    }
+    Consumer<Answer> readOn =
+        answer -> {
+          long next =
+              answer instanceof Answer.Blocks blocks
+                  ? blocks.next()
+                  : answer instanceof Answer.Removed removed ? removed.oldestWindow() : query.from();
+          Query.Finals rest = new Query.Finals(query.partition(), next, query.stage(), query.keys());
+          world.loop().schedule(next > query.from() ? 0 : STEP, () -> read(owner, rest, end, done));
+        };
+    fleet.asker(owner).ask(owner, query, Micros.SECOND, readOn);
+  }
+
+  /** A few counted events, spread over the run, that are final on every owner. */
+  private List<Event> settledEvents(long end) {
+    long reach = 2 * layout.settings().maxUncertainty() + layout.settings().within();
+    Oracle oracle = new Oracle(layout.settings(), fleet.ledger().events());
+    List<Event> settled =
+        fleet.ledger().events().stream()
+            .filter(event -> event.stamp().latest() + reach < end)
+            .toList();
+    return IntStream.range(0, settled.isEmpty() ? 0 : SEARCHES)
+        .mapToObj(i -> settled.get(i * settled.size() / SEARCHES))
+        .map(event -> oracle.counted(Oracle.Identity.of(event)).get(0))
+        .distinct()
+        .toList();
+  }
+
+  private <T> void awaitAll(String goal, List<T> subjects, BiConsumer<T, Runnable> attempt) {
+    Set<T> left = new LinkedHashSet<>(subjects);
+    subjects.forEach(subject -> attempt.accept(subject, () -> left.remove(subject)));
+    await("each of these " + goal, () -> left);
+  }
+
+  private void await(String goal, Supplier<Collection<?>> missing) {
+    long deadline = world.now() + PATIENCE;
+    while (!missing.get().isEmpty() && world.now() < deadline) {
+      world.runFor(STEP);
+    }
+    Promise.RECOVERY.require(missing.get().isEmpty(), "waited 30 s for %s: %s", goal, missing.get());
+  }
+
+  private List<Integer> everyNode() {
+    return IntStream.range(0, fleet.size()).boxed().toList();
+  }
+}

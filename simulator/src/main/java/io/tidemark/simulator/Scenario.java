@@ -1,0 +1,89 @@
+package io.tidemark.simulator;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.stream.Stream;
+
+import io.tidemark.simulator.fault.Dice;
+import io.tidemark.simulator.fault.Fault;
+
+/**
+ * One seed's cluster, load and kinds of fault. Each seed leaves most faults out, because a run with
+ * all of them at once is down for too much of the time to reach any deep state.
+ *
+ * @param tolerable whether the faults come one at a time in one region, so that finals must go on
+ * @param memoryBudget of each node's owner
+ * @param batchGap the mean time between batches, over the whole cluster
+ */
+record Scenario(
+    Cluster cluster,
+    List<Fault> faults,
+    boolean tolerable,
+    long duration,
+    long memoryBudget,
+    int merchants,
+    long batchGap) {
+
+  /** Above this, runs are short and the faults few, so that they stay affordable. */
+  private static final int LARGE = 40;
+
+  private static final List<Fault> WRONG_CLOCKS = List.of(Fault.NODE_CLOCK, Fault.REGION_CLOCKS);
+  private static final List<Fault> OUTAGES =
+      List.of(
+          Fault.KILL,
+          Fault.CRASH,
+          Fault.REGION_CRASH,
+          Fault.PAUSE,
+          Fault.NODE_CUT,
+          Fault.REGION_CUT,
+          Fault.SLOW_NODE,
+          Fault.WIPED_DISK);
+
+  /** With {@code nodes} of 0, the seed chooses the size too. */
+  static Scenario draw(Dice dice, int nodes) {
+    int size = nodes > 0 ? nodes : dice.pick(1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6, 6, 7, 9, 13);
+    if (size > LARGE) {
+      return new Scenario(
+          Cluster.standard(size, Settings.DEFAULTS),
+          List.of(Fault.KILL, Fault.PAUSE, Fault.WIPED_DISK, Fault.NODE_CLOCK),
+          true,
+          3 * Micros.SECOND,
+          64 << 20,
+          size,
+          10 * Micros.MILLI);
+    }
+    boolean tolerable = size >= 3 && dice.oneIn(4);
+    return new Scenario(
+        Cluster.standard(size, settings(dice, tolerable)),
+        tolerable ? dice.pick(List.of(WRONG_CLOCKS, OUTAGES)) : someFaults(dice),
+        tolerable,
+        dice.between(6, size > 6 ? 12 : 20) * Micros.SECOND,
+        dice.oneIn(4) ? dice.roughly(1 << 10, 1 << 20) : 64 << 20,
+        (int) dice.roughly(2, 100),
+        dice.roughly(25 * Micros.MILLI, 250 * Micros.MILLI));
+  }
+
+  private static List<Fault> someFaults(Dice dice) {
+    return Stream.generate(() -> dice.pick(List.of(Fault.values())))
+        .limit(dice.between(2, 9))
+        .toList();
+  }
+
+  private static Settings settings(Dice dice, boolean tolerable) {
+    long horizon = dice.pick(1, 1, 2, 2, 4, 30) * Micros.SECOND;
+    return new Settings(
+        dice.pick(100, 250, 1_000, 1_000, 1_000, 2_000) * Micros.MILLI,
+        dice.pick(0, 10, 10, 10, 300) * Micros.MILLI,
+        dice.pick(250, 500, 500) * Micros.MILLI,
+        horizon,
+        dice.oneIn(4) ? Math.min(horizon, dice.pick(200, 1_000, 2_000) * Micros.MILLI) : 0,
+        dice.oneIn(6) ? 5 : 3,
+        dice.oneIn(3),
+        Settings.DEFAULTS.authorizationKind(),
+        Settings.DEFAULTS.signalKind(),
+        !tolerable && dice.oneIn(5) ? dice.between(1, 5) * Micros.SECOND : 0,
+        0);
+  }
+}

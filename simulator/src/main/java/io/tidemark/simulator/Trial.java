@@ -1,0 +1,146 @@
+package io.tidemark.simulator;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.query.Interest;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Stage;
+import io.tidemark.simulator.check.Promise;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+import io.tidemark.simulator.check.Fleet;
+import io.tidemark.simulator.client.Inquirer;
+import io.tidemark.simulator.client.Merchants;
+import io.tidemark.simulator.client.Producer;
+import io.tidemark.simulator.client.Subscriber;
+import io.tidemark.simulator.fault.Dice;
+import io.tidemark.simulator.fault.Nemesis;
+import io.tidemark.simulator.fault.Schedule;
+import io.tidemark.simulator.log.SimulatedLog;
+
+/** One seed's story: load under faults, then healing, then a reckoning with the logs. */
+final class Trial {
+  private static final Logger LOG = LoggerFactory.getLogger(Trial.class);
+  private static final long LONGEST_HOLD_UP = 2 * Micros.SECOND;
+
+  private final Scenario scenario;
+  private final Settings settings;
+  private final World world;
+  private final Dice dice;
+  private final Fleet fleet;
+  private final Merchants merchants;
+  private final Inquirer inquirer;
+  private final Nemesis nemesis;
+  private final Recovery recovery;
+  private final List<Subscriber> subscribers = new ArrayList<>();
+
+  private Trial(Scenario scenario, World world, Dice dice) {
+    this.scenario = scenario;
+    this.settings = scenario.cluster().settings();
+    this.world = world;
+    this.dice = dice;
+    fleet = new Fleet(world);
+    merchants = new Merchants(world, scenario.merchants(), dice.split());
+    inquirer = new Inquirer(fleet, merchants, dice.split());
+    nemesis = new Nemesis(fleet, dice.split());
+    recovery = new Recovery(fleet);
+  }
+
+  static Outcome run(long seed, int nodes) {
+    Dice dice = new Dice(new SplittableRandom(seed));
+    Scenario scenario = Scenario.draw(dice, nodes);
+    World world = new World(dice.random().nextLong(), scenario.cluster());
+    SimulatedLog.follow(world);
+    return Outcome.of(seed, world, new Trial(scenario, world, dice)::play);
+  }
+
+  private Map<String, Double> play() {
+    LOG.info("{} nodes under {}, with {}", fleet.size(), scenario.faults(), settings.toMap());
+    LOG.info("Tolerable: {}; memory: {} bytes", scenario.tolerable(), scenario.memoryBudget());
+    boot();
+    Producer producer = new Producer(fleet, merchants, dice.split());
+    producer.start(scenario.batchGap(), scenario.tolerable() ? Micros.NEVER : 4 * Micros.SECOND);
+    Cancellable asking = world.loop().every(2 * scenario.batchGap(), inquirer::askAnything);
+    addRoamingSubscriber();
+    if (scenario.tolerable()) {
+      endureSingleFaults();
+    } else {
+      addRoamingSubscriber();
+      new Schedule(world, nemesis, dice.split()).chaos(scenario.faults(), scenario.duration());
+      world.runFor(scenario.duration());
+    }
+    LOG.info("Healing");
+    nemesis.heal();
+    producer.stop();
+    recovery.require(merchants, inquirer, subscribers);
+    asking.cancel();
+    return reckon();
+  }
+
+  private void boot() {
+    for (Machine machine : world.machines()) {
+      long bound = dice.pick(1, 20, 100, 100, 100) * Micros.MILLI;
+      machine.setClock(dice.between(-bound, bound), bound, (int) dice.between(-100, 100));
+      machine.setMemoryBudget(scenario.memoryBudget());
+    }
+    fleet.boot();
+  }
+
+  private void addRoamingSubscriber() {
+    Subscriber subscriber =
+        new Subscriber(fleet, inquirer.interest(), world.now() - Micros.SECOND, anyNode());
+    subscribers.add(subscriber);
+    long stay = dice.between(Micros.SECOND, 5 * Micros.SECOND);
+    world.loop().every(stay, () -> subscriber.moveTo(anyNode()));
+  }
+
+  /** A subscriber outside the stricken region must get every window, neither early nor late. */
+  private void endureSingleFaults() {
+    recovery.awaitReady();
+    world.runFor(Micros.SECOND);
+    Cluster cluster = scenario.cluster();
+    int region = cluster.region(anyNode());
+    int[] spared = IntStream.range(0, fleet.size()).filter(n -> cluster.region(n) != region).toArray();
+    long start = settings.windowOf(world.now());
+    Interest totals = new Interest(Stage.TOTALS_FINAL, KeyFilter.ALL, false);
+    Subscriber witness = new Subscriber(fleet, totals, start, dice.pick(spared));
+    subscribers.add(witness);
+    new Schedule(world, nemesis, dice.split()).singly(scenario.faults(), region, scenario.duration());
+    world.runFor(scenario.duration());
+    for (long end = start + settings.window(); end <= world.now(); end += settings.window()) {
+      long lag = witness.lag(end);
+      long at = end - World.EPOCH;
+      Promise.NOT_EARLY.require(lag >= 0, "the window ending at %d us was final too soon", at);
+      Promise.FINALS_GO_ON.require(
+          lag <= settings.grace() + LONGEST_HOLD_UP, "the window ending at %d us took %d us", at, lag);
+    }
+  }
+
+  private Map<String, Double> reckon() {
+    subscribers.forEach(Subscriber::close);
+    fleet.reckon();
+    double seconds = (double) (world.now() - World.EPOCH) / Micros.SECOND;
+    long messages =
+        IntStream.range(0, fleet.size()).mapToLong(n -> world.network().traffic(n).messages()).sum();
+    return Map.of(
+        "messages_per_node_s", messages / seconds / fleet.size(),
+        "simulated_s_per_seed", seconds,
+        "faults_per_seed", (double) nemesis.strikes(),
+        "saved_per_seed", (double) fleet.receipts().savedCopies(),
+        "answers_per_seed", (double) fleet.answers().size());
+  }
+
+  private int anyNode() {
+    return dice.below(fleet.size());
+  }
+}

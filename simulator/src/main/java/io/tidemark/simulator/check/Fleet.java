@@ -1,0 +1,168 @@
+package io.tidemark.simulator.check;
+
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipts;
+import io.tidemark.host.Host;
+import io.tidemark.lane.Lane;
+import io.tidemark.lane.Lanes;
+import io.tidemark.node.Service;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Asker;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.SimulatedDisk;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+
+import io.tidemark.node.Node;
+import io.tidemark.simulator.world.Program;
+
+/** The production nodes on a world's machines, each watched from the moment that it starts. */
+public final class Fleet {
+  private static final long CLIENT_DELAY = Micros.MILLI;
+  private static final long LOOK_AGAIN = 250 * Micros.MILLI;
+
+  private final World world;
+  private final Excuses excuses = new Excuses();
+  private final Ledger ledger;
+  private final ReceiptBook receipts;
+  private final AnswerBook answers;
+  private final Node[] nodes;
+
+  public Fleet(World world) {
+    this.world = world;
+    ledger = new Ledger(world, excuses);
+    receipts = new ReceiptBook(world, ledger, excuses);
+    answers = new AnswerBook(world, ledger);
+    nodes = new Node[world.machines().size()];
+    world.onHalt(Fleet::requireCause);
+  }
+
+  public void boot() {
+    world.boot(this::open);
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public int size() {
+    return nodes.length;
+  }
+
+  public Excuses excuses() {
+    return excuses;
+  }
+
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  public ReceiptBook receipts() {
+    return receipts;
+  }
+
+  public AnswerBook answers() {
+    return answers;
+  }
+
+  /** A client's call. It waits while the node is paused, and is lost if the process ends first. */
+  public void call(int node, Consumer<Service> call) {
+    Machine machine = world.machine(node);
+    if (machine.isUp()) {
+      Node process = nodes[node];
+      machine.host().loop().schedule(CLIENT_DELAY, () -> call.accept(process));
+    }
+  }
+
+  /** Sends a batch. The receipts are checked as the node gives them, and then passed on. */
+  public void submit(int node, List<Event> batch, Consumer<Receipts> done) {
+    EventWriter events = new EventWriter(256);
+    batch.forEach(events::add);
+    call(
+        node,
+        service ->
+            service.submit(
+                events.array(),
+                0,
+                events.size(),
+                receipts.arrived(node, batch).andThen(toClient(done))));
+  }
+
+  /** Asks owners through one node. Every answer is checked, even one that nobody waits for. */
+  public Asker asker(int via) {
+    return (owner, query, wait, reply) -> {
+      Cancellable[] asked = {Cancellable.NOTHING};
+      boolean[] withdrawn = {false};
+      Consumer<Answer> relay =
+          toClient(
+              answer -> {
+                if (!withdrawn[0]) {
+                  reply.accept(answer);
+                }
+              });
+      Consumer<Answer> record = answer -> answers.heard(owner, query, answer);
+      Host host = world.machine(via).host();
+      call(via, service -> asked[0] = service.asker().ask(owner, query, wait, record.andThen(relay)));
+      return () -> {
+        withdrawn[0] = true;
+        host.loop().execute(() -> asked[0].cancel());
+      };
+    };
+  }
+
+  /** Why the node is not ready; nothing if it is. */
+  public List<String> notReady(int node) {
+    return world.machine(node).isUp() ? nodes[node].status().notReady() : List.of("it is down");
+  }
+
+  /** Calls back once the node's present process has caught up and shown all its log copies. */
+  public void whenWhole(int node, Runnable whole) {
+    Host host = world.machine(node).host();
+    Lanes lanes = nodes[node].lanes();
+    host.loop()
+        .schedule(
+            LOOK_AGAIN,
+            () -> {
+              if (lanes.all().stream().allMatch(Lane::caughtUp)) {
+                ledger.inspect(host, lanes, whole);
+              } else {
+                whenWhole(node, whole);
+              }
+            });
+  }
+
+  /** Holds all the receipts and answers against the logs. */
+  public void reckon() {
+    Oracle oracle = new Oracle(world.layout().settings(), ledger.events());
+    receipts.compareWithLogs(oracle);
+    answers.compareWith(oracle);
+  }
+
+  private Program.Receiver open(Host host) throws IOException {
+    int self = host.self();
+    nodes[self] = Node.open(host);
+    ledger.watch(host, nodes[self].lanes());
+    if (excuses.isDamaged(self)) {
+      whenWhole(self, () -> excuses.setDamaged(self, false));
+    }
+    return nodes[self]::receive;
+  }
+
+  private <T> Consumer<T> toClient(Consumer<T> client) {
+    return value -> world.loop().schedule(CLIENT_DELAY, () -> client.accept(value));
+  }
+
+  private static void requireCause(int node, String reason, Throwable cause) {
+    for (Throwable link = cause; link != null; link = link.getCause()) {
+      if (link instanceof SimulatedDisk.Failure) {
+        return;
+      }
+    }
+    throw new Violation(Promise.NO_HALTS, "node " + node + " halted: " + reason, cause);
+  }
+}

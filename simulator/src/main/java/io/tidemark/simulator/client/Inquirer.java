@@ -1,0 +1,123 @@
+package io.tidemark.simulator.client;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.event.Event;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Interest;
+import io.tidemark.query.Query;
+import io.tidemark.result.Grade;
+import io.tidemark.result.Pair;
+import io.tidemark.result.Stage;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+import io.tidemark.simulator.check.Fleet;
+import io.tidemark.simulator.fault.Dice;
+
+/** Puts every kind of query to any owner, through any node, about windows open and closed. */
+public final class Inquirer {
+  private final Fleet fleet;
+  private final World world;
+  private final Layout layout;
+  private final Merchants merchants;
+  private final Dice dice;
+
+  public Inquirer(Fleet fleet, Merchants merchants, Dice dice) {
+    this.fleet = fleet;
+    this.world = fleet.world();
+    this.layout = world.layout();
+    this.merchants = merchants;
+    this.dice = dice;
+  }
+
+  public Interest interest() {
+    Stage stage = dice.oneIn(2) ? Stage.FINAL : Stage.TOTALS_FINAL;
+    return new Interest(stage, merchants.filter(), dice.oneIn(4));
+  }
+
+  public void askAnything() {
+    Event event = merchants.earlier();
+    String key = event.key();
+    int partition = layout.partitionOf(key);
+    long window = layout.settings().windowOf(event.sent());
+    Query query =
+        switch (dice.below(9)) {
+          case 0 -> new Query.Finals(partition, window, interest().stage(), merchants.filter());
+          case 1 -> new Query.Changes(partition, 0, merchants.filter(), dice.oneIn(2));
+          case 2 -> new Query.Window(partition, window);
+          case 3 -> new Query.KeyResult(partition, key, window);
+          case 4 -> new Query.Events(partition, key, window, 1 + dice.below(50));
+          case 5 -> new Query.Busiest(partition, 1 + dice.below(5));
+          case 6 -> find(event, dice.oneIn(2) ? event.sent() : null);
+          default -> firstPage(event, window);
+        };
+    if (query instanceof Query.Pairs first) {
+      turnPage(first, null, new ArrayList<>());
+    } else {
+      ask(query, answer -> {});
+    }
+  }
+
+  /** Looks for a saved event whose neighbourhood is final on every owner. It must be found. */
+  public void findSettled(Event event, Runnable done) {
+    Query.FindEvent query = find(event, event.stamp().earliest());
+    ask(
+        query,
+        answer -> {
+          if (answer instanceof Answer.Unavailable) {
+            world.loop().schedule(100 * Micros.MILLI, () -> findSettled(event, done));
+          } else {
+            fleet.answers().searched(query, answer);
+            done.run();
+          }
+        });
+  }
+
+  private Query.FindEvent find(Event event, Long sent) {
+    return new Query.FindEvent(
+        layout.partitionOf(event.key()), event.key(), event.kind(), event.id(), sent);
+  }
+
+  private Query.Pairs firstPage(Event event, long window) {
+    return new Query.Pairs(
+        layout.partitionOf(event.key()),
+        event.key(),
+        window,
+        dice.pick(List.of(Grade.values())),
+        dice.oneIn(4) ? event.id() : null,
+        null,
+        (int) dice.roughly(2, 500));
+  }
+
+  /** Each page may come from another owner. A listing that is not yet final is given up. */
+  private void turnPage(Query.Pairs first, String cursor, List<Pair> pairs) {
+    ask(
+        new Query.Pairs(
+            first.partition(),
+            first.key(),
+            first.window(),
+            first.grade(),
+            first.authorization(),
+            cursor,
+            first.limit()),
+        answer -> {
+          if (answer instanceof Answer.PairPage page && page.isFinal()) {
+            pairs.addAll(page.pairs());
+            if (page.next() == null) {
+              fleet.answers().listed(first, pairs);
+            } else {
+              turnPage(first, page.next(), pairs);
+            }
+          }
+        });
+  }
+
+  private void ask(Query query, Consumer<Answer> reply) {
+    int owner = dice.pick(layout.owners(query.partition()));
+    int via = dice.oneIn(2) ? owner : dice.below(fleet.size());
+    fleet.asker(via).ask(owner, query, dice.pick(0, 2) * Micros.SECOND, reply);
+  }
+}

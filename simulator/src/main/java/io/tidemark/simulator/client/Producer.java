@@ -1,0 +1,121 @@
+package io.tidemark.simulator.client;
+
+import io.tidemark.event.Event;
+import io.tidemark.event.Receipt;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+import io.tidemark.simulator.check.Fleet;
+import io.tidemark.simulator.fault.Dice;
+
+/** Sends batches to any node, and sends again to any other, often without waiting to hear. */
+public final class Producer {
+  private static final int MOST_ATTEMPTS = 3;
+
+  private final Fleet fleet;
+  private final Loop loop;
+  private final Merchants merchants;
+  private final Dice dice;
+  private boolean stopped;
+
+  public Producer(Fleet fleet, Merchants merchants, Dice dice) {
+    this.fleet = fleet;
+    this.loop = fleet.world().loop();
+    this.merchants = merchants;
+    this.dice = dice;
+  }
+
+  /** Sends a batch about every {@code meanGap}, and works under a hold about every {@code holdGap}. */
+  public void start(long meanGap, long holdGap) {
+    repeat(meanGap, () -> send(anyNode(), mixedBatch(), 1));
+    repeat(holdGap, this::workUnderHold);
+  }
+
+  public void stop() {
+    stopped = true;
+  }
+
+  private void repeat(long meanGap, Runnable task) {
+    later(
+        dice.between(0, 2 * meanGap),
+        () -> {
+          task.run();
+          repeat(meanGap, task);
+        });
+  }
+
+  private List<Event> mixedBatch() {
+    long grace = fleet.world().layout().settings().grace();
+    long from = loop.now() - dice.between(0, grace + 200 * Micros.MILLI);
+    return Stream.generate(
+            () ->
+                switch (dice.below(16)) {
+                  case 0, 1, 2 -> merchants.stamped(from);
+                  case 3, 4 -> merchants.copy();
+                  case 5 -> merchants.careless();
+                  case 6 -> merchants.invalid();
+                  default -> merchants.plain();
+                })
+        .limit(dice.roughly(1, 12))
+        .toList();
+  }
+
+  private void send(int node, List<Event> batch, int attempt) {
+    if (attempt == MOST_ATTEMPTS) {
+      fleet.submit(node, batch, receipts -> {});
+      return;
+    }
+    long patience = dice.oneIn(8) ? dice.between(0, 100 * Micros.MILLI) : 500 * Micros.MILLI;
+    Cancellable timeout = later(patience, () -> send(anyNode(), batch, attempt + 1));
+    fleet.submit(
+        node,
+        batch,
+        receipts -> {
+          timeout.cancel();
+          List<Event> again =
+              IntStream.range(0, batch.size())
+                  .filter(i -> isWorthResending(receipts.get(i)))
+                  .mapToObj(batch::get)
+                  .toList();
+          if (!again.isEmpty()) {
+            later(0, () -> send(anyNode(), again, attempt + 1));
+          }
+        });
+  }
+
+  /** Sends old stamps to a node that was asked to wait for them. Now and then it never lifts. */
+  private void workUnderHold() {
+    int node = anyNode();
+    long from = loop.now();
+    String name = "hold-" + from;
+    long work = dice.roughly(100 * Micros.MILLI, 3 * Micros.SECOND);
+    fleet.call(node, service -> service.hold(name, from));
+    later(work, () -> send(node, List.of(merchants.stamped(from), merchants.stamped(from)), 1));
+    if (fleet.world().layout().settings().horizon() > 5 * Micros.SECOND || !dice.oneIn(4)) {
+      loop.schedule(work + Micros.MILLI, () -> fleet.call(node, service -> service.liftHold(name)));
+    }
+  }
+
+  private static boolean isWorthResending(Receipt receipt) {
+    return receipt instanceof Receipt.Unknown
+        || receipt instanceof Receipt.Refused refused && refused.refusal().tryAnotherNode();
+  }
+
+  private Cancellable later(long delay, Runnable task) {
+    return loop.schedule(
+        delay,
+        () -> {
+          if (!stopped) {
+            task.run();
+          }
+        });
+  }
+
+  private int anyNode() {
+    return dice.below(fleet.size());
+  }
+}

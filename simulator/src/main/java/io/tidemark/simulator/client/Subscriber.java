@@ -1,0 +1,107 @@
+package io.tidemark.simulator.client;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Interest;
+import io.tidemark.query.Position;
+import io.tidemark.query.Query;
+import io.tidemark.query.Reads;
+import io.tidemark.query.Subscription;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.simulator.check.Promise;
+import io.tidemark.simulator.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+import io.tidemark.simulator.check.Fleet;
+
+/** Follows finals through one node at a time, and takes its position with it when it moves. */
+public final class Subscriber implements Subscription.Listener {
+  private final Fleet fleet;
+  private final World world;
+  private final Interest interest;
+  private final Map<Integer, List<ResultBlock>> finals = new HashMap<>();
+  private final NavigableMap<Long, Long> completeAt = new TreeMap<>();
+  private Subscription subscription;
+  private int via;
+  private long from;
+
+  public Subscriber(Fleet fleet, Interest interest, long from, int via) {
+    this.fleet = fleet;
+    this.world = fleet.world();
+    this.interest = interest;
+    this.from = world.layout().settings().windowOf(from);
+    subscribe(via, Position.at(this.from));
+  }
+
+  public void moveTo(int node) {
+    subscription.cancel();
+    subscribe(node, subscription.position());
+  }
+
+  /** All windows before this have been delivered. */
+  public long completeBefore() {
+    return subscription.position().window();
+  }
+
+  /** How long after a window's end the last of its finals came, or has not come so far. */
+  public long lag(long windowEnd) {
+    Map.Entry<Long, Long> complete = completeAt.ceilingEntry(windowEnd);
+    return (complete == null ? world.now() : complete.getValue()) - windowEnd;
+  }
+
+  /** Ends the subscription, and hands in all that it delivered for checking. */
+  public void close() {
+    subscription.cancel();
+    Position position = subscription.position();
+    for (int partition = 0; partition < world.layout().partitions(); partition++) {
+      fleet
+          .answers()
+          .followed(
+              new Query.Finals(partition, from, interest.stage(), interest.keys()),
+              finals.getOrDefault(partition, List.of()),
+              position.next(partition));
+    }
+    finals.clear();
+  }
+
+  @Override
+  public void onFinal(ResultBlock block, int owner) {
+    finals.computeIfAbsent(block.partition(), partition -> new ArrayList<>()).add(block);
+  }
+
+  @Override
+  public void onProvisional(ResultBlock block, int owner) {
+    List<ResultBlock> delivered = finals.getOrDefault(block.partition(), List.of());
+    Promise.GAPLESS_SUBSCRIPTIONS.require(
+        delivered.isEmpty() || delivered.get(delivered.size() - 1).window() < block.window(),
+        "%s came after its final",
+        block);
+  }
+
+  @Override
+  public void onCompleteBefore(long window) {
+    completeAt.putIfAbsent(window, world.now());
+  }
+
+  /** A subscriber that has fallen behind {@code keep} starts again from what is left. */
+  @Override
+  public void onEnd(Answer why) {
+    if (why instanceof Answer.Removed removed) {
+      close();
+      from = Math.max(removed.oldestWindow(), completeBefore());
+      subscribe(via, Position.at(from));
+    }
+  }
+
+  private void subscribe(int node, Position position) {
+    via = node;
+    Layout layout = world.layout();
+    Reads reads = new Reads(layout, layout.cluster().region(via), fleet.asker(via), world.loop());
+    subscription = new Subscription(reads, interest, position, this);
+  }
+}

@@ -1,0 +1,166 @@
+package io.tidemark.simulator.fault;
+
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.SimulatedDisk;
+import io.tidemark.simulator.world.Weather;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+import io.tidemark.simulator.check.Fleet;
+
+/** Strikes the cluster with faults, and undoes each after a while. */
+public final class Nemesis {
+  private static final Logger LOG = LoggerFactory.getLogger(Nemesis.class);
+
+  private final World world;
+  private final Dice dice;
+  private final Power power;
+  private final DiskDamage damage;
+  private final ClockLies lies;
+  private final List<Runnable> cures = new ArrayList<>();
+  private final int[] everyone;
+  private int strikes;
+
+  public Nemesis(Fleet fleet, Dice dice) {
+    this.world = fleet.world();
+    this.dice = dice;
+    power = new Power(world);
+    damage = new DiskDamage(world, fleet.excuses(), power, dice);
+    lies = new ClockLies(world, fleet.excuses(), dice);
+    everyone = IntStream.range(0, fleet.size()).toArray();
+  }
+
+  public void strike(Fault fault, int node, long lasting) {
+    LOG.info("{} strikes node {} for {} ms", fault, node, lasting / Micros.MILLI);
+    strikes++;
+    Runnable undo = inflict(fault, world.machine(node));
+    Runnable cure =
+        () -> {
+          LOG.info("{} of node {} is over", fault, node);
+          undo.run();
+        };
+    cures.add(cure);
+    world
+        .loop()
+        .schedule(
+            lasting,
+            () -> {
+              if (cures.remove(cure)) {
+                cure.run();
+              }
+            });
+  }
+
+  /** Takes the copy of a disk that {@link Fault#OLD_DISK} will put back. */
+  public void backUp(int node) {
+    damage.backUp(node);
+  }
+
+  public void heal() {
+    while (!cures.isEmpty()) {
+      cures.remove(0).run();
+    }
+  }
+
+  public int strikes() {
+    return strikes;
+  }
+
+  /** Returns what undoes it. */
+  private Runnable inflict(Fault fault, Machine machine) {
+    int node = machine.node();
+    int[] region = world.layout().nodesIn(world.layout().cluster().region(node));
+    SimulatedDisk disk = machine.disk();
+    return switch (fault) {
+      case KILL -> power.stop(Machine::kill, node);
+      case CRASH -> power.stop(Machine::crash, node);
+      case CRASH_WHILE_WRITING -> apply(() -> disk.cutPowerAtChange(1 + dice.below(6)), disk::mend);
+      case REGION_CRASH -> power.stop(Machine::crash, region);
+      case CLUSTER_CRASH -> crashCluster(node);
+      case PAUSE -> apply(machine::pause, machine::resume);
+      case BUSY_MACHINE -> vary(machine::setLateness, 300 * Micros.MILLI, Machine.USUAL_LATENESS);
+      case NODE_CUT -> world.network().isolate(node)::cancel;
+      case REGION_CUT -> world.network().isolate(region)::cancel;
+      case SPLIT ->
+          world.network().isolate(Arrays.stream(everyone).filter(n -> dice.oneIn(2)).toArray())
+              ::cancel;
+      case LINK_CUT -> cutLink(node);
+      case ONE_WAY_CUT -> cutOneWay(node);
+      case SLOW_NODE -> vary(delay -> world.network().slow(node, delay), 2 * Micros.SECOND, 0);
+      case STORM -> storm();
+      case SLOW_DISK -> vary(disk::setDelay, 2 * Micros.SECOND, SimulatedDisk.USUAL_DELAY);
+      case FULL_DISK -> apply(() -> disk.fill(dice.roughly(1, 1 << 26)), disk::mend);
+      case FAILED_SYNC -> apply(disk::failNextSync, disk::mend);
+      case WIPED_DISK -> damage.wipe(node);
+      case OLD_DISK -> damage.rollBack(node);
+      case CORRUPT_DISK -> damage.corrupt(node);
+      case NODE_CLOCK -> lies.tell(node);
+      case REGION_CLOCKS -> lies.tell(region);
+      case ALL_CLOCKS -> lies.tell(everyone);
+    };
+  }
+
+  /** Half the time, one disk is lost with it. */
+  private Runnable crashCluster(int node) {
+    Runnable restart = power.stop(Machine::crash, everyone);
+    if (dice.oneIn(2)) {
+      LOG.info("Its disk is wiped too");
+      damage.wipe(node).run();
+    }
+    return restart;
+  }
+
+  private Runnable cutLink(int node) {
+    int peer = dice.pick(world.layout().holders(node));
+    LOG.info("The other end is node {}", peer);
+    return world
+            .network()
+            .drop((from, to, message) -> from == node && to == peer || from == peer && to == node)
+        ::cancel;
+  }
+
+  private Runnable cutOneWay(int node) {
+    boolean deaf = dice.oneIn(2);
+    int peer = dice.oneIn(2) ? -1 : dice.pick(world.layout().holders(node));
+    LOG.info("It can't {} {}", deaf ? "hear" : "reach", peer < 0 ? "anyone" : peer);
+    return world
+            .network()
+            .drop(
+                (from, to, message) ->
+                    (deaf ? to : from) == node && (peer < 0 || (deaf ? from : to) == peer))
+        ::cancel;
+  }
+
+  private Runnable storm() {
+    Weather weather =
+        new Weather(
+            false,
+            dice.roughly(Micros.MILLI, 200 * Micros.MILLI),
+            dice.pick(0, 1, 5, 20, 50) / 100.0,
+            dice.pick(0, 5, 30) / 100.0,
+            dice.pick(0, 1, 10) / 100.0,
+            dice.roughly(100 * Micros.MILLI, 8 * Micros.SECOND));
+    LOG.info("{}", weather);
+    world.network().setWeather(weather);
+    return () -> world.network().setWeather(Weather.CALM);
+  }
+
+  private Runnable vary(LongConsumer setting, long worst, long usual) {
+    long micros = dice.roughly(worst / 100, worst);
+    LOG.info("It is up to {} ms late", micros / Micros.MILLI);
+    setting.accept(micros);
+    return () -> setting.accept(usual);
+  }
+
+  private static Runnable apply(Runnable fault, Runnable undo) {
+    fault.run();
+    return undo;
+  }
+}

@@ -1,0 +1,54 @@
+package io.tidemark.simulator.fault;
+
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Micros;
+import java.util.List;
+
+/** When faults strike, and whom. */
+public final class Schedule {
+  private final World world;
+  private final Nemesis nemesis;
+  private final Dice dice;
+
+  public Schedule(World world, Nemesis nemesis, Dice dice) {
+    this.world = world;
+    this.nemesis = nemesis;
+    this.dice = dice;
+  }
+
+  /**
+   * Faults that overlap freely. Most fall on one lane's holders, and some follow each other within
+   * a round trip, since the deep bugs need several blows in one place.
+   */
+  public void chaos(List<Fault> faults, long duration) {
+    int size = world.machines().size();
+    int[] focus = world.layout().holders(dice.below(size));
+    long meanGap = dice.roughly(300 * Micros.MILLI, 2 * Micros.SECOND);
+    long longest = dice.roughly(2 * Micros.SECOND, 12 * Micros.SECOND);
+    long at = dice.between(0, 2 * Micros.SECOND);
+    while (at < duration) {
+      Fault fault = dice.pick(faults);
+      int node = dice.oneIn(4) ? dice.below(size) : dice.pick(focus);
+      boolean brief = dice.oneIn(4) || fault == Fault.CLUSTER_CRASH;
+      long lasting =
+          brief ? dice.roughly(Micros.MILLI, Micros.SECOND) : dice.roughly(longest / 10, longest);
+      if (fault == Fault.OLD_DISK) {
+        world.loop().schedule(dice.between(0, at), () -> nemesis.backUp(node));
+      }
+      world.loop().schedule(at, () -> nemesis.strike(fault, node, lasting));
+      at += dice.between(0, dice.oneIn(3) ? 200 * Micros.MILLI : 3 * meanGap);
+    }
+  }
+
+  /** One fault at a time in one region, each after the last has been got over. */
+  public void singly(List<Fault> faults, int region, long duration) {
+    long at = dice.between(0, Micros.SECOND);
+    while (at < duration) {
+      Fault fault = dice.pick(faults);
+      int node = dice.pick(world.layout().nodesIn(region));
+      long lasting = dice.between(200 * Micros.MILLI, 6 * Micros.SECOND);
+      world.loop().schedule(at, () -> nemesis.strike(fault, node, lasting));
+      at += lasting + dice.between(3 * Micros.SECOND, 4 * Micros.SECOND);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Runs the production nodes through seeded stories. Start at {@code Trial}. */
+package io.tidemark.simulator;
