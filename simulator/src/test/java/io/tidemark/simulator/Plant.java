@@ -1,0 +1,111 @@
+package io.tidemark.simulator;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+import java.io.ByteArrayOutputStream;
+import java.net.URL;
+import java.net.URLClassLoader;
+import javax.tools.ToolProvider;
+
+/**
+ * A bug, kept as a patch in {@code src/test/resources/plants} and never in the engine. It is
+ * compiled into a folder of its own, and runs with a private copy of all Tidemark's classes.
+ *
+ * <pre>
+ * # What the bug is.
+ * breaks: RIGHT_ANSWERS|NOT_EARLY
+ * file: owner/Shard.java
+ * - a line to find, without its indent
+ * + what takes its place
+ * </pre>
+ */
+record Plant(String name, List<String> lines) {
+  private static final Path PLANTS = Path.of("src/test/resources/plants");
+  private static final Path ENGINE = Path.of("../engine/src/main/java/io/tidemark");
+
+  static List<Plant> all() throws IOException {
+    List<Plant> plants = new ArrayList<>();
+    try (Stream<Path> files = Files.list(PLANTS)) {
+      for (Path file : files.sorted().toList()) {
+        plants.add(new Plant(file.getFileName().toString(), Files.readAllLines(file)));
+      }
+    }
+    return plants;
+  }
+
+  /** The promises that it may be caught breaking. */
+  List<String> breaks() {
+    return List.of(values(lines, "breaks: ").get(0).split("\\|"));
+  }
+
+  /** The classes of the patched system. */
+  URLClassLoader grow(Path folder) throws IOException {
+    String classPath = System.getProperty("java.class.path");
+    List<String> arguments =
+        new ArrayList<>(List.of("-proc:none", "-cp", classPath, "-d", folder.toString()));
+    for (Map.Entry<String, String> source : patchedSources().entrySet()) {
+      Path file = folder.resolve(Path.of(source.getKey()).getFileName());
+      arguments.add(Files.writeString(file, source.getValue()).toString());
+    }
+    ByteArrayOutputStream errors = new ByteArrayOutputStream();
+    if (ToolProvider.getSystemJavaCompiler().run(null, null, errors, arguments.toArray(String[]::new)) != 0) {
+      throw new IllegalStateException("The plant " + name + " no longer compiles:\n" + errors);
+    }
+    List<URL> urls = new ArrayList<>(List.of(folder.toUri().toURL()));
+    for (String entry : classPath.split(java.io.File.pathSeparator)) {
+      urls.add(Path.of(entry).toUri().toURL());
+    }
+    return new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
+  }
+
+  private Map<String, String> patchedSources() throws IOException {
+    Map<String, String> sources = new TreeMap<>();
+    String[] hunks = String.join("\n", lines).split("\nfile: ");
+    for (String hunk : Arrays.copyOfRange(hunks, 1, hunks.length)) {
+      List<String> hunkLines = hunk.lines().toList();
+      String file = hunkLines.get(0);
+      String source = sources.getOrDefault(file, Files.readString(ENGINE.resolve(file)));
+      sources.put(file, patch(source, values(hunkLines, "- "), values(hunkLines, "+ ")));
+    }
+    return sources;
+  }
+
+  /** White space does not matter, so that reformatting the engine uproots no plant. */
+  private String patch(String source, List<String> old, List<String> replacement) {
+    Pattern wanted =
+        Pattern.compile(
+            Arrays.stream(String.join(" ", old).split("\\s+"))
+                .map(Pattern::quote)
+                .collect(Collectors.joining("\\s+")));
+    long matches = wanted.matcher(source).results().count();
+    if (matches != 1) {
+      throw new IllegalStateException(
+          "The plant %s must match one place, but %s matches %d. Bring it up to date."
+              .formatted(name, old, matches));
+    }
+    return wanted.matcher(source).replaceFirst(Matcher.quoteReplacement(String.join("\n", replacement)));
+  }
+
+  private static List<String> values(List<String> lines, String prefix) {
+    return lines.stream()
+        .filter(line -> line.startsWith(prefix))
+        .map(line -> line.substring(prefix.length()).strip())
+        .toList();
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

@@ -1,0 +1,43 @@
+package io.tidemark.simulator;
+
+import io.tidemark.simulator.check.Violation;
+import java.nio.file.Path;
+import java.util.List;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Method;
+import java.net.URLClassLoader;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The simulation is only worth its silence if it speaks up about bugs that are known to be there. */
+class PlantsTest {
+  private static final int MOST_SEEDS = 2_000;
+
+  @ParameterizedTest
+  @MethodSource("io.tidemark.simulator.Plant#all")
+  void theSimulationFinds(Plant plant, @TempDir Path folder) throws Exception {
+    try (URLClassLoader patched = plant.grow(folder)) {
+      Method search =
+          patched.loadClass(PlantsTest.class.getName()).getDeclaredMethod("search", List.class);
+      search.setAccessible(true);
+      String found = (String) search.invoke(null, plant.breaks());
+
+      assertThat(found).as("a broken promise among %s", plant.breaks()).isNotNull();
+      System.out.printf("%s: %.200s%n", plant, found);
+    }
+  }
+
+  /** Runs among the patched classes. */
+  static String search(List<String> promises) {
+    for (int seed = 1; seed <= MOST_SEEDS; seed++) {
+      Throwable violation = Trial.run(seed, 0).violation();
+      if (violation instanceof Violation && promises.contains(violation.getMessage().split(":")[0])) {
+        return "seed " + seed + ", " + violation.getMessage();
+      }
+    }
+    return null;
+  }
+}

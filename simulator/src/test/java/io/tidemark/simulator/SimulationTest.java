@@ -1,0 +1,66 @@
+package io.tidemark.simulator;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import picocli.CommandLine;
+
+class SimulationTest {
+  private final StringWriter errors = new StringWriter();
+
+  @Test
+  void hundredsOfSeedsKeepEveryPromise() throws IOException {
+    JsonNode report = simulate("--seeds", "1..300");
+
+    assertThat(report.get("seeds").asInt()).isEqualTo(300);
+    assertThat(report.get("saved_per_seed").asDouble()).isGreaterThan(100);
+    assertThat(report.get("faults_per_seed").asDouble()).isGreaterThan(3);
+  }
+
+  @Test
+  void oneSeedGivesOneTraceOnAnyThread() throws IOException {
+    JsonNode alone = simulate("--seeds", "1..8", "--threads", "1");
+
+    assertThat(simulate("--seeds", "1..8", "--threads", "4")).isEqualTo(alone);
+    assertThat(simulate("--seeds", "1..7").get("trace")).isNotEqualTo(alone.get("trace"));
+  }
+
+  @Test
+  void aGridOfSeveralColumnsKeepsThemToo() throws IOException {
+    assertThat(simulate("--seeds", "1..2", "--nodes", "30").get("seeds").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void gossipPerNodeDoesNotGrowWithTheCluster() throws IOException {
+    JsonNode small = simulate("--seeds", "1", "--nodes", "12", "--calm");
+    JsonNode large = simulate("--seeds", "1", "--nodes", "48", "--calm");
+
+    assertThat(large.get("gossip_messages_per_node_s").asDouble())
+        .isPositive()
+        .isLessThan(1.1 * small.get("gossip_messages_per_node_s").asDouble());
+    assertThat(large.get("totals_final_ms_max").asDouble()).isLessThan(1_000);
+  }
+
+  @Test
+  void aBadRangeIsExplained() {
+    assertThat(command().execute("--seeds", "9..1")).isEqualTo(2);
+    assertThat(errors.toString()).contains("must count upwards");
+  }
+
+  private JsonNode simulate(String... arguments) throws IOException {
+    StringWriter out = new StringWriter();
+    int exit = command().setOut(new PrintWriter(out)).execute(arguments);
+    assertThat(exit).as(errors::toString).isZero();
+    return new ObjectMapper().readTree(out.toString());
+  }
+
+  private CommandLine command() {
+    return new CommandLine(new Main()).setErr(new PrintWriter(errors));
+  }
+}
