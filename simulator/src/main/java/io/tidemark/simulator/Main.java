@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.simulator.log.SimulatedLog;
+import io.tidemark.simulator.log.SimulatedLogProvider;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -70,6 +71,9 @@ public final class Main implements Callable<Integer> {
   private boolean verbose;
 
   public static void main(String[] args) {
+    // Chosen by name, because the launcher's class path has the server's provider too.
+    System.setProperty("slf4j.provider", SimulatedLogProvider.class.getName());
+    System.setProperty("slf4j.internal.verbosity", "WARN");
     System.exit(new CommandLine(new Main()).execute(args));
   }
 
