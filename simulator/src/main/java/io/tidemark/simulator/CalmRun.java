@@ -7,6 +7,11 @@ import io.tidemark.host.Topic;
 import io.tidemark.query.Interest;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
+import io.tidemark.simulator.check.Fleet;
+import io.tidemark.simulator.client.Merchants;
+import io.tidemark.simulator.client.Subscriber;
+import io.tidemark.simulator.fault.Dice;
+import io.tidemark.simulator.log.SimulatedLog;
 import io.tidemark.simulator.world.Traffic;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Loop;
@@ -19,15 +24,9 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.client.Merchants;
-import io.tidemark.simulator.client.Subscriber;
-import io.tidemark.simulator.fault.Dice;
-import io.tidemark.simulator.log.SimulatedLog;
-
 /**
- * Measures a busy cluster with nothing wrong: real distances, clocks within 100 ms, and a subscriber
- * to each region's share of the keys. Its answers are checked like any other run's.
+ * Measures a busy cluster with nothing wrong: real distances, clocks within 100 ms, and a
+ * subscriber to each region's share of the keys. Its answers are checked like any other run's.
  */
 final class CalmRun {
   private static final long BATCH_PERIOD = 10 * Micros.MILLI;
@@ -52,7 +51,7 @@ final class CalmRun {
   }
 
   private Map<String, Double> play() {
-    fleet.boot();
+    fleet.boot(Scenario.AMPLE);
     new Recovery(fleet).awaitReady();
     long window = Settings.DEFAULTS.window();
     long start = Settings.DEFAULTS.windowOf(world.now()) + 2 * window;
@@ -83,7 +82,8 @@ final class CalmRun {
         .mapToObj(
             share -> {
               KeyFilter keys = new KeyFilter(share, shares, List.of());
-              return new Subscriber(fleet, new Interest(Stage.TOTALS_FINAL, keys, false), from, share);
+              return new Subscriber(
+                  fleet, new Interest(Stage.TOTALS_FINAL, keys, false), from, share);
             })
         .toList();
   }

@@ -1,24 +1,23 @@
 package io.tidemark.simulator;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.LongStream;
-
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.simulator.log.SimulatedLog;
 import io.tidemark.simulator.log.SimulatedLogProvider;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -67,7 +66,9 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--threads", paramLabel = "N", description = "By default, one for each core.")
   private int threads = Runtime.getRuntime().availableProcessors();
 
-  @Option(names = "--verbose", description = "Show the faults and the nodes' logs, in simulated time.")
+  @Option(
+      names = "--verbose",
+      description = "Show the faults and the nodes' logs, in simulated time.")
   private boolean verbose;
 
   public static void main(String[] args) {
@@ -133,12 +134,14 @@ public final class Main implements Callable<Integer> {
   /** Each figure is the mean over the seeds that kept their promises. */
   private static ObjectNode report(List<Outcome> outcomes) {
     long trace = 0;
-    Map<String, List<Double>> figures = new TreeMap<>(Map.of("messages_per_node_s", new ArrayList<>()));
+    Map<String, List<Double>> figures =
+        new TreeMap<>(Map.of("messages_per_node_s", new ArrayList<>()));
     for (Outcome outcome : outcomes) {
       trace = trace * 31 + outcome.trace();
       outcome
           .figures()
-          .forEach((name, value) -> figures.computeIfAbsent(name, n -> new ArrayList<>()).add(value));
+          .forEach(
+              (name, value) -> figures.computeIfAbsent(name, n -> new ArrayList<>()).add(value));
     }
     ObjectNode report = new ObjectMapper().createObjectNode();
     report.put("seeds", outcomes.size());

@@ -9,8 +9,12 @@ import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
 import io.tidemark.simulator.check.Excuses;
+import io.tidemark.simulator.check.Fleet;
 import io.tidemark.simulator.check.Oracle;
 import io.tidemark.simulator.check.Promise;
+import io.tidemark.simulator.client.Inquirer;
+import io.tidemark.simulator.client.Merchants;
+import io.tidemark.simulator.client.Subscriber;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
@@ -22,11 +26,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.client.Inquirer;
-import io.tidemark.simulator.client.Merchants;
-import io.tidemark.simulator.client.Subscriber;
 
 /** What a cluster must manage by itself, once nothing is wrong with it any more. */
 final class Recovery {
@@ -70,7 +69,9 @@ final class Recovery {
                 .toList());
   }
 
-  /** When most clocks have lied, frontiers may be far in the future, and only time can mend that. */
+  /**
+   * When most clocks have lied, frontiers may be far in the future, and only time can mend that.
+   */
   private boolean isAheadOfTime() {
     if (fleet.excuses().liars() != Excuses.Liars.MAJORITY) {
       return false;
@@ -115,8 +116,11 @@ final class Recovery {
           long next =
               answer instanceof Answer.Blocks blocks
                   ? blocks.next()
-                  : answer instanceof Answer.Removed removed ? removed.oldestWindow() : query.from();
-          Query.Finals rest = new Query.Finals(query.partition(), next, query.stage(), query.keys());
+                  : answer instanceof Answer.Removed removed
+                      ? removed.oldestWindow()
+                      : query.from();
+          Query.Finals rest =
+              new Query.Finals(query.partition(), next, query.stage(), query.keys());
           world.loop().schedule(next > query.from() ? 0 : STEP, () -> read(owner, rest, end, done));
         };
     fleet.asker(owner).ask(owner, query, Micros.SECOND, readOn);
@@ -148,7 +152,8 @@ final class Recovery {
     while (!missing.get().isEmpty() && world.now() < deadline) {
       world.runFor(STEP);
     }
-    Promise.RECOVERY.require(missing.get().isEmpty(), "waited 30 s for %s: %s", goal, missing.get());
+    Promise.RECOVERY.require(
+        missing.get().isEmpty(), "waited 30 s for %s: %s", goal, missing.get());
   }
 
   private List<Integer> everyNode() {

@@ -2,12 +2,11 @@ package io.tidemark.simulator;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
+import io.tidemark.simulator.fault.Dice;
+import io.tidemark.simulator.fault.Fault;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.stream.Stream;
-
-import io.tidemark.simulator.fault.Dice;
-import io.tidemark.simulator.fault.Fault;
 
 /**
  * One seed's cluster, load and kinds of fault. Each seed leaves most faults out, because a run with
@@ -23,8 +22,12 @@ record Scenario(
     boolean tolerable,
     long duration,
     long memoryBudget,
+    long segmentBytes,
     int merchants,
     long batchGap) {
+
+  /** More bytes of memory, or of a segment, than any run needs. */
+  static final long AMPLE = 64 << 20;
 
   /** Above this, runs are short and the faults few, so that they stay affordable. */
   private static final int LARGE = 40;
@@ -50,7 +53,8 @@ record Scenario(
           List.of(Fault.KILL, Fault.PAUSE, Fault.WIPED_DISK, Fault.NODE_CLOCK),
           true,
           3 * Micros.SECOND,
-          64 << 20,
+          AMPLE,
+          AMPLE,
           size,
           10 * Micros.MILLI);
     }
@@ -60,7 +64,8 @@ record Scenario(
         tolerable ? dice.pick(List.of(WRONG_CLOCKS, OUTAGES)) : someFaults(dice),
         tolerable,
         dice.between(6, size > 6 ? 12 : 20) * Micros.SECOND,
-        dice.oneIn(4) ? dice.roughly(1 << 10, 1 << 20) : 64 << 20,
+        dice.oneIn(4) ? dice.roughly(1 << 10, 1 << 20) : AMPLE,
+        dice.oneIn(3) ? AMPLE : dice.roughly(1 << 10, 1 << 16),
         (int) dice.roughly(2, 100),
         dice.roughly(25 * Micros.MILLI, 250 * Micros.MILLI));
   }

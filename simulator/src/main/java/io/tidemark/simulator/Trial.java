@@ -5,7 +5,16 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.query.Interest;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
+import io.tidemark.simulator.check.Fleet;
 import io.tidemark.simulator.check.Promise;
+import io.tidemark.simulator.client.Inquirer;
+import io.tidemark.simulator.client.Merchants;
+import io.tidemark.simulator.client.Producer;
+import io.tidemark.simulator.client.Subscriber;
+import io.tidemark.simulator.fault.Dice;
+import io.tidemark.simulator.fault.Nemesis;
+import io.tidemark.simulator.fault.Schedule;
+import io.tidemark.simulator.log.SimulatedLog;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Cancellable;
@@ -17,16 +26,6 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.client.Inquirer;
-import io.tidemark.simulator.client.Merchants;
-import io.tidemark.simulator.client.Producer;
-import io.tidemark.simulator.client.Subscriber;
-import io.tidemark.simulator.fault.Dice;
-import io.tidemark.simulator.fault.Nemesis;
-import io.tidemark.simulator.fault.Schedule;
-import io.tidemark.simulator.log.SimulatedLog;
 
 /** One seed's story: load under faults, then healing, then a reckoning with the logs. */
 final class Trial {
@@ -93,7 +92,7 @@ final class Trial {
       machine.setClock(dice.between(-bound, bound), bound, (int) dice.between(-100, 100));
       machine.setMemoryBudget(scenario.memoryBudget());
     }
-    fleet.boot();
+    fleet.boot(scenario.segmentBytes());
   }
 
   private void addRoamingSubscriber() {
@@ -110,19 +109,24 @@ final class Trial {
     world.runFor(Micros.SECOND);
     Cluster cluster = scenario.cluster();
     int region = cluster.region(anyNode());
-    int[] spared = IntStream.range(0, fleet.size()).filter(n -> cluster.region(n) != region).toArray();
+    int[] spared =
+        IntStream.range(0, fleet.size()).filter(n -> cluster.region(n) != region).toArray();
     long start = settings.windowOf(world.now());
     Interest totals = new Interest(Stage.TOTALS_FINAL, KeyFilter.ALL, false);
     Subscriber witness = new Subscriber(fleet, totals, start, dice.pick(spared));
     subscribers.add(witness);
-    new Schedule(world, nemesis, dice.split()).singly(scenario.faults(), region, scenario.duration());
+    new Schedule(world, nemesis, dice.split())
+        .singly(scenario.faults(), region, scenario.duration());
     world.runFor(scenario.duration());
     for (long end = start + settings.window(); end <= world.now(); end += settings.window()) {
       long lag = witness.lag(end);
       long at = end - World.EPOCH;
       Promise.NOT_EARLY.require(lag >= 0, "the window ending at %d us was final too soon", at);
       Promise.FINALS_GO_ON.require(
-          lag <= settings.grace() + LONGEST_HOLD_UP, "the window ending at %d us took %d us", at, lag);
+          lag <= settings.grace() + LONGEST_HOLD_UP,
+          "the window ending at %d us took %d us",
+          at,
+          lag);
     }
   }
 
@@ -131,7 +135,9 @@ final class Trial {
     fleet.reckon();
     double seconds = (double) (world.now() - World.EPOCH) / Micros.SECOND;
     long messages =
-        IntStream.range(0, fleet.size()).mapToLong(n -> world.network().traffic(n).messages()).sum();
+        IntStream.range(0, fleet.size())
+            .mapToLong(n -> world.network().traffic(n).messages())
+            .sum();
     return Map.of(
         "messages_per_node_s", messages / seconds / fleet.size(),
         "simulated_s_per_seed", seconds,

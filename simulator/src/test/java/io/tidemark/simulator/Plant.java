@@ -1,6 +1,9 @@
 package io.tidemark.simulator;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,10 +15,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-
-import java.io.ByteArrayOutputStream;
-import java.net.URL;
-import java.net.URLClassLoader;
 import javax.tools.ToolProvider;
 
 /**
@@ -59,7 +58,9 @@ record Plant(String name, List<String> lines) {
       arguments.add(Files.writeString(file, source.getValue()).toString());
     }
     ByteArrayOutputStream errors = new ByteArrayOutputStream();
-    if (ToolProvider.getSystemJavaCompiler().run(null, null, errors, arguments.toArray(String[]::new)) != 0) {
+    if (ToolProvider.getSystemJavaCompiler()
+            .run(null, null, errors, arguments.toArray(String[]::new))
+        != 0) {
       throw new IllegalStateException("The plant " + name + " no longer compiles:\n" + errors);
     }
     List<URL> urls = new ArrayList<>(List.of(folder.toUri().toURL()));
@@ -94,7 +95,9 @@ record Plant(String name, List<String> lines) {
           "The plant %s must match one place, but %s matches %d. Bring it up to date."
               .formatted(name, old, matches));
     }
-    return wanted.matcher(source).replaceFirst(Matcher.quoteReplacement(String.join("\n", replacement)));
+    return wanted
+        .matcher(source)
+        .replaceFirst(Matcher.quoteReplacement(String.join("\n", replacement)));
   }
 
   private static List<String> values(List<String> lines, String prefix) {

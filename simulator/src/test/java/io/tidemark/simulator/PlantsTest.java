@@ -1,18 +1,19 @@
 package io.tidemark.simulator;
 
-import io.tidemark.simulator.check.Violation;
-import java.nio.file.Path;
-import java.util.List;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.simulator.check.Violation;
 import java.lang.reflect.Method;
 import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The simulation is only worth its silence if it speaks up about bugs that are known to be there. */
+/**
+ * The simulation is only worth its silence if it speaks up about bugs that are known to be there.
+ */
 class PlantsTest {
   private static final int MOST_SEEDS = 2_000;
 
@@ -34,7 +35,8 @@ class PlantsTest {
   static String search(List<String> promises) {
     for (int seed = 1; seed <= MOST_SEEDS; seed++) {
       Throwable violation = Trial.run(seed, 0).violation();
-      if (violation instanceof Violation && promises.contains(violation.getMessage().split(":")[0])) {
+      if (violation instanceof Violation
+          && promises.contains(violation.getMessage().split(":")[0])) {
         return "seed " + seed + ", " + violation.getMessage();
       }
     }

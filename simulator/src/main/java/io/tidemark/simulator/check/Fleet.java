@@ -3,23 +3,26 @@ package io.tidemark.simulator.check;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipts;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
+import io.tidemark.lane.store.Journal;
+import io.tidemark.node.Node;
 import io.tidemark.node.Service;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Asker;
 import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.Program;
 import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-
-import io.tidemark.node.Node;
-import io.tidemark.simulator.world.Program;
 
 /** The production nodes on a world's machines, each watched from the moment that it starts. */
 public final class Fleet {
@@ -32,6 +35,7 @@ public final class Fleet {
   private final ReceiptBook receipts;
   private final AnswerBook answers;
   private final Node[] nodes;
+  private final List<Counters> counters = new ArrayList<>();
 
   public Fleet(World world) {
     this.world = world;
@@ -42,8 +46,9 @@ public final class Fleet {
     world.onHalt(Fleet::requireCause);
   }
 
-  public void boot() {
-    world.boot(this::open);
+  /** Short segments let a short run roll over to new ones, and remove old ones. */
+  public void boot(long segmentBytes) {
+    world.boot(host -> open(host, segmentBytes));
   }
 
   public World world() {
@@ -107,7 +112,9 @@ public final class Fleet {
               });
       Consumer<Answer> record = answer -> answers.heard(owner, query, answer);
       Host host = world.machine(via).host();
-      call(via, service -> asked[0] = service.asker().ask(owner, query, wait, record.andThen(relay)));
+      call(
+          via,
+          service -> asked[0] = service.asker().ask(owner, query, wait, record.andThen(relay)));
       return () -> {
         withdrawn[0] = true;
         host.loop().execute(() -> asked[0].cancel());
@@ -141,11 +148,16 @@ public final class Fleet {
     Oracle oracle = new Oracle(world.layout().settings(), ledger.events());
     receipts.compareWithLogs(oracle);
     answers.compareWith(oracle);
+    for (Counter alarm : List.of(Counter.DIGEST_MISMATCHES, Counter.MALFORMED_MESSAGES)) {
+      long raised = counters.stream().mapToLong(process -> process.get(alarm)).sum();
+      Promise.NO_ALARMS.require(raised == 0, "the nodes counted %d %s", raised, alarm);
+    }
   }
 
-  private Program.Receiver open(Host host) throws IOException {
+  private Program.Receiver open(Host host, long segmentBytes) throws IOException {
     int self = host.self();
-    nodes[self] = Node.open(host);
+    counters.add(host.counters());
+    nodes[self] = new Node(host, Journal.open(host, segmentBytes));
     ledger.watch(host, nodes[self].lanes());
     if (excuses.isDamaged(self)) {
       whenWhole(self, () -> excuses.setDamaged(self, false));

@@ -26,6 +26,8 @@ public enum Promise {
   FINALS_GO_ON,
   /** A node halts only when its disk fails. */
   NO_HALTS,
+  /** No owner reports that its finals differ, and no message is unreadable. */
+  NO_ALARMS,
   /** Once all is healed, every node serves again and finals catch up. */
   RECOVERY;
 

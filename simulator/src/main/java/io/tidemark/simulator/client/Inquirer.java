@@ -8,14 +8,13 @@ import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
 import io.tidemark.result.Pair;
 import io.tidemark.result.Stage;
+import io.tidemark.simulator.check.Fleet;
+import io.tidemark.simulator.fault.Dice;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.fault.Dice;
 
 /** Puts every kind of query to any owner, through any node, about windows open and closed. */
 public final class Inquirer {

@@ -4,6 +4,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.result.KeyFilter;
+import io.tidemark.simulator.fault.Dice;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
@@ -12,8 +13,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-
-import io.tidemark.simulator.fault.Dice;
 
 /** Invents events: mostly plain, and often on or just beside one of the contract's boundaries. */
 public final class Merchants {

@@ -2,15 +2,14 @@ package io.tidemark.simulator.client;
 
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
+import io.tidemark.simulator.check.Fleet;
+import io.tidemark.simulator.fault.Dice;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.fault.Dice;
 
 /** Sends batches to any node, and sends again to any other, often without waiting to hear. */
 public final class Producer {
@@ -29,7 +28,9 @@ public final class Producer {
     this.dice = dice;
   }
 
-  /** Sends a batch about every {@code meanGap}, and works under a hold about every {@code holdGap}. */
+  /**
+   * Sends a batch about every {@code meanGap}, and works under a hold about every {@code holdGap}.
+   */
   public void start(long meanGap, long holdGap) {
     repeat(meanGap, () -> send(anyNode(), mixedBatch(), 1));
     repeat(holdGap, this::workUnderHold);

@@ -8,6 +8,7 @@ import io.tidemark.query.Query;
 import io.tidemark.query.Reads;
 import io.tidemark.query.Subscription;
 import io.tidemark.result.ResultBlock;
+import io.tidemark.simulator.check.Fleet;
 import io.tidemark.simulator.check.Promise;
 import io.tidemark.simulator.world.World;
 import java.util.ArrayList;
@@ -16,8 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-
-import io.tidemark.simulator.check.Fleet;
 
 /** Follows finals through one node at a time, and takes its position with it when it moves. */
 public final class Subscriber implements Subscription.Listener {

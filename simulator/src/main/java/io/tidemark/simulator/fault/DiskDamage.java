@@ -49,7 +49,8 @@ final class DiskDamage {
             String path = dice.pick(disk.paths());
             long size = disk.size(path);
             if (size > 0) {
-              long position = dice.oneIn(4) ? size - dice.roughly(1, size) : dice.between(0, size - 1);
+              long position =
+                  dice.oneIn(4) ? size - dice.roughly(1, size) : dice.between(0, size - 1);
               LOG.info("Corrupting byte {} of {} in {}", position, size, path);
               disk.corrupt(path, position);
             }

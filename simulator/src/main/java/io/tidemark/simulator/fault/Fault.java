@@ -1,6 +1,5 @@
 package io.tidemark.simulator.fault;
 
-
 /** All that can be done to a cluster. */
 public enum Fault {
   KILL,

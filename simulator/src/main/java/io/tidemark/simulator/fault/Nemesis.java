@@ -1,5 +1,6 @@
 package io.tidemark.simulator.fault;
 
+import io.tidemark.simulator.check.Fleet;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.Weather;
@@ -12,8 +13,6 @@ import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import io.tidemark.simulator.check.Fleet;
 
 /** Strikes the cluster with faults, and undoes each after a while. */
 public final class Nemesis {

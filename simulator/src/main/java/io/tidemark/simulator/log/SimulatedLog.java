@@ -1,7 +1,6 @@
 package io.tidemark.simulator.log;
 
 import io.tidemark.simulator.world.World;
-
 import org.slf4j.Marker;
 import org.slf4j.event.Level;
 import org.slf4j.helpers.LegacyAbstractLogger;

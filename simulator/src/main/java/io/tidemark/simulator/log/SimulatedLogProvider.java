@@ -1,6 +1,5 @@
 package io.tidemark.simulator.log;
 
-
 import org.slf4j.ILoggerFactory;
 import org.slf4j.helpers.NOP_FallbackServiceProvider;
 

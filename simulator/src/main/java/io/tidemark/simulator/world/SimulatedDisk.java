@@ -99,8 +99,8 @@ public final class SimulatedDisk implements Disk {
   }
 
   public long size(String path) {
- return files.get(path).size();
-}
+    return files.get(path).size();
+  }
 
   public long usedBytes() {
     return files.values().stream().mapToLong(SimulatedFile::size).sum();
