@@ -1,0 +1,97 @@
+package io.tidemark.cli.demo;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.query.Interest;
+import io.tidemark.query.Position;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Stage;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+
+import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.cli.use.Text;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.ResultStream;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.server.runtime.SetupException;
+
+/** The demo, from a ready cluster to its audit. */
+final class Demo {
+  private static final Duration LONGEST_CATCH_UP = Duration.ofMinutes(2);
+
+  private final LocalCluster local;
+  private final Keyboard keyboard;
+  private final PrintWriter out;
+  private final Mischief mischief;
+
+  Demo(LocalCluster local, Keyboard keyboard, PrintWriter out) {
+    this.local = local;
+    this.keyboard = keyboard;
+    this.out = out;
+    this.mischief = new Mischief(local);
+  }
+
+  /** Returns whether the audit matches. {@code seconds} is 0 for as long as the user likes. */
+  boolean run(int rate, int seconds) throws IOException, InterruptedException {
+    var takings = new Takings();
+    Load.Ledger ledger;
+    try (var client = TidemarkClient.connect(new ClientConfig(local.addresses()))) {
+      Settings settings = client.layout().settings();
+      long now = System.currentTimeMillis() * Micros.MILLI;
+      Position start = Position.at(settings.windowOf(now - settings.horizon()));
+      introduce(rate, settings.windowOf(now) + 2 * settings.window());
+      client.subscribe(Interest.ALL_FINALS, start, takings);
+      var load = new Load(client, rate);
+      try (ResultStream view = watch(client, start)) {
+        load.start();
+        keyboard.listen(seconds, line -> out.println(">>> " + mischief.obey(line)), out::println);
+      }
+      out.println("\nStopping the load, and waiting for the last finals.");
+      mischief.heal();
+      ledger = load.stop();
+      long last = Math.max(ledger.lastWindow(), System.currentTimeMillis() * Micros.MILLI);
+      if (!takings.awaitFinal(last, LONGEST_CATCH_UP)) {
+        throw new SetupException("The last windows did not become final.");
+      }
+    }
+    local.stop();
+    out.println("Auditing the nodes' disks.\n");
+    return Verdict.announce(ledger, takings, local.dir(), out);
+  }
+
+  /** A screen that nobody reads must not hold up the client's thread, so lines go by the keyboard's. */
+  private ResultStream watch(TidemarkClient client, Position start) {
+    return client.subscribe(
+        new Interest(Stage.FINAL, KeyFilter.only(List.of(Load.BUSIEST)), true),
+        start,
+        new LiveView(keyboard::show, local.cluster(), Mischief.MENU));
+  }
+
+  private void introduce(int rate, long window) {
+    out.printf(
+        """
+
+        %s nodes, whose clocks disagree by up to 200 ms, are taking %s events a second.
+
+        See it live:    %s/
+        Read a result:  curl '%3$s/v1/windows/%s/keys/%s?wait=5s'
+        Send an event:  curl %3$s/v1/events -d '[{"id":"s1","key":"my-shop","kind":"signal"}]'
+        Look around:    ./tidemark status --dir %s
+
+        To break something, type its letter and Enter:
+        %s
+
+        These are the one-second totals and likely pairs of the busiest merchant, %5$s.
+        """,
+        local.cluster().size(),
+        Text.count(rate),
+        local.address(0),
+        window,
+        Load.BUSIEST,
+        local.dir(),
+        Mischief.MENU);
+  }
+}

@@ -1,0 +1,116 @@
+package io.tidemark.cli.demo;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.cli.local.LocalSpec;
+import io.tidemark.server.runtime.SetupException;
+
+@Command(
+    name = "demo",
+    description =
+        "Runs a throwaway cluster under live load, lets you break it, and ends with an audit.",
+    footer = {
+      "%nExamples:",
+      "  tidemark demo",
+      "  tidemark demo --nodes 12 --rate 20000 --wan --seconds 30",
+      "%nExits with 0 if the audit matches to the cent, and 1 if not."
+    })
+public final class DemoCommand implements Callable<Integer> {
+  private static final int MOST_NODES = 48;
+  private static final int HIGHEST_RATE = 200_000;
+  private static final int LAST_WORDS_MINUTES = 3;
+
+  @Spec private CommandSpec command;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "Each is a process. Default: 6.")
+  private int nodes = 6;
+
+  @Option(names = "--rate", paramLabel = "R", description = "Events a second. Default: 2000.")
+  private int rate = 2_000;
+
+  @Option(names = "--seconds", paramLabel = "S", description = "Default: until q or Ctrl-C.")
+  private int seconds;
+
+  @Option(names = "--port", paramLabel = "P", description = "The first of 2N. Default: free ones.")
+  private Integer port;
+
+  @Option(names = "--wan", description = "Delays traffic between regions.")
+  private boolean wan;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (nodes < 1 || nodes > MOST_NODES || rate < 1 || rate > HIGHEST_RATE || seconds < 0) {
+      throw new CommandLine.ParameterException(
+          command.commandLine(),
+          "Give 1 to %s --nodes, a --rate of 1 to %s, and 0 or more --seconds. For more, use bench."
+              .formatted(MOST_NODES, HIGHEST_RATE));
+    }
+    var keyboard = new Keyboard(System.in);
+    var exit = new CompletableFuture<Integer>();
+    // Ctrl-C is the same as q: the process stays for the audit, and exits with its verdict.
+    Thread onInterrupt =
+        new Thread(
+            () -> {
+              keyboard.quit();
+              Runtime.getRuntime()
+                  .halt(exit.completeOnTimeout(1, LAST_WORDS_MINUTES, TimeUnit.MINUTES).join());
+            });
+    Runtime.getRuntime().addShutdownHook(onInterrupt);
+    int status = 1;
+    try {
+      status = runInTemporaryFolder(keyboard) ? 0 : 1;
+      return status;
+    } finally {
+      exit.complete(status);
+    }
+  }
+
+  private boolean runInTemporaryFolder(Keyboard keyboard) throws IOException, InterruptedException {
+    PrintWriter err = command.commandLine().getErr();
+    Path dir = Files.createTempDirectory("tidemark-demo-");
+    var spec = new LocalSpec(dir).nodes(nodes).wan(wan);
+    err.printf("Starting %s nodes in %s.%n", nodes, dir);
+    boolean keep = false;
+    try (LocalCluster local = LocalCluster.start(port == null ? spec : spec.port(port))) {
+      local.release();
+      local.awaitReady(
+          ready -> {
+            if (keyboard.hasQuit()) {
+              throw new SetupException("Stopped before the cluster was ready.");
+            }
+          });
+      keep = true;
+      boolean match = new Demo(local, keyboard, command.commandLine().getOut()).run(rate, seconds);
+      keep = !match;
+      return match;
+    } finally {
+      if (keep) {
+        err.println("The nodes' data and logs are kept in " + dir + ".");
+      } else {
+        delete(dir);
+      }
+    }
+  }
+
+  private static void delete(Path dir) throws IOException {
+    try (Stream<Path> files = Files.walk(dir)) {
+      for (Path path : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+}

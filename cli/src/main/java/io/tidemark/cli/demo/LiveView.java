@@ -1,0 +1,73 @@
+package io.tidemark.cli.demo;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Subscription;
+import io.tidemark.result.Result;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.time.Micros;
+import java.util.function.Consumer;
+
+import io.tidemark.cli.use.Text;
+
+/**
+ * One merchant's results, as they turn from provisional to final. It prints whole lines and never
+ * moves the cursor, so it reads the same in a terminal, a pipe or a log.
+ */
+final class LiveView implements Subscription.Listener {
+  private static final String ROW = "%-13s %-11s %6s %11s %7s %7s  %s";
+  private static final int ROWS_PER_HEADING = 20;
+
+  private final Consumer<String> screen;
+  private final Cluster cluster;
+  private final String reminder;
+  private long lastProvisional = Micros.BEGINNING;
+  private int rows;
+
+  LiveView(Consumer<String> screen, Cluster cluster, String reminder) {
+    this.screen = screen;
+    this.cluster = cluster;
+    this.reminder = reminder;
+  }
+
+  /** Once for each window, about halfway through it. */
+  @Override
+  public void onProvisional(ResultBlock block, int owner) {
+    if (block.window() > lastProvisional && now() > block.window() + cluster.settings().window() / 2) {
+      lastProvisional = block.window();
+      block.toList().forEach(result -> show(result, "provisional", ""));
+    }
+  }
+
+  @Override
+  public void onFinal(ResultBlock block, int owner) {
+    long delay = now() - block.window() - cluster.settings().window();
+    String note = Text.millis(delay) + " after its end";
+    block.toList().forEach(result -> show(result, "FINAL", note));
+  }
+
+  @Override
+  public void onEnd(Answer why) {
+    screen.accept("The results have stopped: " + why);
+  }
+
+  private void show(Result result, String status, String note) {
+    if (rows++ % ROWS_PER_HEADING == 0) {
+      screen.accept(rows == 1 ? "" : "\n" + reminder);
+      screen.accept(ROW.formatted("WINDOW (UTC)", "STATUS", "COUNT", "SUM", "SIGNALS", "PAIRS", ""));
+    }
+    screen.accept(
+        ROW.formatted(
+            Text.timeOfDay(result.window()),
+            status,
+            Text.count(result.totals().count()),
+            Text.money(result.totals().sum()),
+            Text.count(result.totals().signals()),
+            Text.count(result.pairs().likely()),
+            note));
+  }
+
+  private static long now() {
+    return System.currentTimeMillis() * Micros.MILLI;
+  }
+}

@@ -1,0 +1,74 @@
+#!/usr/bin/env python3
+"""Sends events and follows their finals, going on at another node whenever one fails.
+
+Usage: examples/quickstart.py http://127.0.0.1:7400 [MORE NODES...]
+"""
+import http.client
+import itertools
+import json
+import sys
+import time
+import urllib.parse
+import urllib.request
+import uuid
+
+TRY_ANOTHER_NODE = {"clock-untrusted", "overloaded", "disk-full", "unavailable"}
+
+
+def send(nodes, events):
+    """Returns once every event is saved. With `sent`, no resend can make one count twice."""
+    events = [{**event, "sent": time.time_ns() // 1000} for event in events]
+    for node in itertools.islice(itertools.cycle(nodes), 40):
+        request = urllib.request.Request(f"{node}/v1/events", json.dumps(events).encode())
+        try:
+            with urllib.request.urlopen(request, timeout=10) as response:
+                receipts = json.load(response)
+        except (OSError, http.client.HTTPException):
+            receipts = [{"status": "unknown"}] * len(events)
+        for receipt in receipts:
+            if receipt["status"] == "refused" and receipt["code"] not in TRY_ANOTHER_NODE:
+                raise ValueError(f"{receipt['id']} was refused: {receipt['detail']}")
+        events = [event for event, receipt in zip(events, receipts) if receipt["status"] != "saved"]
+        if not events:
+            return
+        time.sleep(0.25)
+    raise TimeoutError(f"No node confirmed {len(events)} of the events.")
+
+
+def finals(nodes, key, since):
+    """Yields each of the key's final results once, from the window that holds `since`."""
+    query = urllib.parse.urlencode({"key": key, "from": since})
+    headers = {}
+    for node in itertools.cycle(nodes):
+        request = urllib.request.Request(f"{node}/v1/results?{query}", headers=headers)
+        try:
+            with urllib.request.urlopen(request, timeout=10) as stream:
+                event = {}
+                for line in stream:
+                    field, _, value = line.decode().rstrip("\n").partition(": ")
+                    event[field] = value
+                    if line == b"\n" and "data" in event:
+                        headers = {"Last-Event-ID": event["id"]}
+                        yield json.loads(event.pop("data"))
+        except (OSError, http.client.HTTPException):
+            time.sleep(0.25)
+
+
+def main(nodes):
+    key = f"shop-{uuid.uuid4()}"
+    since = time.time_ns() // 1000 - 1_000_000
+    amounts = [1200, 3500, -500]
+    send(nodes, [{"id": f"a{n}", "key": key, "kind": "authorization", "amount": amount}
+                 for n, amount in enumerate(amounts)])
+    count = cents = 0
+    for result in finals(nodes, key, since):
+        print(json.dumps(result))
+        count += result["totals"]["count"]
+        cents += result["totals"]["sum"]
+        if count == len(amounts):
+            print(f"{count} authorizations are final, for {cents} cents.")
+            return
+
+
+if __name__ == "__main__":
+    main(sys.argv[1:] or sys.exit(__doc__))
