@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
 import io.tidemark.cli.audit.AuditCommand;
+import io.tidemark.cli.demo.DemoCommand;
 import io.tidemark.cli.operate.DownCommand;
 import io.tidemark.cli.operate.FaultCommand;
 import io.tidemark.cli.operate.SalvageCommand;
@@ -24,6 +25,7 @@ import picocli.CommandLine.ScopeType;
     name = "tidemark",
     description = "Windowed totals and time joins that agree across nodes with imperfect clocks.",
     subcommands = {
+      DemoCommand.class,
       UpCommand.class,
       StartCommand.class,
       DownCommand.class,

@@ -1,6 +1,7 @@
 package io.tidemark.server.http;
 
 import java.util.concurrent.Executor;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executors;
 
 /** The threads that parse and render large bodies, so that no node's loop waits for JSON. */
@@ -9,7 +10,7 @@ final class Workers {
   static final Executor POOL =
       Executors.newFixedThreadPool(
           Math.max(2, Runtime.getRuntime().availableProcessors() / 4),
-          new io.netty.util.concurrent.DefaultThreadFactory("http-json", true));
+          new DefaultThreadFactory("http-json", true));
 
   private static final int SMALL_BYTES = 8 << 10;
 

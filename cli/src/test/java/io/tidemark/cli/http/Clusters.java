@@ -1,0 +1,86 @@
+package io.tidemark.cli.http;
+
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.cli.local.LocalSpec;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/** The real clusters that this package's tests share. Each starts when it is first wanted. */
+final class Clusters implements BeforeAllCallback {
+  /** One more than computes keys, so that one node has to ask others for everything. */
+  static final int NODES = 4;
+
+  private static LocalCluster plain;
+  private static LocalCluster secure;
+
+  @Override
+  public void beforeAll(ExtensionContext context) {
+    context
+        .getRoot()
+        .getStore(ExtensionContext.Namespace.GLOBAL)
+        .getOrComputeIfAbsent(Clusters.class, key -> (AutoCloseable) Clusters::stop);
+  }
+
+  static synchronized LocalCluster plain() {
+    if (plain == null) {
+      plain = LocalCluster.start(spec().nodes(NODES).perProcess(NODES)).awaitReady();
+    }
+    return plain;
+  }
+
+  /** One node, with TLS and tokens, that joins orders with clicks. */
+  static synchronized LocalCluster secure() {
+    if (secure == null) {
+      Map<String, String> kinds = Map.of("authorization_kind", "order", "signal_kind", "click");
+      secure = LocalCluster.start(spec().nodes(1).secure(true).settings(kinds)).awaitReady();
+    }
+    return secure;
+  }
+
+  static Http node(int number) {
+    return new Http(plain().address(number), null);
+  }
+
+  static long now() {
+    return System.currentTimeMillis() * Micros.MILLI;
+  }
+
+  /** The test's own timeout ends a wait that is in vain. */
+  static void await(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      LockSupport.parkNanos(20_000_000);
+      if (Thread.interrupted()) {
+        throw new AssertionError("The condition never held.");
+      }
+    }
+  }
+
+  private static LocalSpec spec() {
+    try {
+      return new LocalSpec(Files.createTempDirectory("tidemark-http-"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static synchronized void stop() throws IOException {
+    for (LocalCluster cluster : Stream.of(plain, secure).filter(Objects::nonNull).toList()) {
+      cluster.stop();
+      try (Stream<Path> files = Files.walk(cluster.dir())) {
+        files.sorted(Comparator.reverseOrder()).forEach(path -> path.toFile().delete());
+      }
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package io.tidemark.cli.http;
+
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cli.Main;
+
+@OnCluster
+class CommandsTest {
+  private record Run(int exit, String out, String err) {}
+
+  private final String window = "--window=" + Story.window();
+
+  @Test
+  void sendTakesCsvAndSuggestsHowToReadIt(@TempDir Path folder) throws IOException {
+    String csv = Files.readString(Path.of("../examples/events.csv")).replace("m4", "csv-");
+    Path file = Files.writeString(folder.resolve("events.csv"), csv);
+
+    Run send = run("send", file.toString());
+
+    assertThat(send.exit()).isZero();
+    assertThat(send.out()).contains("Saved 5 of 5 events.", "tidemark get --dir");
+    assertThat(run("get", "csv-2", "--event", "a2", "--wait", "100s").out()).contains("35.00", "phone-9");
+  }
+
+  @Test
+  void sendNamesBadLinesAndSavesTheRest(@TempDir Path folder) throws IOException {
+    String lines =
+        """
+        {"id": "s1", "key": "lines", "kind": "signal"}
+
+        {"id": "s2", "key":
+        {"id": "s3", "key": "lines", "kind": "signal", "sent": 5}
+        """;
+    String file = Files.writeString(folder.resolve("events"), lines).toString();
+
+    Run send = run("send", file);
+
+    assertThat(send.exit()).isEqualTo(3);
+    assertThat(send.err()).contains("Line 3: malformed", "Line 4: past-horizon");
+    assertThat(run("send", file, "--json").out().lines())
+        .map(line -> Http.parse(line).get("status").asText())
+        .containsExactly("saved", "refused", "refused");
+  }
+
+  @Test
+  void getShowsATableOrJsonAndTellsFinalFromProvisional() {
+    assertThat(run("get", window, "..").out()).containsPattern("\\.\\. +final +2 +47.00 +3 +final +1 +2 +3");
+    assertThat(Http.parse(run("get", window, "a+b c", "--json").out()).get("totals")).isEqualTo(Story.TOTALS);
+    assertThat(run("get", window).out()).contains(Story.KEYS);
+    assertThat(run("get", window, "m42").exit()).isZero();
+    assertThat(run("get", "--window=2200-01-01T00:00:00Z", "--wait=0", "m42").exit()).isEqualTo(3);
+    assertThat(run("get", "m42", "--event=none", "--wait=0").exit()).isEqualTo(3);
+    assertThat(run("get", "--window=noon").exit()).isEqualTo(2);
+  }
+
+  @Test
+  void pairsListsByGrade() {
+    Run pairs = run("pairs", window, "a/b", "--grade", "likely");
+
+    assertThat(pairs.out()).containsSubsequence("s-likely", "s-certain").doesNotContain("s-possible");
+    assertThat(pairs.err()).contains("2 pairs, final.");
+    assertThat(run("pairs", window, "a/b", "--limit=1", "--json").out()).hasLineCount(1);
+  }
+
+  @Test
+  void tailFollowsFromAGivenTime() {
+    Run tail = run("tail", "100%", "--from=" + Story.window(), "--count=2", "--json");
+
+    assertThat(tail.out().lines())
+        .map(line -> Http.parse(line).get("window").asLong() - Story.window())
+        .containsExactly(0L, Micros.SECOND);
+  }
+
+  @Test
+  void statusGoesRoundADeadNodeAndFailsPlainlyWithoutOne() {
+    String dead = "--url=127.0.0.1:1";
+
+    assertThat(runAlone("status", dead + "," + Clusters.plain().address(1)).out())
+        .contains("Final up to", "Waiting for", "frankfurt-0");
+    assertThat(runAlone("status", dead))
+        .matches(run -> run.exit() == 1 && run.err().startsWith("No node could answer."));
+  }
+
+  @Test
+  void aSecureClusterWantsItsAuthorityAndAToken() {
+    var secure = Clusters.secure();
+    String url = "--url=" + secure.address(0);
+    String authority = "--ca=" + secure.file().security().authority();
+
+    assertThat(runAlone("status", url, authority).err()).contains("--token");
+    assertThat(runAlone("status", url, "--token=" + secure.token()).exit()).isEqualTo(1);
+    assertThat(runAlone("status", url, authority, "--token=" + secure.token()).exit()).isZero();
+    assertThat(runAlone("status", "--dir=" + secure.dir()).exit()).isZero();
+  }
+
+  private static Run run(String... arguments) {
+    String dir = "--dir=" + Clusters.plain().dir();
+    return runAlone(Stream.concat(Stream.of(arguments), Stream.of(dir)).toArray(String[]::new));
+  }
+
+  private static Run runAlone(String... arguments) {
+    var out = new StringWriter();
+    var err = new StringWriter();
+    int exit =
+        Main.commandLine().setOut(new PrintWriter(out)).setErr(new PrintWriter(err)).execute(arguments);
+    return new Run(exit, out.toString(), err.toString());
+  }
+}

@@ -1,0 +1,26 @@
+package io.tidemark.cli.http;
+
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+@OnCluster
+class ExamplesTest {
+  @Test
+  void curlSendsAndReads() throws Exception {
+    Tool.find("curl");
+
+    Tool run = Tool.run("", "sh", "examples/quickstart.sh", Clusters.plain().address(2));
+
+    assertThat(run.exit()).as(run.output()).isZero();
+    assertThat(run.output()).contains("\"final\",\"count\":1,\"sum\":1200", "\"signal\":\"s1\"");
+  }
+
+  @Test
+  void pythonGoesRoundADeadNode() throws Exception {
+    Tool run =
+        Tool.run("", "python3", "examples/quickstart.py", "http://127.0.0.1:1", Clusters.plain().address(3));
+
+    assertThat(run.output()).endsWith("3 authorizations are final, for 4200 cents.\n");
+  }
+}

@@ -1,0 +1,67 @@
+package io.tidemark.cli.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.time.Micros;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+@OnCluster
+class OpenApiTest {
+  private final Http node = Clusters.node(0);
+  private final Description description = Description.of(node);
+
+  @Test
+  void everyDescribedCallSucceedsAndAnswersAsDescribed() {
+    for (Description.Operation operation : description.operations()) {
+      String path = fill(operation.path());
+      if (operation.id().equals("streamResults")) {
+        JsonNode result = node.firstEvents(1, path + "?from=0").get(0).data();
+        description.check(operation, 200, node.call("HEAD", path, "").header("Content-Type"), List.of(result));
+      } else {
+        var response = node.call(operation.method(), path + "?sent=" + Story.window(), bodyOf(operation));
+        assertThat(response.status()).as("%s: %s", path, response.body()).isLessThan(300);
+        check(operation, response);
+      }
+    }
+  }
+
+  @Test
+  void problemsAreAsDescribedToo() {
+    for (Description.Operation operation : description.operations()) {
+      if (operation.spec().has("requestBody")) {
+        var response = node.call(operation.method(), fill(operation.path()), "{}");
+        assertThat(response.problem()).as(operation.id()).isEqualTo("400 malformed");
+        check(operation, response);
+      }
+    }
+  }
+
+  private void check(Description.Operation operation, Http.Response response) {
+    String type = response.header("Content-Type").split(";")[0];
+    description.check(
+        operation, response.status(), type, type.endsWith("json") ? response.lines() : List.of());
+  }
+
+  private static String fill(String path) {
+    return path.replace("{window}", String.valueOf(Story.window()))
+        .replace("{key}", "m42")
+        .replace("{id}", "a%2F1")
+        .replace("{name}", Clusters.plain().cluster().name(1))
+        .replace("{fault}", "slow");
+  }
+
+  private static String bodyOf(Description.Operation operation) {
+    var peer = Clusters.plain().file().node(1);
+    return switch (operation.id()) {
+      case "sendEvents" -> "[{\"id\": \"s\", \"key\": \"described\", \"kind\": \"signal\"}, 7]";
+      case "placeHold" -> "{\"from\": " + (Clusters.now() + Micros.SECOND) + "}";
+      case "moveNode" -> "{\"peer\": \"%s\", \"client\": \"%s\"}".formatted(peer.peer(), peer.client());
+      case "breakClock" -> "{\"jump_ms\": 0}";
+      case "cutNodes" -> "{\"nodes\": []}";
+      case "slowNode", "passFaultOn" -> "{\"ms\": 0}";
+      default -> "";
+    };
+  }
+}

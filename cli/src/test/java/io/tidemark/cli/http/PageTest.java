@@ -1,0 +1,125 @@
+package io.tidemark.cli.http;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.openqa.selenium.By;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** The web page in a real browser. Skipped unless Chromium and its driver are on the PATH. */
+@OnCluster
+class PageTest {
+  private static ChromeDriver browser;
+
+  @BeforeAll
+  static void openBrowser() {
+    var options =
+        new ChromeOptions()
+            .setBinary(Tool.find("chromium", "chromium-browser", "google-chrome"))
+            .addArguments(
+                "--headless",
+                "--disable-gpu",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--window-size=1400,1100");
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox");
+    }
+    options.setAcceptInsecureCerts(true);
+    var driver = new ChromeDriverService.Builder().usingDriverExecutable(Tool.find("chromedriver"));
+    browser = new ChromeDriver(driver.build(), options);
+  }
+
+  @AfterAll
+  static void closeBrowser() {
+    if (browser != null) {
+      browser.quit();
+    }
+  }
+
+  @Test
+  void showsProgressClocksAndAMerchantWhoseNameIsMarkup() {
+    String window = String.valueOf(Story.window());
+    String url = Clusters.plain().address(3);
+    browser.get(url);
+    awaitText("#frontier", "UTC");
+    Clusters.await(() -> count(".clock.good") == Clusters.NODES);
+
+    type("key", Story.MARKUP);
+    type("window", window + "\n");
+
+    awaitText("#merchant-result", "2 authorizations for 47.00");
+    assertThat(text("#merchant-result")).contains(Story.MARKUP, "totals final", "pairs final");
+    assertThat(Stream.of("g.authorization", "g.signal", ".pair", ".pair.certain").map(PageTest::count))
+        .containsExactly(2, 3, 3, 1);
+    assertThat(count("main img")).isZero();
+    assertThat((List<?>) browser.executeScript("return performance.getEntriesByType('resource').map(r => r.name)"))
+        .isNotEmpty()
+        .allMatch(name -> name.toString().startsWith(url));
+  }
+
+  @Test
+  void listsABusyMerchantWhoseNameIsMarkupAsText() {
+    String key = "<b><img src=y></b>";
+    Http node = Clusters.node(1);
+    browser.get(node.url);
+    Clusters.await(
+        () -> {
+          ArrayNode events = Http.JSON.createArrayNode();
+          events.addObject().put("id", "s" + System.nanoTime()).put("key", key).put("kind", "signal");
+          node.post("/v1/events", events);
+          return text("#busiest").contains(key);
+        });
+
+    assertThat(count("main img")).isZero();
+  }
+
+  @Test
+  void buttonsBreakAndHealAnotherNodesClock() {
+    browser.get(Clusters.plain().address(0));
+    awaitText("#fault-buttons", "Heal everything");
+
+    browser.findElement(By.xpath("//option[.='london-0']")).click();
+    browser.findElement(By.xpath("//button[.='Jump clock +1 h']")).click();
+    awaitText("#clocks-note", "london-0: +60 min");
+    Clusters.await(() -> count(".clock.bad[data-node='london-0']") == 1);
+
+    browser.findElement(By.xpath("//button[.='Heal everything']")).click();
+    Clusters.await(() -> count(".clock.good") == Clusters.NODES);
+  }
+
+  @Test
+  void asksForATokenWhereOneIsNeeded() {
+    browser.get(Clusters.secure().address(0));
+    awaitText("#trouble", "needs a token");
+
+    type("token", Clusters.secure().token() + "\n");
+
+    awaitText("#frontier", "UTC");
+  }
+
+  private static void type(String id, String keys) {
+    browser.findElement(By.id(id)).clear();
+    browser.findElement(By.id(id)).sendKeys(keys);
+  }
+
+  private static void awaitText(String selector, String part) {
+    Clusters.await(() -> text(selector).contains(part));
+  }
+
+  private static String text(String selector) {
+    return browser.findElement(By.cssSelector(selector)).getText();
+  }
+
+  private static int count(String selector) {
+    return browser.findElements(By.cssSelector(selector)).size();
+  }
+}

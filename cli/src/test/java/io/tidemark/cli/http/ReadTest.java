@@ -1,0 +1,123 @@
+package io.tidemark.cli.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+@OnCluster
+class ReadTest {
+  private final Http node = Clusters.node(3);
+
+  @Test
+  void everyNodeGivesTheSameFinalForAnyPrintableKey() {
+    for (int number = 0; number < Clusters.NODES; number++) {
+      Http asked = Clusters.node(number);
+      for (String key : Story.KEYS) {
+        JsonNode result = asked.get(Story.path(key) + "?wait=100s").json();
+        assertThat(result.get("key").asText()).isEqualTo(key);
+        assertThat(result.get("totals")).isEqualTo(Story.TOTALS);
+        assertThat(counts(result.get("pairs"))).isEqualTo("final 1 2 3");
+      }
+    }
+    assertThat(node.get(Story.path("a+b c").replace("%2B", "+")).json().get("key").asText())
+        .isEqualTo("a+b c");
+  }
+
+  @Test
+  void onlyOwnersAnswerLocally() {
+    List<String> answers = new ArrayList<>();
+    for (int number = 0; number < Clusters.NODES; number++) {
+      var response = Clusters.node(number).get(Story.path("m42") + "?local=true&wait=100s");
+      boolean own =
+          response.json().path("computed_by").asText().equals(Clusters.plain().cluster().name(number));
+      answers.add(own ? "own" : response.problem());
+    }
+    assertThat(answers).containsExactlyInAnyOrder("own", "own", "own", "421 not-an-owner");
+  }
+
+  @Test
+  void aWindowListsEveryKeyThatTouchesIt() {
+    long next = Story.window() + Micros.SECOND;
+
+    List<JsonNode> results = node.get("/v1/windows/" + next + "?wait=100s").lines();
+
+    assertThat(results.stream().filter(result -> result.at("/totals/sum_high").asLong() == 3500))
+        .map(result -> result.get("key").asText())
+        .containsExactlyInAnyOrderElementsOf(Story.KEYS);
+  }
+
+  @Test
+  void anIdleKeyHasZerosAndTheFutureIsProvisional() {
+    long future = Story.window() + 3_600 * Micros.SECOND;
+
+    assertThat(counts(node.get(Story.path("idle") + "?wait=100s").json().get("pairs")))
+        .isEqualTo("final 0 0 0");
+    assertThat(node.get("/v1/windows/" + future + "/keys/m42").json().findValuesAsText("status"))
+        .containsExactly("provisional", "provisional");
+  }
+
+  @Test
+  void pairsComeInPagesAndByGrade() {
+    String path = Story.path("a/b") + "/pairs";
+    List<String> signals = new ArrayList<>();
+    String cursor = "";
+    while (cursor != null) {
+      JsonNode page = node.get(path + "?grade=&limit=1&cursor=" + Http.encode(cursor)).json();
+      signals.addAll(page.findValuesAsText("signal"));
+      cursor = page.get("next").textValue();
+    }
+
+    assertThat(signals).containsExactly("s-likely", "s-certain", "s-possible");
+    assertThat(node.get(path + "?grade=likely").json().findValuesAsText("grade"))
+        .containsExactly("likely", "certain");
+    assertThat(node.get(path + "?authorization=a2").json().get("pairs")).isEmpty();
+  }
+
+  @Test
+  void anEventIsFoundByKeyKindAndId() {
+    String path = "/v1/keys/a%2Fb/events/";
+    String sent = "?sent=" + Story.window();
+
+    JsonNode found = node.get(path + "a%2F1" + sent + "&wait=100s").json();
+
+    assertThat(found.get("earliest").asLong()).isEqualTo(Story.window() + 100_000);
+    assertThat(found.get("window").asLong()).isEqualTo(Story.window());
+    assertThat(counts(found.get("pairs"))).isEqualTo("final 1 2 3");
+    assertThat(node.get(path + "s-likely" + sent + "&kind=signal").json().fieldNames())
+        .toIterable()
+        .containsExactly("id", "key", "kind", "earliest", "latest", "window");
+    assertThat(node.get(path + "s-likely" + sent).problem()).isEqualTo("404 not-found");
+  }
+
+  @Test
+  void aBadParameterIsAProblem() {
+    String result = Story.path("m42");
+    for (String path :
+        List.of(
+            "/v1/windows/" + (Story.window() + 1),
+            "/v1/windows/soon/keys/m42",
+            "/v1/windows/9223372036854000000/keys/m42",
+            Story.path("k".repeat(65)),
+            result + "?wait=5",
+            result + "?local=perhaps",
+            result + "/pairs?grade=sure",
+            result + "/pairs?limit=0",
+            result + "/pairs?cursor=forged",
+            "/v1/keys/m42/events/a2?kind=refund",
+            "/v1/results?from=today")) {
+      assertThat(node.get(path).problem()).as(path).isEqualTo("400 malformed");
+    }
+  }
+
+  private static String counts(JsonNode pairs) {
+    return Stream.of("status", "certain", "likely", "possible")
+        .map(field -> pairs.get(field).asText())
+        .collect(Collectors.joining(" "));
+  }
+}

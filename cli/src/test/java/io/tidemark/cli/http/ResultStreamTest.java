@@ -1,0 +1,84 @@
+package io.tidemark.cli.http;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cli.http.Http.SentEvent;
+
+@OnCluster
+class ResultStreamTest {
+  /** Every key touches two windows. */
+  private static final int FINALS = 2 * Story.KEYS.size();
+
+  private final String path =
+      "/v1/results?from=0"
+          + Story.KEYS.stream().map(key -> "&key=" + Http.encode(key)).collect(Collectors.joining());
+
+  @Test
+  void aSubscriberCanMoveAfterEveryEventAndMissOrRepeatNothing() {
+    long window = Story.window();
+    List<SentEvent> unbroken = Clusters.node(0).firstEvents(FINALS, path);
+    List<Http> nodes = IntStream.range(0, Clusters.NODES).mapToObj(Clusters::node).toList();
+
+    List<String> moving = new ArrayList<>(List.of(unbroken.get(0).id()));
+    while (moving.size() < FINALS) {
+      Http next = nodes.get(moving.size() % nodes.size());
+      String last = moving.get(moving.size() - 1);
+      moving.add(next.firstEvents(1, path, "Last-Event-ID", last).get(0).id());
+    }
+
+    assertThat(unbroken).map(SentEvent::id).doesNotHaveDuplicates().isEqualTo(moving);
+    assertThat(unbroken.subList(0, Story.KEYS.size()))
+        .allMatch(event -> event.data().get("window").asLong() == window)
+        .allMatch(event -> event.data().get("totals").equals(Story.TOTALS));
+  }
+
+  @Test
+  void aProvisionalSubscriberSeesEachStageInTurnAndOnlyTheLastHasAnId() {
+    Http node = Clusters.node(0);
+    long window = Story.holdFreshWindow(node, "stages");
+    ArrayNode events = Http.JSON.createArrayNode();
+    Story.add(events, "stages", "a1", window, 800, 1100).put("amount", 5);
+    Story.add(events, "stages", "s1", window, 900, 910);
+
+    try (Stream<SentEvent> stream = Clusters.node(3).events("/v1/results?key=stages&provisional=true")) {
+      Iterator<String> seen =
+          stream
+              .filter(event -> event.data().get("window").asLong() == window)
+              .map(ResultStreamTest::describe)
+              .distinct()
+              .iterator();
+      Story.save(node, events);
+      assertThat(seen.next()).isEqualTo("[provisional, provisional] 1 pair, no id");
+
+      // The window has ended, but a signal could still pair with a1.
+      node.call("PUT", "/v1/holds/stages", "{\"from\": " + (window + Micros.SECOND) + "}");
+      assertThat(seen.next()).isEqualTo("[final, provisional] 1 pair, no id");
+
+      node.call("DELETE", "/v1/holds/stages", "");
+      assertThat(seen.next()).isEqualTo("[final, final] 1 pair, an id");
+    }
+  }
+
+  @Test
+  void aForeignIdIsAProblem() {
+    assertThat(Clusters.node(0).get(path, "Last-Event-ID", "17").problem()).isEqualTo("400 malformed");
+  }
+
+  private static String describe(SentEvent event) {
+    return "%s %s pair, %s id"
+        .formatted(
+            event.data().findValuesAsText("status"),
+            event.data().at("/pairs/possible"),
+            event.id() == null ? "no" : "an");
+  }
+}

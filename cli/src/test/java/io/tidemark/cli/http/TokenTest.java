@@ -1,0 +1,51 @@
+package io.tidemark.cli.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.server.runtime.Right;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.server.security.Credentials;
+
+@OnCluster
+class TokenTest {
+  private final LocalCluster cluster = Clusters.secure();
+  private final Http node = new Http(cluster.address(0), cluster.sslContext());
+
+  @Test
+  void everyCallNeedsTheRightThatItsDescriptionNames() {
+    for (Description.Operation operation : Description.of(node).operations()) {
+      String path = operation.path().replaceAll("\\{\\w+}", "x") + "?from=x";
+      String needed = operation.spec().path("x-right").asText();
+      assertThat(node.call(operation.method(), path, "", "Authorization", "Bearer guess").status())
+          .as(path)
+          .isEqualTo(needed.isEmpty() ? 200 : 401);
+      for (Right right : needed.isEmpty() ? List.<Right>of() : List.of(Right.SEND, Right.READ)) {
+        int status = node.call(operation.method(), path, "", bearer(right)).status();
+        assertThat(status == 403).as("%s with %s", path, right).isNotEqualTo(needed.equalsIgnoreCase(right.name()));
+      }
+    }
+    assertThat(node.get("/v1/status").header("WWW-Authenticate")).isEqualTo("Bearer");
+  }
+
+  @Test
+  void kindsGoByTheirConfiguredNames() {
+    String events =
+        """
+        [{"id": "o1", "key": "k", "kind": "order", "amount": 5}, {"id": "s1", "key": "k", "kind": "signal"}]
+        """;
+
+    JsonNode receipts = node.post("/v1/events", events, bearer(Right.SEND)).json();
+
+    assertThat(receipts.findValuesAsText("status")).containsExactly("saved", "refused");
+    assertThat(node.get("/v1/keys/k/events/o1?wait=100s", bearer(Right.READ)).json().get("kind").asText())
+        .isEqualTo("order");
+  }
+
+  private String[] bearer(Right right) {
+    return new String[] {"Authorization", "Bearer " + new Credentials(cluster.dir()).token(right)};
+  }
+}
