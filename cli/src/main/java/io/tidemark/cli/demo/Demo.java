@@ -1,22 +1,21 @@
 package io.tidemark.cli.demo;
 
-import io.tidemark.cluster.Settings;
-import io.tidemark.query.Interest;
-import io.tidemark.query.Position;
-import io.tidemark.result.KeyFilter;
-import io.tidemark.result.Stage;
-import io.tidemark.time.Micros;
-import java.io.IOException;
-import java.io.PrintWriter;
-import java.time.Duration;
-import java.util.List;
-
 import io.tidemark.cli.local.LocalCluster;
 import io.tidemark.cli.use.Text;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ResultStream;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.cluster.Settings;
+import io.tidemark.query.Interest;
+import io.tidemark.query.Position;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Stage;
 import io.tidemark.server.runtime.SetupException;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
 
 /** The demo, from a ready cluster to its audit. */
 final class Demo {
@@ -62,7 +61,9 @@ final class Demo {
     return Verdict.announce(ledger, takings, local.dir(), out);
   }
 
-  /** A screen that nobody reads must not hold up the client's thread, so lines go by the keyboard's. */
+  /**
+   * A screen that nobody reads must not hold up the client's thread, so lines go by the keyboard's.
+   */
   private ResultStream watch(TidemarkClient client, Position start) {
     return client.subscribe(
         new Interest(Stage.FINAL, KeyFilter.only(List.of(Load.BUSIEST)), true),

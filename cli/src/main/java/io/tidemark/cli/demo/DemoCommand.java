@@ -1,5 +1,8 @@
 package io.tidemark.cli.demo;
 
+import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.cli.local.LocalSpec;
+import io.tidemark.server.runtime.SetupException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -14,10 +17,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-
-import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.cli.local.LocalSpec;
-import io.tidemark.server.runtime.SetupException;
 
 @Command(
     name = "demo",

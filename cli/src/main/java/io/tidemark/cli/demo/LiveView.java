@@ -1,5 +1,6 @@
 package io.tidemark.cli.demo;
 
+import io.tidemark.cli.use.Text;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Subscription;
@@ -7,8 +8,6 @@ import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;
 import java.util.function.Consumer;
-
-import io.tidemark.cli.use.Text;
 
 /**
  * One merchant's results, as they turn from provisional to final. It prints whole lines and never
@@ -33,7 +32,8 @@ final class LiveView implements Subscription.Listener {
   /** Once for each window, about halfway through it. */
   @Override
   public void onProvisional(ResultBlock block, int owner) {
-    if (block.window() > lastProvisional && now() > block.window() + cluster.settings().window() / 2) {
+    if (block.window() > lastProvisional
+        && now() > block.window() + cluster.settings().window() / 2) {
       lastProvisional = block.window();
       block.toList().forEach(result -> show(result, "provisional", ""));
     }
@@ -54,7 +54,8 @@ final class LiveView implements Subscription.Listener {
   private void show(Result result, String status, String note) {
     if (rows++ % ROWS_PER_HEADING == 0) {
       screen.accept(rows == 1 ? "" : "\n" + reminder);
-      screen.accept(ROW.formatted("WINDOW (UTC)", "STATUS", "COUNT", "SUM", "SIGNALS", "PAIRS", ""));
+      screen.accept(
+          ROW.formatted("WINDOW (UTC)", "STATUS", "COUNT", "SUM", "SIGNALS", "PAIRS", ""));
     }
     screen.accept(
         ROW.formatted(

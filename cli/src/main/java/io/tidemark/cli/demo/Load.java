@@ -1,5 +1,6 @@
 package io.tidemark.cli.demo;
 
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Kind;
@@ -12,8 +13,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-
-import io.tidemark.client.TidemarkClient;
 
 /** Made-up card traffic, sent to every node in turn, and a ledger of its receipts. */
 final class Load {
@@ -100,11 +99,13 @@ final class Load {
 
   private Ledger with(long cents, Receipt receipt, Ledger old) {
     if (receipt instanceof Receipt.Saved saved) {
-      long window = Math.max(old.lastWindow, saved.stamp().window(client.layout().settings().window()));
+      long window =
+          Math.max(old.lastWindow, saved.stamp().window(client.layout().settings().window()));
       return new Ledger(old.saved + 1, old.cents + cents, old.doubtful, old.doubtfulCents, window);
     }
     return receipt instanceof Receipt.Unknown
-        ? new Ledger(old.saved, old.cents, old.doubtful + 1, old.doubtfulCents + cents, old.lastWindow)
+        ? new Ledger(
+            old.saved, old.cents, old.doubtful + 1, old.doubtfulCents + cents, old.lastWindow)
         : old;
   }
 }

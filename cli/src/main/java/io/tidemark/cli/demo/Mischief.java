@@ -1,16 +1,16 @@
 package io.tidemark.cli.demo;
 
+import io.tidemark.cli.local.LocalCluster;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
+import io.tidemark.server.runtime.SetupException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.server.runtime.SetupException;
-
 /** The faults that the demo's user can type. */
 final class Mischief {
-  static final String MENU = "k kill a node   j jump a clock   c cut off a region   h heal   q quit";
+  static final String MENU =
+      "k kill a node   j jump a clock   c cut off a region   h heal   q quit";
 
   private static final long HOUR_MS = 3_600_000;
 

@@ -2,15 +2,14 @@ package io.tidemark.cli.demo;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.IOException;
-import java.io.PrintWriter;
-import java.nio.file.Path;
-import java.util.List;
-
 import io.tidemark.cli.audit.Audit;
 import io.tidemark.cli.audit.DataFolders;
 import io.tidemark.cli.audit.Report;
 import io.tidemark.cli.use.Text;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
 
 /** Holds three independent accounts side by side: receipts, finals and a replay of the logs. */
 final class Verdict {
@@ -25,7 +24,8 @@ final class Verdict {
     Report report = new Audit(DataFolders.find(List.of(dir))).results(replayed).run();
     long count = 0;
     long cents = 0;
-    try (var results = new ObjectMapper().readerFor(JsonNode.class).<JsonNode>readValues(replayed.toFile())) {
+    try (var results =
+        new ObjectMapper().readerFor(JsonNode.class).<JsonNode>readValues(replayed.toFile())) {
       while (results.hasNextValue()) {
         JsonNode totals = results.nextValue().get("totals");
         count += totals.get("count").asLong();
@@ -41,7 +41,7 @@ final class Verdict {
     out.printf(
         "  %s finals stored by the nodes were compared with the replay: %s differ.%n",
         Text.count(report.finalsCompared()), Text.count(report.differences()));
-    report.findings().forEach(finding -> out.println("  " + finding));
+    report.findings().forEach(finding -> out.println("  " + finding.detail()));
     boolean match =
         report.ok()
             && count == finals.count()

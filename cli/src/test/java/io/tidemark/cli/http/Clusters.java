@@ -1,5 +1,7 @@
 package io.tidemark.cli.http;
 
+import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.cli.local.LocalSpec;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,12 +10,9 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-
-import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.cli.local.LocalSpec;
-import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 

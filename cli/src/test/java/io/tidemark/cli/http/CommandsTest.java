@@ -1,5 +1,8 @@
 package io.tidemark.cli.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cli.Main;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -9,10 +12,6 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.tidemark.cli.Main;
 
 @OnCluster
 class CommandsTest {
@@ -29,7 +28,8 @@ class CommandsTest {
 
     assertThat(send.exit()).isZero();
     assertThat(send.out()).contains("Saved 5 of 5 events.", "tidemark get --dir");
-    assertThat(run("get", "csv-2", "--event", "a2", "--wait", "100s").out()).contains("35.00", "phone-9");
+    assertThat(run("get", "csv-2", "--event", "a2", "--wait", "100s").out())
+        .contains("35.00", "phone-9");
   }
 
   @Test
@@ -54,8 +54,10 @@ class CommandsTest {
 
   @Test
   void getShowsATableOrJsonAndTellsFinalFromProvisional() {
-    assertThat(run("get", window, "..").out()).containsPattern("\\.\\. +final +2 +47.00 +3 +final +1 +2 +3");
-    assertThat(Http.parse(run("get", window, "a+b c", "--json").out()).get("totals")).isEqualTo(Story.TOTALS);
+    assertThat(run("get", window, "..").out())
+        .containsPattern("\\.\\. +final +2 +47.00 +3 +final +1 +2 +3");
+    assertThat(Http.parse(run("get", window, "a+b c", "--json").out()).get("totals"))
+        .isEqualTo(Story.TOTALS);
     assertThat(run("get", window).out()).contains(Story.KEYS);
     assertThat(run("get", window, "m42").exit()).isZero();
     assertThat(run("get", "--window=2200-01-01T00:00:00Z", "--wait=0", "m42").exit()).isEqualTo(3);
@@ -67,7 +69,9 @@ class CommandsTest {
   void pairsListsByGrade() {
     Run pairs = run("pairs", window, "a/b", "--grade", "likely");
 
-    assertThat(pairs.out()).containsSubsequence("s-likely", "s-certain").doesNotContain("s-possible");
+    assertThat(pairs.out())
+        .containsSubsequence("s-likely", "s-certain")
+        .doesNotContain("s-possible");
     assertThat(pairs.err()).contains("2 pairs, final.");
     assertThat(run("pairs", window, "a/b", "--limit=1", "--json").out()).hasLineCount(1);
   }
@@ -112,7 +116,10 @@ class CommandsTest {
     var out = new StringWriter();
     var err = new StringWriter();
     int exit =
-        Main.commandLine().setOut(new PrintWriter(out)).setErr(new PrintWriter(err)).execute(arguments);
+        Main.commandLine()
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(err))
+            .execute(arguments);
     return new Run(exit, out.toString(), err.toString());
   }
 }

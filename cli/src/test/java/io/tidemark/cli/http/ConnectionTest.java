@@ -1,19 +1,18 @@
 package io.tidemark.cli.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.time.Micros;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.net.Socket;
-import java.util.regex.MatchResult;
 
 @OnCluster
 class ConnectionTest {
@@ -43,7 +42,8 @@ class ConnectionTest {
   void aClientThatAsksFirstIsToldToGoOn() throws IOException {
     try (Socket socket = node.connect()) {
       BufferedReader in = new BufferedReader(new InputStreamReader(socket.getInputStream()));
-      write(socket, "POST /v1/events HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n");
+      write(
+          socket, "POST /v1/events HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n");
       assertThat(in.readLine()).isEqualTo("HTTP/1.1 100 Continue");
 
       write(socket, "[]" + LAST);
@@ -59,7 +59,9 @@ class ConnectionTest {
     assertThat(node.raw(post + "Content-Length: " + spaces.length() + "\r\n\r\n" + spaces))
         .startsWith("HTTP/1.1 413")
         .contains("too-large");
-    assertThat(node.raw(post + "Transfer-Encoding: chunked\r\n\r\n2100000\r\n" + spaces + "\r\n0\r\n\r\n"))
+    assertThat(
+            node.raw(
+                post + "Transfer-Encoding: chunked\r\n\r\n2100000\r\n" + spaces + "\r\n0\r\n\r\n"))
         .startsWith("HTTP/1.1 413");
     assertThat(node.post("/v1/events", " ".repeat(31 << 20) + "[]").status()).isEqualTo(200);
   }

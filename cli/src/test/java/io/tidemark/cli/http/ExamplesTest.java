@@ -1,8 +1,8 @@
 package io.tidemark.cli.http;
 
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 @OnCluster
 class ExamplesTest {
@@ -19,7 +19,12 @@ class ExamplesTest {
   @Test
   void pythonGoesRoundADeadNode() throws Exception {
     Tool run =
-        Tool.run("", "python3", "examples/quickstart.py", "http://127.0.0.1:1", Clusters.plain().address(3));
+        Tool.run(
+            "",
+            "python3",
+            "examples/quickstart.py",
+            "http://127.0.0.1:1",
+            Clusters.plain().address(3));
 
     assertThat(run.output()).endsWith("3 authorizations are final, for 4200 cents.\n");
   }

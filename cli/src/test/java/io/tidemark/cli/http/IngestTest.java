@@ -1,15 +1,14 @@
 package io.tidemark.cli.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 @OnCluster
 class IngestTest {
@@ -45,7 +44,8 @@ class IngestTest {
     long before = malformedSoFar();
 
     var response =
-        node.post("/v1/events", "[null,[" + SIGNAL + "],7," + String.join(",", bad) + "," + SIGNAL + "]");
+        node.post(
+            "/v1/events", "[null,[" + SIGNAL + "],7," + String.join(",", bad) + "," + SIGNAL + "]");
 
     assertThat(response.status()).isEqualTo(207);
     List<JsonNode> receipts = response.json().valueStream().toList();
@@ -53,7 +53,8 @@ class IngestTest {
     List<JsonNode> refused = receipts.subList(0, bad.size() + 3);
     assertThat(refused).allMatch(receipt -> receipt.path("code").asText().equals("malformed"));
     assertThat(refused.subList(0, 3)).allMatch(receipt -> receipt.get("id").isNull());
-    assertThat(refused.subList(3, refused.size())).allMatch(r -> r.get("id").asText().equals("bad"));
+    assertThat(refused.subList(3, refused.size()))
+        .allMatch(r -> r.get("id").asText().equals("bad"));
     assertThat(receipts.get(receipts.size() - 1).get("status").asText()).isEqualTo("saved");
     assertThat(malformedSoFar() - before).isEqualTo(refused.size());
   }
@@ -78,7 +79,8 @@ class IngestTest {
 
   @Test
   void aBodyThatIsNoArrayFailsAsAWhole() {
-    for (String body : List.of("", "{}", SIGNAL, "[" + SIGNAL, "[" + SIGNAL + ",]", "[] x", "[][]")) {
+    for (String body :
+        List.of("", "{}", SIGNAL, "[" + SIGNAL, "[" + SIGNAL + ",]", "[] x", "[][]")) {
       assertThat(node.post("/v1/events", body).problem()).as(body).isEqualTo("400 malformed");
     }
     assertThat(node.post("/v1/events", "[]").status()).isEqualTo(200);
@@ -106,7 +108,8 @@ class IngestTest {
 
   @Test
   void aHoldBehindTheFrontierIsRefused() {
-    assertThat(node.call("PUT", "/v1/holds/late", "{\"from\": " + Story.window() + "}").status()).isEqualTo(409);
+    assertThat(node.call("PUT", "/v1/holds/late", "{\"from\": " + Story.window() + "}").status())
+        .isEqualTo(409);
     assertThat(node.call("PUT", "/v1/holds/late", "{\"from\": \"now\"}").problem())
         .isEqualTo("400 malformed");
     assertThat(node.call("DELETE", "/v1/holds/late", "").status()).isEqualTo(204);

@@ -1,14 +1,13 @@
 package io.tidemark.cli.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.util.regex.MatchResult;
 
 @OnCluster
 class MetricsTest {
@@ -25,7 +24,12 @@ class MetricsTest {
     String alerts = Files.readString(Path.of("../docs/alerts.yml"));
 
     assertThat(metrics())
-        .contains(Pattern.compile("tidemark_\\w+").matcher(alerts).results().map(MatchResult::group).toList());
+        .contains(
+            Pattern.compile("tidemark_\\w+")
+                .matcher(alerts)
+                .results()
+                .map(MatchResult::group)
+                .toList());
   }
 
   @Test
@@ -33,7 +37,8 @@ class MetricsTest {
     Story.window();
 
     Clusters.await(() -> valueOf("tidemark_time_to_final_seconds_count") > 0);
-    assertThat(valueOf("tidemark_events_saved_total")).isGreaterThanOrEqualTo(5 * Story.KEYS.size());
+    assertThat(valueOf("tidemark_events_saved_total"))
+        .isGreaterThanOrEqualTo(5 * Story.KEYS.size());
     assertThat(valueOf("tidemark_peer_connections")).isPositive();
   }
 

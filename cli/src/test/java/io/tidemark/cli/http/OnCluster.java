@@ -1,9 +1,8 @@
 package io.tidemark.cli.http;
 
-import org.junit.jupiter.api.Timeout;
-
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Marks tests that use {@link Clusters}. The timeout only ends one that would hang. */

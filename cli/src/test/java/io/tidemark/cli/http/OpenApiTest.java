@@ -1,11 +1,11 @@
 package io.tidemark.cli.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.time.Micros;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 @OnCluster
 class OpenApiTest {
@@ -18,9 +18,11 @@ class OpenApiTest {
       String path = fill(operation.path());
       if (operation.id().equals("streamResults")) {
         JsonNode result = node.firstEvents(1, path + "?from=0").get(0).data();
-        description.check(operation, 200, node.call("HEAD", path, "").header("Content-Type"), List.of(result));
+        description.check(
+            operation, 200, node.call("HEAD", path, "").header("Content-Type"), List.of(result));
       } else {
-        var response = node.call(operation.method(), path + "?sent=" + Story.window(), bodyOf(operation));
+        var response =
+            node.call(operation.method(), path + "?sent=" + Story.window(), bodyOf(operation));
         assertThat(response.status()).as("%s: %s", path, response.body()).isLessThan(300);
         check(operation, response);
       }
@@ -57,7 +59,8 @@ class OpenApiTest {
     return switch (operation.id()) {
       case "sendEvents" -> "[{\"id\": \"s\", \"key\": \"described\", \"kind\": \"signal\"}, 7]";
       case "placeHold" -> "{\"from\": " + (Clusters.now() + Micros.SECOND) + "}";
-      case "moveNode" -> "{\"peer\": \"%s\", \"client\": \"%s\"}".formatted(peer.peer(), peer.client());
+      case "moveNode" ->
+          "{\"peer\": \"%s\", \"client\": \"%s\"}".formatted(peer.peer(), peer.client());
       case "breakClock" -> "{\"jump_ms\": 0}";
       case "cutNodes" -> "{\"nodes\": []}";
       case "slowNode", "passFaultOn" -> "{\"ms\": 0}";

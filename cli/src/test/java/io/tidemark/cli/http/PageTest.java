@@ -1,14 +1,13 @@
 package io.tidemark.cli.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.openqa.selenium.By;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -58,10 +57,14 @@ class PageTest {
 
     awaitText("#merchant-result", "2 authorizations for 47.00");
     assertThat(text("#merchant-result")).contains(Story.MARKUP, "totals final", "pairs final");
-    assertThat(Stream.of("g.authorization", "g.signal", ".pair", ".pair.certain").map(PageTest::count))
+    assertThat(
+            Stream.of("g.authorization", "g.signal", ".pair", ".pair.certain").map(PageTest::count))
         .containsExactly(2, 3, 3, 1);
     assertThat(count("main img")).isZero();
-    assertThat((List<?>) browser.executeScript("return performance.getEntriesByType('resource').map(r => r.name)"))
+    assertThat(
+            (List<?>)
+                browser.executeScript(
+                    "return performance.getEntriesByType('resource').map(r => r.name)"))
         .isNotEmpty()
         .allMatch(name -> name.toString().startsWith(url));
   }
@@ -74,7 +77,11 @@ class PageTest {
     Clusters.await(
         () -> {
           ArrayNode events = Http.JSON.createArrayNode();
-          events.addObject().put("id", "s" + System.nanoTime()).put("key", key).put("kind", "signal");
+          events
+              .addObject()
+              .put("id", "s" + System.nanoTime())
+              .put("key", key)
+              .put("kind", "signal");
           node.post("/v1/events", events);
           return text("#busiest").contains(key);
         });

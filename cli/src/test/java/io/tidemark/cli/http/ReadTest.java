@@ -1,5 +1,7 @@
 package io.tidemark.cli.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -7,8 +9,6 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 @OnCluster
 class ReadTest {
@@ -35,7 +35,11 @@ class ReadTest {
     for (int number = 0; number < Clusters.NODES; number++) {
       var response = Clusters.node(number).get(Story.path("m42") + "?local=true&wait=100s");
       boolean own =
-          response.json().path("computed_by").asText().equals(Clusters.plain().cluster().name(number));
+          response
+              .json()
+              .path("computed_by")
+              .asText()
+              .equals(Clusters.plain().cluster().name(number));
       answers.add(own ? "own" : response.problem());
     }
     assertThat(answers).containsExactlyInAnyOrder("own", "own", "own", "421 not-an-owner");

@@ -1,6 +1,9 @@
 package io.tidemark.cli.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.tidemark.cli.http.Http.SentEvent;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -10,10 +13,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.tidemark.cli.http.Http.SentEvent;
-
 @OnCluster
 class ResultStreamTest {
   /** Every key touches two windows. */
@@ -21,7 +20,9 @@ class ResultStreamTest {
 
   private final String path =
       "/v1/results?from=0"
-          + Story.KEYS.stream().map(key -> "&key=" + Http.encode(key)).collect(Collectors.joining());
+          + Story.KEYS.stream()
+              .map(key -> "&key=" + Http.encode(key))
+              .collect(Collectors.joining());
 
   @Test
   void aSubscriberCanMoveAfterEveryEventAndMissOrRepeatNothing() {
@@ -50,7 +51,8 @@ class ResultStreamTest {
     Story.add(events, "stages", "a1", window, 800, 1100).put("amount", 5);
     Story.add(events, "stages", "s1", window, 900, 910);
 
-    try (Stream<SentEvent> stream = Clusters.node(3).events("/v1/results?key=stages&provisional=true")) {
+    try (Stream<SentEvent> stream =
+        Clusters.node(3).events("/v1/results?key=stages&provisional=true")) {
       Iterator<String> seen =
           stream
               .filter(event -> event.data().get("window").asLong() == window)
@@ -71,7 +73,8 @@ class ResultStreamTest {
 
   @Test
   void aForeignIdIsAProblem() {
-    assertThat(Clusters.node(0).get(path, "Last-Event-ID", "17").problem()).isEqualTo("400 malformed");
+    assertThat(Clusters.node(0).get(path, "Last-Event-ID", "17").problem())
+        .isEqualTo("400 malformed");
   }
 
   private static String describe(SentEvent event) {

@@ -1,12 +1,12 @@
 package io.tidemark.cli.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.time.Micros;
 import java.util.List;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * Events with their own stamps, so that their results are known beforehand. They are saved once,
@@ -15,7 +15,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 final class Story {
   static final String MARKUP = "<img src=x onerror=\"document.title='owned'\">";
   static final List<String> KEYS =
-      List.of("m42", "a/b", "a+b c", "100%", "%2F", ".", "..", " edge ", "?&=#;\\", "pairs", MARKUP);
+      List.of(
+          "m42", "a/b", "a+b c", "100%", "%2F", ".", "..", " edge ", "?&=#;\\", "pairs", MARKUP);
 
   /** What each key's final is, in the story's window. */
   static final JsonNode TOTALS =
@@ -59,7 +60,8 @@ final class Story {
         });
   }
 
-  static ObjectNode add(ArrayNode events, String key, String id, long window, int fromMs, int toMs) {
+  static ObjectNode add(
+      ArrayNode events, String key, String id, long window, int fromMs, int toMs) {
     return events
         .addObject()
         .put("id", id)

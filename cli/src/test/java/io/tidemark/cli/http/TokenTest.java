@@ -1,14 +1,13 @@
 package io.tidemark.cli.http;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.tidemark.server.runtime.Right;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.server.runtime.Right;
 import io.tidemark.server.security.Credentials;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 @OnCluster
 class TokenTest {
@@ -25,7 +24,9 @@ class TokenTest {
           .isEqualTo(needed.isEmpty() ? 200 : 401);
       for (Right right : needed.isEmpty() ? List.<Right>of() : List.of(Right.SEND, Right.READ)) {
         int status = node.call(operation.method(), path, "", bearer(right)).status();
-        assertThat(status == 403).as("%s with %s", path, right).isNotEqualTo(needed.equalsIgnoreCase(right.name()));
+        assertThat(status == 403)
+            .as("%s with %s", path, right)
+            .isNotEqualTo(needed.equalsIgnoreCase(right.name()));
       }
     }
     assertThat(node.get("/v1/status").header("WWW-Authenticate")).isEqualTo("Bearer");
@@ -41,7 +42,11 @@ class TokenTest {
     JsonNode receipts = node.post("/v1/events", events, bearer(Right.SEND)).json();
 
     assertThat(receipts.findValuesAsText("status")).containsExactly("saved", "refused");
-    assertThat(node.get("/v1/keys/k/events/o1?wait=100s", bearer(Right.READ)).json().get("kind").asText())
+    assertThat(
+            node.get("/v1/keys/k/events/o1?wait=100s", bearer(Right.READ))
+                .json()
+                .get("kind")
+                .asText())
         .isEqualTo("order");
   }
 

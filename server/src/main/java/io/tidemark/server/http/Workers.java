@@ -1,7 +1,7 @@
 package io.tidemark.server.http;
 
-import java.util.concurrent.Executor;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
 /** The threads that parse and render large bodies, so that no node's loop waits for JSON. */
