@@ -5,6 +5,8 @@ import io.tidemark.cli.demo.DemoCommand;
 import io.tidemark.cli.operate.DownCommand;
 import io.tidemark.cli.operate.FaultCommand;
 import io.tidemark.cli.operate.SalvageCommand;
+import io.tidemark.cli.operate.InitCommand;
+import io.tidemark.cli.operate.NodeCommand;
 import io.tidemark.cli.operate.StartCommand;
 import io.tidemark.cli.operate.UpCommand;
 import io.tidemark.cli.use.GetCommand;
@@ -37,6 +39,8 @@ import picocli.CommandLine.ScopeType;
       GetCommand.class,
       PairsCommand.class,
       StatusCommand.class,
+      InitCommand.class,
+      NodeCommand.class,
     },
     footer = {
       "  bench     Runs a workload on a new cluster, and checks every answer.",

@@ -1,5 +1,6 @@
 package io.tidemark.cli.local;
 
+import io.tidemark.server.launch.NodeProcess;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.SetupException;
 import java.io.File;
@@ -52,7 +53,7 @@ final class Processes {
         List.of(
             "-cp",
             classPath(),
-            "io.tidemark.server.launch.NodeProcess",
+            NodeProcess.class.getName(),
             dir.resolve(ClusterFile.NAME).toString()));
     command.addAll(names);
     Path log = log(names.get(0));

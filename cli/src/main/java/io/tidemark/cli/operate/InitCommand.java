@@ -1,0 +1,114 @@
+package io.tidemark.cli.operate;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Member;
+import io.tidemark.cluster.Regions;
+import io.tidemark.cluster.Settings;
+import io.tidemark.server.runtime.Address;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.NodeEntry;
+import io.tidemark.server.runtime.Security;
+import io.tidemark.server.runtime.SetupException;
+import io.tidemark.server.security.Authority;
+import io.tidemark.server.security.Credentials;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "init",
+    description = "Makes a real cluster's file, certificates and tokens.",
+    footer = {"%nExamples:", "  tidemark init --dir prod --hosts 10.0.0.7,10.1.0.7,10.2.0.7", "  tidemark init --dir prod --hosts a.example@london,b.example@tokyo,c.example@virginia", "  tidemark init --dir prod --renew london-0"})
+public final class InitCommand implements Callable<Integer> {
+  @Option(names = "--dir", required = true, paramLabel = "D", description = "Where they go.")
+  private Path dir;
+
+  @Option(names = "--hosts", split = ",", paramLabel = "HOST[@REGION]", description = "One for each node. Without a region, they take the six in turn. Default: three on loopback.")
+  private List<String> hosts = List.of("127.0.0.1", "127.0.0.1", "127.0.0.1");
+
+  @Option(names = "--port", paramLabel = "P", description = "For clients; peers use the next. Default: 7400.")
+  private int port = 7400;
+
+  @Option(names = "--data", paramLabel = "FOLDER", description = "Each node keeps its data in FOLDER/NAME. Default: D/data.")
+  private Path data = Path.of("data");
+
+  @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Overrides a setting.")
+  private Map<String, String> settings = new LinkedHashMap<>();
+
+  @Option(names = "--clock-bound", paramLabel = "DURATION", description = "How wrong the clocks may be, such as 50ms. Default: ask chrony.")
+  private String clockBound = "0";
+
+  @Option(names = "--insecure", description = "Makes no certificates or tokens.")
+  private boolean insecure;
+
+  @Option(names = "--renew", paramLabel = "NODE", description = "Only makes a new key and certificate for this node, at its address in D's cluster file.")
+  private String renew;
+
+  @Override
+  public Integer call() throws IOException {
+    Path path = dir.resolve(ClusterFile.NAME);
+    if (renew != null) {
+      renew(ClusterFile.read(path));
+    } else if (Files.exists(path)) {
+      throw new SetupException(path + " exists already. Edit it, or choose another --dir.");
+    } else {
+      create(path);
+    }
+    return 0;
+  }
+
+  private void create(Path path) throws IOException {
+    List<Member> members = new ArrayList<>();
+    List<NodeEntry> nodes = new ArrayList<>();
+    for (String host : hosts) {
+      Member member = member(host, members);
+      members.add(member);
+      nodes.add(entry(host.replaceFirst("@.*", ""), member.name(), nodes));
+    }
+    var cluster = new Cluster(members, Regions.STANDARD, Settings.of(settings));
+    long bound = Micros.parse(clockBound);
+    Files.createDirectories(dir);
+    Security security = insecure ? null : new Credentials(dir).create(cluster, nodes);
+    new ClusterFile(UUID.randomUUID().toString(), cluster, nodes, false, false, bound, security).write(path);
+    System.err.println("Wrote " + path + ".");
+    if (!insecure) {
+      System.err.println("Each machine needs that file, tls/ca.pem, and its own tls/NAME.pem and tls/NAME.key.");
+      System.err.println("Each client needs tls/ca.pem and one of tokens/. Keep tls/ca.key offline.");
+    }
+    System.err.printf("Next: ./tidemark node --config %s --name %s%s%n", path, cluster.name(0), insecure ? " --insecure" : "");
+  }
+
+  private static Member member(String host, List<Member> earlier) {
+    List<String> regions = Regions.STANDARD.names();
+    int region = host.contains("@") ? regions.indexOf(host.replaceFirst(".*@", "")) : earlier.size() % regions.size();
+    if (region < 0) {
+      throw new SetupException("The region of " + host + " is not one of " + regions + ". For others, edit the cluster file afterwards.");
+    }
+    long place = earlier.stream().filter(member -> member.region() == region).count();
+    return new Member(regions.get(region) + "-" + place, region);
+  }
+
+  /** Nodes that share a host take the next two ports each. */
+  private NodeEntry entry(String host, String name, List<NodeEntry> earlier) {
+    String bare = Address.parse(host + ":" + port).host();
+    int first = port + 2 * (int) earlier.stream().filter(node -> node.client().host().equals(bare)).count();
+    return new NodeEntry(new Address(bare, first + 1), new Address(bare, first), null, data.resolve(name), null);
+  }
+
+  private void renew(ClusterFile file) throws IOException {
+    if (file.security() == null) {
+      throw new SetupException("This cluster has no certificates to renew.");
+    }
+    Authority.load(file.security()).issue(renew, file.node(file.numberOf(renew)).client().host());
+    System.err.printf("Wrote %s and %s.%n", file.security().certificate(renew), file.security().key(renew));
+  }
+}

@@ -1,0 +1,27 @@
+package io.tidemark.cli.operate;
+
+import io.tidemark.server.launch.NodeProcess;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    description = "Runs one node, as on a real machine.",
+    footer = {"%nExample:", "  tidemark node --config /etc/tidemark/cluster.toml --name london-0"})
+public final class NodeCommand implements Runnable {
+  @Option(names = "--config", required = true, paramLabel = "FILE", description = "The cluster file.")
+  private Path config;
+
+  @Option(names = "--name", required = true, paramLabel = "NAME", description = "Which of its nodes this is.")
+  private String name;
+
+  @Option(names = "--insecure", description = "Listens beyond loopback even without credentials.")
+  private boolean insecure;
+
+  @Override
+  public void run() {
+    NodeProcess.run(config, List.of(name), insecure);
+  }
+}

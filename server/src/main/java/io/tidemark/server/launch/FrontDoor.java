@@ -1,0 +1,93 @@
+package io.tidemark.server.launch;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.server.runtime.Threads;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.List;
+
+import io.tidemark.server.binary.BinaryApi;
+import io.tidemark.server.http.HttpApi;
+
+/**
+ * Tells a client's protocol by its first byte, then steps aside. The binary protocol stays on the
+ * node's loop. HTTP moves to another thread, where parsing and printing JSON delay no frontier.
+ */
+final class FrontDoor extends ChannelInboundHandlerAdapter {
+  private static final int SILENT_SECONDS = 120;
+
+  private final NodeContext node;
+  private final Threads threads;
+  private final List<ByteBuf> early = new ArrayList<>();
+  private Cancellable deadline = Cancellable.NOTHING;
+
+  FrontDoor(NodeContext node, Threads threads) {
+    this.node = node;
+    this.threads = threads;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    deadline = node.host().loop().schedule(SILENT_SECONDS * Micros.SECOND, context::close);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object read) {
+    ByteBuf bytes = (ByteBuf) read;
+    if (!bytes.isReadable()) {
+      bytes.release();
+      return;
+    }
+    early.add(bytes);
+    if (early.size() > 1) {
+      return;
+    }
+    deadline.cancel();
+    if (bytes.getUnsignedByte(bytes.readerIndex()) == BinaryApi.MAGIC >>> 24) {
+      BinaryApi.install(context.pipeline(), node);
+      stepAside(context);
+    } else {
+      moveToHttp(context);
+    }
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    deadline.cancel();
+    early.forEach(ByteBuf::release);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    context.close();
+  }
+
+  private void moveToHttp(ChannelHandlerContext context) {
+    Channel channel = context.channel();
+    channel.config().setAutoRead(false);
+    // Netty tells the pipeline in a task of its own; the move must come after it.
+    channel.deregister().addListener(left -> node.host().loop().execute(() ->
+        threads.nextHttpLoop().register(channel).addListener(arrived -> {
+          if (arrived.isSuccess()) {
+            channel.config().setAutoRead(true);
+            HttpApi.install(context.pipeline(), node);
+            stepAside(context);
+          }
+        })));
+  }
+
+  private void stepAside(ChannelHandlerContext context) {
+    List<ByteBuf> waiting = List.copyOf(early);
+    early.clear();
+    waiting.forEach(context::fireChannelRead);
+    context.fireChannelReadComplete();
+    if (!context.isRemoved()) {
+      context.pipeline().remove(this);
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package io.tidemark.server.launch;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.Threads;
+
+/**
+ * What the nodes of one process share.
+ *
+ * @param nodes how many they are
+ * @param insecure whether they may listen beyond loopback without credentials
+ */
+record Neighbourhood(ClusterFile file, Layout layout, Threads threads, int nodes, boolean insecure) {}

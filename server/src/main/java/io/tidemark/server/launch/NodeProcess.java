@@ -1,0 +1,116 @@
+package io.tidemark.server.launch;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.CutFile;
+import io.tidemark.server.runtime.SetupException;
+import io.tidemark.server.runtime.Threads;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A process that runs one node, or several of a local cluster. It has no orderly shutdown: any end
+ * is a crash, so the only way to stop is the one that is tested all the time.
+ */
+public final class NodeProcess {
+  private static final Logger LOG = LoggerFactory.getLogger("Node");
+
+  /** The exit code after a failure while running. A restart may help. */
+  private static final int FAILED = 70;
+
+  /** The exit code of a refusal to start. A restart won't help. */
+  private static final int REFUSED = 78;
+
+  private final Path config;
+  private final List<RunningNode> nodes = new ArrayList<>();
+  private List<String> cutOff = List.of();
+
+  private NodeProcess(Path config) {
+    this.config = config.toAbsolutePath();
+  }
+
+  /** Takes the cluster file, then the nodes' names. */
+  public static void main(String[] args) {
+    run(Path.of(args[0]), List.of(args).subList(1, args.length), false);
+  }
+
+  /** Never returns. {@code insecure} lets nodes listen beyond loopback without credentials. */
+  public static void run(Path config, List<String> names, boolean insecure) {
+    String label = names.size() == 1 ? names.get(0) : names.get(0) + " and others";
+    Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> halt(label, "It could not go on.", cause));
+    var process = new NodeProcess(config);
+    process.start(names, insecure);
+    process.await();
+  }
+
+  private void start(List<String> names, boolean insecure) {
+    ClusterFile file = ClusterFile.read(config);
+    var shared = new Neighbourhood(file, new Layout(file.cluster()), new Threads(names.size()), names.size(), insecure);
+    for (String name : names) {
+      nodes.add(new RunningNode(shared, file.numberOf(name), (reason, cause) -> halt(name, reason, cause)));
+    }
+    if (file.simulated()) {
+      followCut(file.cluster());
+      shared.threads().chores().scheduleWithFixedDelay(() -> followCut(file.cluster()), 500, 500, TimeUnit.MILLISECONDS);
+    }
+    for (int i = 0; i < names.size(); i++) {
+      String name = names.get(i);
+      nodes.get(i).start().whenComplete((started, failure) -> {
+        if (failure != null) {
+          halt(name, "It could not start.", failure instanceof CompletionException ? failure.getCause() : failure);
+        }
+      });
+    }
+  }
+
+  /** A tethered process ends with the one that started it, which holds its standard input. */
+  private void await() {
+    if (!Boolean.getBoolean("tidemark.tethered")) {
+      new CompletableFuture<Void>().join();
+    }
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      LOG.warn("Can't read standard input: {}", e.toString());
+    }
+    LOG.info("Stopping, because the process that started this one has ended.");
+    Runtime.getRuntime().halt(0);
+  }
+
+  private void followCut(Cluster cluster) {
+    try {
+      List<String> names = new CutFile(config.getParent()).read();
+      if (!names.equals(cutOff)) {
+        cutOff = names;
+        Set<Integer> victims = names.stream().map(cluster::numberOf).filter(node -> node >= 0).collect(Collectors.toSet());
+        nodes.forEach(node -> node.faults().cut(victims));
+      }
+    } catch (IOException e) {
+      LOG.warn("Can't read which nodes are cut off: {}", e.toString());
+    }
+  }
+
+  private static void halt(String name, String reason, Throwable cause) {
+    boolean refused = cause instanceof SetupException;
+    try {
+      if (refused) {
+        LOG.error("{}: {}", name, cause.getMessage());
+      } else {
+        LOG.error("{}: Stopping. {}", name, reason, cause);
+      }
+    } finally {
+      Runtime.getRuntime().halt(refused ? REFUSED : FAILED);
+    }
+  }
+}

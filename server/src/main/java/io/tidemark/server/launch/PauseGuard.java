@@ -1,0 +1,54 @@
+package io.tidemark.server.launch;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.tidemark.time.Micros;
+import java.util.function.LongSupplier;
+
+/**
+ * Closes, unread, the client connections that were open or waiting during a pause longer than the
+ * horizon. An event without {@code sent} that lay in one might otherwise count twice.
+ */
+final class PauseGuard {
+  /** Connections accepted this soon after a pause were made during it. */
+  private static final long BACKLOG = 250 * Micros.MILLI;
+
+  private final LongSupplier monotonic;
+  private final long horizon;
+  private volatile long lastBeat;
+  private volatile long staleBefore = Long.MIN_VALUE;
+
+  PauseGuard(LongSupplier monotonic, long horizon) {
+    this.monotonic = monotonic;
+    this.horizon = horizon;
+    lastBeat = monotonic.getAsLong();
+  }
+
+  /** Call it several times in each horizon. */
+  void beat() {
+    long now = monotonic.getAsLong();
+    if (now - lastBeat > horizon) {
+      staleBefore = now + BACKLOG;
+    }
+    lastBeat = now;
+  }
+
+  /** For the head of a new connection's pipeline. */
+  ChannelHandler watch() {
+    long accepted = monotonic.getAsLong();
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object bytes) {
+        // A read may come before the first beat after the pause.
+        if (monotonic.getAsLong() - lastBeat > horizon || accepted < staleBefore) {
+          ((ByteBuf) bytes).release();
+          context.close();
+        } else {
+          context.fireChannelRead(bytes);
+        }
+      }
+    };
+  }
+}

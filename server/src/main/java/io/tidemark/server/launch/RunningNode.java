@@ -1,0 +1,190 @@
+package io.tidemark.server.launch;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.tidemark.clock.SimulatedClock;
+import io.tidemark.host.ClockSource;
+import io.tidemark.host.Counters;
+import io.tidemark.host.Host;
+import io.tidemark.lane.store.UnusableFolderException;
+import io.tidemark.node.Service;
+import io.tidemark.node.Node;
+import io.tidemark.server.runtime.Address;
+import io.tidemark.server.runtime.ChronyClock;
+import io.tidemark.server.runtime.ClockSpec;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.FaultControls;
+import io.tidemark.server.runtime.FolderDisk;
+import io.tidemark.server.runtime.Halt;
+import io.tidemark.server.runtime.NettyLoop;
+import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.server.runtime.NodeEntry;
+import io.tidemark.server.runtime.Right;
+import io.tidemark.server.runtime.SetupException;
+import io.tidemark.server.runtime.Sockets;
+import io.tidemark.server.runtime.SystemTime;
+import io.tidemark.server.runtime.Threads;
+import io.tidemark.server.security.Tls;
+import io.tidemark.server.security.Tokens;
+import io.tidemark.server.transport.AddressBook;
+import io.tidemark.server.transport.PeerNetwork;
+import io.tidemark.server.transport.PeerSetup;
+import io.tidemark.time.Micros;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+import java.util.concurrent.locks.LockSupport;
+
+/** One node: the engine, with a disk, a clock, peers and clients joined to it. */
+final class RunningNode implements NodeContext {
+  private static final Logger LOG = LoggerFactory.getLogger("Node");
+
+  /** A process that was just killed holds its lock and ports for a moment. */
+  private static final Duration LOCK_PATIENCE = Duration.ofSeconds(3);
+
+  private final Neighbourhood shared;
+  private final ClusterFile file;
+  private final int self;
+  private final String name;
+  private final InetSocketAddress peerPort;
+  private final InetSocketAddress clientPort;
+  private final PeerSetup setup;
+  private final PeerNetwork network;
+  private final Tokens tokens;
+  private final FaultControls faults;
+  private final Host host;
+
+  /** Kept only because the lock would go with it. */
+  private final Closeable folderLock;
+
+  private volatile Service service;
+
+  RunningNode(Neighbourhood shared, int self, Halt halt) {
+    this.shared = shared;
+    this.self = self;
+    file = shared.file();
+    name = file.cluster().name(self);
+    NodeEntry entry = file.node(self);
+    peerPort = bindAddress(entry.peer());
+    clientPort = bindAddress(entry.client());
+    Tls tls = Tls.of(file.security(), name);
+    var disk = new FolderDisk(entry.data());
+    folderLock = lock(disk, entry.data());
+    Threads threads = shared.threads();
+    EventLoop thread = threads.nextNodeLoop();
+    var addresses = new AddressBook(file, self, threads.blocking());
+    setup = new PeerSetup(file, self, thread, new NettyLoop(thread, halt), threads.blocking(), tls, addresses, new Counters(), halt);
+    network = new PeerNetwork(setup);
+    tokens = new Tokens(file.security());
+    ClockSource clock = clock(entry.simulatedClock());
+    faults = clock instanceof SimulatedClock simulated ? new SimulatedFaults(name, simulated, network.impairments()) : null;
+    host = new ServerHost(shared, setup, network, disk, clock);
+  }
+
+  /** Completes when the node listens for clients. It is ready some time later. */
+  CompletableFuture<?> start() {
+    return network.start(peerPort)
+        .thenComposeAsync(cleared -> open(), host.loop()::execute)
+        .thenRun(() -> LOG.info("{}: Serving clients at {} and peers at {}. Its data is in {}.", name, clientAddress(self), file.node(self).peer(), file.node(self).data()));
+  }
+
+  @Override
+  public Host host() {
+    return host;
+  }
+
+  @Override
+  public Service service() {
+    return service;
+  }
+
+  @Override
+  public String clientAddress(int node) {
+    return setup.addresses().client(node).url(file.security() != null);
+  }
+
+  @Override
+  public Set<Right> rights(String token) {
+    return tokens.rights(token);
+  }
+
+  @Override
+  public FaultControls faults() {
+    return faults;
+  }
+
+  @Override
+  public int peerConnections() {
+    return network.connections();
+  }
+
+  @Override
+  public void moved(int node, String peerAddress, String clientAddress) {
+    network.moved(node, Address.parse(peerAddress), Address.parse(clientAddress));
+  }
+
+  private CompletableFuture<Channel> open() {
+    try {
+      Node node = Node.open(host);
+      network.deliverTo(node::receive);
+      service = node;
+    } catch (IOException | UnusableFolderException e) {
+      String reason = e instanceof IOException ? e.toString() : e.getMessage();
+      throw new SetupException("Refusing to start from " + file.node(self).data() + ". " + reason, e);
+    }
+    long horizon = file.cluster().settings().horizon();
+    var guard = new PauseGuard(host.loop()::now, horizon);
+    host.loop().every(Math.min(horizon / 8, 250 * Micros.MILLI), guard::beat);
+    return Sockets.listen(setup.thread(), clientPort, channel -> {
+      channel.pipeline().addLast(guard.watch());
+      setup.tls().acceptClient(channel);
+      channel.pipeline().addLast(new FrontDoor(this, shared.threads()));
+    });
+  }
+
+  private ClockSource clock(ClockSpec simulated) {
+    if (simulated != null) {
+      return new SimulatedClock(SystemTime::micros, simulated.offset(), simulated.bound(), simulated.driftPpm(), simulated.maxOffset());
+    }
+    if (file.clockBound() > 0) {
+      return SystemTime.within(file.clockBound());
+    }
+    var chrony = new ChronyClock();
+    shared.threads().chores().scheduleWithFixedDelay(chrony::poll, 0, 1, TimeUnit.SECONDS);
+    return chrony;
+  }
+
+  private InetSocketAddress bindAddress(Address advertised) {
+    String listen = file.node(self).listen();
+    InetSocketAddress address = (listen == null ? advertised : new Address(listen, advertised.port())).resolve();
+    if (address.isUnresolved()) {
+      throw new SetupException("Can't find the host " + address.getHostString() + ". Check its name in the cluster file.");
+    }
+    if (!address.getAddress().isLoopbackAddress() && file.security() == null && !shared.insecure()) {
+      throw new SetupException("Refusing to listen on " + address.getHostString() + " without credentials: anybody could send, read and join. Make some with `tidemark init`, or pass --insecure.");
+    }
+    return address;
+  }
+
+  private static Closeable lock(FolderDisk disk, Path folder) {
+    try {
+      for (long deadline = System.nanoTime() + LOCK_PATIENCE.toNanos(); System.nanoTime() < deadline; LockSupport.parkNanos(20_000_000)) {
+        Closeable lock = disk.lock();
+        if (lock != null) {
+          return lock;
+        }
+      }
+      throw new SetupException("Another process uses " + folder + ". Is this node running already?");
+    } catch (IOException e) {
+      throw new SetupException("Can't use " + folder + " for data: " + e, e);
+    }
+  }
+}

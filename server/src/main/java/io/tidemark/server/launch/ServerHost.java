@@ -1,0 +1,108 @@
+package io.tidemark.server.launch;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.host.ClockSource;
+import io.tidemark.host.Counters;
+import io.tidemark.host.Disk;
+import io.tidemark.host.Host;
+import io.tidemark.host.Network;
+import io.tidemark.host.Worker;
+import io.tidemark.server.runtime.Halt;
+import io.tidemark.server.runtime.NettyLoop;
+import io.tidemark.server.runtime.PoolWorker;
+import io.tidemark.server.transport.PeerSetup;
+import io.tidemark.time.Loop;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+
+/** The real world, as one node's engine sees it. */
+final class ServerHost implements Host {
+  private final Neighbourhood shared;
+  private final int self;
+  private final Loop loop;
+  private final Loop[] ownerLoops;
+  private final Network network;
+  private final Disk disk;
+  private final ClockSource clock;
+  private final Counters counters;
+  private final Halt halt;
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+
+  ServerHost(Neighbourhood shared, PeerSetup setup, Network network, Disk disk, ClockSource clock) {
+    this.shared = shared;
+    this.network = network;
+    this.disk = disk;
+    this.clock = clock;
+    self = setup.self();
+    loop = setup.loop();
+    counters = setup.counters();
+    halt = setup.halt();
+    ownerLoops = new Loop[Math.max(1, shared.layout().ownedBy(self).size())];
+    Arrays.setAll(ownerLoops, index -> new NettyLoop(shared.threads().nextOwnerLoop(), halt));
+  }
+
+  @Override
+  public Layout layout() {
+    return shared.layout();
+  }
+
+  @Override
+  public int self() {
+    return self;
+  }
+
+  @Override
+  public Loop loop() {
+    return loop;
+  }
+
+  @Override
+  public Loop ownerLoop(int index) {
+    return ownerLoops[index];
+  }
+
+  @Override
+  public Network network() {
+    return network;
+  }
+
+  @Override
+  public Disk disk() {
+    return disk;
+  }
+
+  @Override
+  public Worker worker(String name, Loop replyOn) {
+    return new PoolWorker(name, shared.threads().blocking(), replyOn, halt);
+  }
+
+  @Override
+  public ClockSource clock() {
+    return clock;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public Counters counters() {
+    return counters;
+  }
+
+  /** By default, the owners of a process share half of its heap. */
+  @Override
+  public long memoryBudget() {
+    long chosen = layout().settings().memoryBytes();
+    return chosen > 0 ? chosen : Runtime.getRuntime().maxMemory() / 2 / shared.nodes();
+  }
+
+  @Override
+  public void halt(String reason, Throwable cause) {
+    halt.halt(reason, cause);
+  }
+}

@@ -1,0 +1,91 @@
+package io.tidemark.server.runtime;
+
+import io.tidemark.host.ClockSource;
+import io.tidemark.time.Stamp;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+
+/** The system clock, with the error bound that chronyd gave at the last {@link #poll}. */
+public final class ChronyClock implements ClockSource {
+  private static final Logger LOG = LoggerFactory.getLogger(ChronyClock.class);
+
+  /** How fast the error may grow between polls: more than any working crystal drifts. */
+  private static final long DRIFT_PPM = 200;
+
+  /** The columns of {@code chronyc -c tracking}. */
+  private static final int OFFSET = 4, ROOT_DELAY = 10, ROOT_DISPERSION = 11, LEAP_STATUS = 13;
+
+  private record Sample(long systemTime, long monotonic, long bound) {}
+
+  private final List<String> command;
+  private volatile Sample sample;
+  private String trouble;
+
+  /** {@code options} go to chronyc, to name a daemon other than the usual one. */
+  public ChronyClock(String... options) {
+    command = Stream.of(List.of("chronyc", "-c"), List.of(options), List.of("tracking")).flatMap(List::stream).toList();
+  }
+
+  @Override
+  public Stamp read() {
+    Sample last = sample;
+    if (last == null) {
+      return null;
+    }
+    long now = SystemTime.micros();
+    long elapsed = System.nanoTime() / 1_000 - last.monotonic;
+    // If somebody has set the system clock since the poll, it may be wrong by that much more.
+    long stepped = Math.abs(now - last.systemTime - elapsed);
+    long bound = last.bound + stepped + elapsed * DRIFT_PPM / 1_000_000 + 1;
+    return new Stamp(now - bound, now + bound);
+  }
+
+  /** Blocks. If chronyd has no bound to give, the last one goes on growing. */
+  public synchronized void poll() {
+    long systemTime = SystemTime.micros();
+    long monotonic = System.nanoTime() / 1_000;
+    try {
+      sample = new Sample(systemTime, monotonic, bound(ask()));
+      trouble = null;
+    } catch (IOException e) {
+      if (!e.getMessage().equals(trouble)) {
+        trouble = e.getMessage();
+        LOG.warn("chrony gives no error bound: {}. Fix it, or set clock_bound in the cluster file.", trouble);
+      }
+    }
+  }
+
+  /** As chrony's manual has it: the offset, plus the root dispersion, plus half the root delay. */
+  static long bound(String tracking) throws IOException {
+    String[] columns = tracking.split(",");
+    if (columns.length <= LEAP_STATUS) {
+      throw new IOException("chronyc said '" + tracking + "'");
+    }
+    if (columns[LEAP_STATUS].equals("Not synchronised")) {
+      throw new IOException("chronyd is not synchronised");
+    }
+    try {
+      return micros(columns[OFFSET]) + micros(columns[ROOT_DISPERSION]) + (micros(columns[ROOT_DELAY]) + 1) / 2;
+    } catch (NumberFormatException e) {
+      throw new IOException("chronyc said '" + tracking + "'", e);
+    }
+  }
+
+  private static long micros(String seconds) {
+    return new BigDecimal(seconds).abs().movePointRight(6).setScale(0, RoundingMode.UP).longValue();
+  }
+
+  private String ask() throws IOException {
+    try (InputStream output = new ProcessBuilder(command).redirectErrorStream(true).start().getInputStream()) {
+      return new String(output.readNBytes(4_096), StandardCharsets.US_ASCII).strip();
+    }
+  }
+}

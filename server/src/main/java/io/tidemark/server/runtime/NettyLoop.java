@@ -1,0 +1,43 @@
+package io.tidemark.server.runtime;
+
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import java.util.concurrent.TimeUnit;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.util.concurrent.Future;
+
+/** A {@link Loop} on one of Netty's threads, which would only log an exception and go on. */
+public final class NettyLoop implements Loop {
+  private final EventExecutor thread;
+  private final Halt halt;
+
+  public NettyLoop(EventExecutor thread, Halt halt) {
+    this.thread = thread;
+    this.halt = halt;
+  }
+
+  @Override
+  public long now() {
+    return System.nanoTime() / 1_000;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    thread.execute(() -> run(task));
+  }
+
+  @Override
+  public Cancellable schedule(long delayMicros, Runnable task) {
+    Future<?> timer = thread.schedule(() -> run(task), delayMicros, TimeUnit.MICROSECONDS);
+    return () -> timer.cancel(false);
+  }
+
+  private void run(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable bug) {
+      halt.halt("A task failed, so the node's state can't be believed.", bug);
+    }
+  }
+}

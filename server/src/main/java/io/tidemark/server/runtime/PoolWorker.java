@@ -1,0 +1,56 @@
+package io.tidemark.server.runtime;
+
+import io.tidemark.host.Worker;
+import io.tidemark.time.Loop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** A {@link Worker} that borrows a thread only while it has jobs. */
+public final class PoolWorker implements Worker {
+  private final Queue<Runnable> jobs = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger unfinished = new AtomicInteger();
+  private final String name;
+  private final Executor pool;
+  private final Loop replyOn;
+  private final Halt halt;
+
+  public PoolWorker(String name, Executor pool, Loop replyOn, Halt halt) {
+    this.name = name;
+    this.pool = pool;
+    this.replyOn = replyOn;
+    this.halt = halt;
+  }
+
+  @Override
+  public <T> void submit(Job<T> job, Consumer<T> done) {
+    jobs.add(() -> run(job, done));
+    if (unfinished.getAndIncrement() == 0) {
+      pool.execute(this::drain);
+    }
+  }
+
+  private void drain() {
+    try {
+      do {
+        jobs.remove().run();
+      } while (unfinished.decrementAndGet() > 0);
+    } catch (Throwable failure) {
+      // The count stays above zero, so no later job runs.
+      halt.halt("The " + name + " worker failed: " + failure, failure);
+    }
+  }
+
+  private <T> void run(Job<T> job, Consumer<T> done) {
+    try {
+      T result = job.run();
+      replyOn.execute(() -> done.accept(result));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.tidemark.server.security;
+
+import io.netty.channel.Channel;
+import io.tidemark.server.runtime.Security;
+import io.tidemark.server.runtime.SetupException;
+import java.util.List;
+import javax.net.ssl.SSLException;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.File;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/** One node's TLS: mutual with its peers, and one-way with clients, who show tokens instead. */
+public final class Tls {
+  /** For a cluster without credentials. It adds nothing, and believes every name. */
+  public static final Tls NONE = new Tls(null, null, null);
+
+  private final SslContext dialing;
+  private final SslContext accepting;
+  private final SslContext serving;
+
+  private Tls(SslContext dialing, SslContext accepting, SslContext serving) {
+    this.dialing = dialing;
+    this.accepting = accepting;
+    this.serving = serving;
+  }
+
+  public static Tls of(Security security, String node) {
+    if (security == null) {
+      return NONE;
+    }
+    File authority = security.authority().toFile();
+    File certificate = security.certificate(node).toFile();
+    File key = security.key(node).toFile();
+    try {
+      return new Tls(
+          // A peer is known by its node's name, not its host's: see proves.
+          SslContextBuilder.forClient().keyManager(certificate, key).trustManager(authority).endpointIdentificationAlgorithm(null).protocols("TLSv1.3").build(),
+          SslContextBuilder.forServer(certificate, key).trustManager(authority).clientAuth(ClientAuth.REQUIRE).protocols("TLSv1.3").build(),
+          SslContextBuilder.forServer(certificate, key).protocols("TLSv1.3", "TLSv1.2").build());
+    } catch (SSLException | IllegalArgumentException e) {
+      throw new SetupException("Can't use the certificates of " + node + ". " + e.getMessage() + ". Copy ca.pem, " + certificate.getName() + " and " + key.getName() + " from `tidemark init`.", e);
+    }
+  }
+
+  public void dialPeer(Channel channel) {
+    add(dialing, channel);
+  }
+
+  public void acceptPeer(Channel channel) {
+    add(accepting, channel);
+  }
+
+  public void acceptClient(Channel channel) {
+    add(serving, channel);
+  }
+
+  /** Whether the peer at the other end has shown a certificate in this name. */
+  public boolean proves(Channel channel, String node) {
+    if (this == NONE) {
+      return true;
+    }
+    try {
+      var shown = (X509Certificate) channel.pipeline().get(SslHandler.class).engine().getSession().getPeerCertificates()[0];
+      return List.of(shown.getSubjectX500Principal().getName().split("(?<!\\\\),")).contains("CN=" + node);
+    } catch (SSLPeerUnverifiedException e) {
+      return false;
+    }
+  }
+
+  private static void add(SslContext context, Channel channel) {
+    if (context != null) {
+      channel.pipeline().addLast(context.newHandler(channel.alloc()));
+    }
+  }
+}

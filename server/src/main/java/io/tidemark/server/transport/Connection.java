@@ -1,0 +1,133 @@
+package io.tidemark.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.tidemark.host.Network;
+import io.tidemark.server.runtime.Sockets;
+
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.WriteBufferWaterMark;
+
+/** One TCP connection to a peer: the dialer's hello, the other's hello, then messages both ways. */
+final class Connection extends ChannelInboundHandlerAdapter {
+  static final int UNKNOWN = -1;
+
+  /** A new connection heals a partition sooner than TCP's ever slower retries would. */
+  private static final int UNACKNOWLEDGED_MILLIS = 2_000;
+
+  private static final int GREETING_SECONDS = 5;
+
+  private final PeerNetwork network;
+  private final Channel channel;
+  private final boolean dialed;
+  private final Frames frames = new Frames(Hello.MAX_BYTES);
+  private int peer;
+  private Link link;
+  private int quietSeconds;
+  private int secondsUnheard;
+
+  /** {@code peer} is whom we dialed, or {@link #UNKNOWN} if the other end did. */
+  Connection(PeerNetwork network, Channel channel, int peer) {
+    this.network = network;
+    this.channel = channel;
+    this.peer = peer;
+    dialed = peer != UNKNOWN;
+    Sockets.giveUpAfter(channel, UNACKNOWLEDGED_MILLIS);
+    channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(Outbox.LIMIT_BYTES / 2, Outbox.LIMIT_BYTES));
+    channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2 << 10, 4 << 10, 256 << 10).maxMessagesPerRead(4));
+  }
+
+  Channel channel() {
+    return channel;
+  }
+
+  boolean greeted() {
+    return link != null;
+  }
+
+  boolean heardLately() {
+    return secondsUnheard <= 2;
+  }
+
+  void write(ByteBuf bytes) {
+    quietSeconds = 0;
+    channel.write(bytes, channel.voidPromise());
+  }
+
+  /** Call it once a second. It closes a connection that is of no use. */
+  void age() {
+    secondsUnheard++;
+    if (++quietSeconds > (link == null ? GREETING_SECONDS : link.idleSeconds(this))) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    network.opened(this);
+    if (dialed) {
+      sayHello();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object read) {
+    ByteBuf bytes = (ByteBuf) read;
+    try {
+      for (byte[] message; channel.isOpen() && (message = frames.read(bytes)) != null; ) {
+        if (link == null) {
+          greet(Hello.decode(message));
+        } else {
+          network.deliver(peer, message);
+        }
+      }
+      if (link != null && channel.isOpen()) {
+        quietSeconds = secondsUnheard = 0;
+        link.heardOn(this);
+      }
+    } finally {
+      bytes.release();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    network.closed(this);
+    if (link != null) {
+      link.lost(this);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    network.failed(channel, cause);
+    channel.close();
+  }
+
+  private void greet(Hello hello) {
+    Handshake handshake = network.handshake();
+    int sender = handshake.identify(hello, channel, peer);
+    if (sender != UNKNOWN && !dialed) {
+      // Even a node that differs gets an answer, so that it can say what is wrong with it.
+      peer = sender;
+      sayHello();
+    }
+    if (sender == UNKNOWN || !handshake.accept(sender, hello)) {
+      channel.close();
+      return;
+    }
+    frames.raiseLimit(Network.MAX_MESSAGE_BYTES);
+    link = network.link(peer);
+    link.established(this);
+  }
+
+  private void sayHello() {
+    ByteBuf frame = channel.alloc().buffer();
+    Frames.write(network.handshake().hello(peer).encode(), frame);
+    network.count(frame.readableBytes(), 0);
+    write(frame);
+    channel.flush();
+  }
+}

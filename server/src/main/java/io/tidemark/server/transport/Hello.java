@@ -1,0 +1,80 @@
+package io.tidemark.server.transport;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Keys;
+import io.tidemark.server.runtime.Address;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What each end of a connection says first.
+ *
+ * @param terms all that nodes must agree on
+ * @param settled whether the sender has found that its peers share its terms
+ * @param yourAddress where the sender believed the receiver to be
+ */
+public record Hello(String clusterId, String from, String to, Map<String, String> terms, boolean settled, Address peer, Address client, Address yourAddress) {
+  static final int MAX_BYTES = 8 << 10;
+
+  /** "TMP1". The digit is the version of this greeting and of the frames. */
+  private static final int MAGIC = 0x31504D54;
+
+  /** The version of the messages that follow. */
+  private static final String FORMAT = "1";
+
+  static Map<String, String> termsOf(Cluster cluster) {
+    Map<String, String> terms = new LinkedHashMap<>();
+    terms.put("wire format", FORMAT);
+    terms.putAll(cluster.settings().binding());
+    terms.put("the list of nodes", digest(cluster.members().stream().map(member -> member.name() + "@" + member.region()).toList()));
+    terms.put("the table of regions", digest(cluster.regions().roundTripMs()));
+    return terms;
+  }
+
+  public static Hello decode(byte[] bytes) {
+    var in = new Reader(bytes);
+    if (in.int32() != MAGIC) {
+      throw new MalformedException("It is not a Tidemark node of this version.");
+    }
+    return new Hello(in.string(), in.string(), in.string(), readTerms(in), in.bool(), address(in), address(in), address(in));
+  }
+
+  public byte[] encode() {
+    var out = new Writer().int32(MAGIC).string(clusterId).string(from).string(to).varint(terms.size());
+    terms.forEach((name, value) -> out.string(name).string(value));
+    return out.bool(settled).string(peer.toString()).string(client.toString()).string(yourAddress.toString()).toBytes();
+  }
+
+  /** The first term on which the sender differs from {@code ours}, in words, or null. */
+  String differenceFrom(Map<String, String> ours) {
+    return ours.keySet().stream()
+        .filter(name -> !ours.get(name).equals(terms.get(name)))
+        .map(name -> "%s is %s here, but %s on %s".formatted(name, ours.get(name), terms.get(name), from))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static String digest(List<?> items) {
+    return "%d long (hash %016x)".formatted(items.size(), Keys.hash(items.toString()));
+  }
+
+  private static Map<String, String> readTerms(Reader in) {
+    Map<String, String> terms = new LinkedHashMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      terms.put(in.string(), in.string());
+    }
+    return terms;
+  }
+
+  private static Address address(Reader in) {
+    try {
+      return Address.parse(in.string());
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException(e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.tidemark.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.time.Loop;
+
+/** The way to one peer. It dials when there is something to send, and uses the peer's call too. */
+final class Link {
+  private static final int IDLE_SECONDS = 10;
+  private static final int SPARE_IDLE_SECONDS = 2;
+
+  private final PeerNetwork network;
+  private final Loop loop;
+  private final int peer;
+  private final Outbox outbox = new Outbox();
+  private Connection current;
+  private boolean dialing;
+  private boolean unreachable;
+  private long nextDial = Long.MIN_VALUE;
+
+  Link(PeerNetwork network, Loop loop, int peer) {
+    this.network = network;
+    this.loop = loop;
+    this.peer = peer;
+  }
+
+  int peer() {
+    return peer;
+  }
+
+  /** Whether the last attempt to reach the peer failed. */
+  boolean unreachable() {
+    return unreachable;
+  }
+
+  boolean heardLately() {
+    return current != null && current.heardLately();
+  }
+
+  /** Returns false if the message was dropped, because the peer is far behind. */
+  boolean send(byte[] message) {
+    if (outbox.full() || current != null && !current.channel().isWritable()) {
+      return false;
+    }
+    if (outbox.add(message)) {
+      network.flushSoon(this);
+    }
+    return true;
+  }
+
+  /** Ends the turn's batch. Returns when {@link #release} may send it. */
+  long seal(long due) {
+    if (current == null) {
+      connect();
+    }
+    return outbox.seal(due);
+  }
+
+  void release(long now) {
+    if (current == null) {
+      if (!outbox.isEmpty()) {
+        connect();
+      }
+      return;
+    }
+    Connection connection = current;
+    for (ByteBuf bytes; (bytes = outbox.take(now)) != null; ) {
+      connection.write(bytes);
+    }
+    connection.channel().flush();
+  }
+
+  /** Dials, unless there is a connection or one is on its way. */
+  void connect() {
+    if (current == null && !dialing) {
+      dialing = true;
+      loop.schedule(Math.max(nextDial, loop.now()) - loop.now(), this::dial);
+    }
+  }
+
+  /** The newest connection wins, because an older one may lead to a machine that has restarted. */
+  void established(Connection connection) {
+    current = connection;
+    setUnreachable(false);
+    release(loop.now());
+  }
+
+  /** If both dialed at once, the higher number follows the lower, and the spare one goes idle. */
+  void heardOn(Connection connection) {
+    if (current == null || current != connection && peer < network.self()) {
+      current = connection;
+    }
+  }
+
+  int idleSeconds(Connection connection) {
+    return connection == current ? IDLE_SECONDS : SPARE_IDLE_SECONDS;
+  }
+
+  void lost(Connection connection) {
+    if (connection == current) {
+      current = null;
+    }
+  }
+
+  void disconnect() {
+    if (current != null) {
+      current.channel().close();
+      current = null;
+    }
+  }
+
+  private void dial() {
+    if (current != null) {
+      dialing = false;
+      return;
+    }
+    network.dialer().dial(peer, this::dialEnded);
+  }
+
+  /** A dial ends when its connection does, or fails to come about. */
+  private void dialEnded(boolean greeted) {
+    dialing = false;
+    if (!greeted && current == null) {
+      setUnreachable(true);
+      outbox.dropDue(loop.now());
+      nextDial = loop.now() + network.dialer().pause();
+    }
+  }
+
+  private void setUnreachable(boolean now) {
+    if (now != unreachable) {
+      unreachable = now;
+      network.dialer().reachabilityChanged(peer, !now);
+    }
+  }
+}

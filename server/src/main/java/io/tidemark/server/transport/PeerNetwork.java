@@ -1,0 +1,194 @@
+package io.tidemark.server.transport;
+
+import io.netty.channel.Channel;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Counters;
+import io.tidemark.host.Network;
+import io.tidemark.server.runtime.Address;
+import io.tidemark.server.runtime.Sockets;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+import io.netty.handler.codec.DecoderException;
+
+/** The {@link Network} over TCP. It lives on the node's loop, but for the calls that say otherwise. */
+public final class PeerNetwork implements Network {
+  /** Where messages go. */
+  public interface Receiver {
+    void receive(int from, byte[] message);
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
+  private static final long BETWEEN_COMPLAINTS = 5 * Micros.SECOND;
+
+  private final PeerSetup setup;
+  private final Loop loop;
+  private final Counters counters;
+  private final Link[] links;
+  private final List<Link> unflushed = new ArrayList<>();
+  private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+  private final Impairments impairments;
+  private final DelayLine delayLine;
+  private final Dialer dialer;
+  private final Handshake handshake;
+  private Receiver receiver = (from, message) -> {};
+  private long nextComplaint = Long.MIN_VALUE;
+
+  public PeerNetwork(PeerSetup setup) {
+    this.setup = setup;
+    loop = setup.loop();
+    counters = setup.counters();
+    links = new Link[setup.cluster().size()];
+    impairments = new Impairments(setup);
+    delayLine = new DelayLine(loop);
+    dialer = new Dialer(this, setup);
+    handshake = new Handshake(this, setup);
+  }
+
+  /**
+   * Listens, and checks this node's settings against its peers'. Any thread may call it. The result
+   * completes when the node may open its disk, or fails by {@link SetupException}.
+   */
+  public CompletableFuture<Void> start(InetSocketAddress address) {
+    return Sockets.listen(setup.thread(), address, this::accepted)
+        .thenComposeAsync(listening -> {
+          loop.every(Micros.SECOND, () -> connections.forEach(Connection::age));
+          return handshake.begin();
+        }, loop::execute);
+  }
+
+  /** Until this is called, messages are dropped. */
+  public void deliverTo(Receiver node) {
+    receiver = node;
+  }
+
+  public Impairments impairments() {
+    return impairments;
+  }
+
+  /** For any thread. */
+  public int connections() {
+    return connections.size();
+  }
+
+  /** For any thread. */
+  public void moved(int node, Address peer, Address client) {
+    if (setup.addresses().move(node, peer, client)) {
+      loop.execute(() -> link(node).disconnect());
+    }
+  }
+
+  @Override
+  public void send(int to, byte[] message, int payloadBytes) {
+    if (message.length > MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException("A message has " + message.length + " bytes; the limit is " + MAX_MESSAGE_BYTES + ".");
+    }
+    if (to == setup.self()) {
+      loop.execute(() -> deliver(to, message));
+    } else if (!impairments.blocks(to) && link(to).send(message)) {
+      count(Frames.HEADER_BYTES + message.length, payloadBytes);
+    }
+  }
+
+  int self() {
+    return setup.self();
+  }
+
+  Dialer dialer() {
+    return dialer;
+  }
+
+  Handshake handshake() {
+    return handshake;
+  }
+
+  Link link(int peer) {
+    if (links[peer] == null) {
+      links[peer] = new Link(this, loop, peer);
+    }
+    return links[peer];
+  }
+
+  void count(int frameBytes, int payloadBytes) {
+    counters.add(Counter.MESSAGES_SENT, 1);
+    counters.add(Counter.GOSSIP_BYTES_SENT, frameBytes - payloadBytes);
+    counters.add(Counter.PAYLOAD_BYTES_SENT, payloadBytes);
+  }
+
+  /** After all that the loop already has to do, so that one system call carries many messages. */
+  void flushSoon(Link link) {
+    if (unflushed.isEmpty()) {
+      loop.execute(this::flush);
+    }
+    unflushed.add(link);
+  }
+
+  void deliver(int from, byte[] message) {
+    if (impairments.blocks(from)) {
+      return;
+    }
+    try {
+      receiver.receive(from, message);
+    } catch (MalformedException e) {
+      counters.add(Counter.MALFORMED_MESSAGES, 1);
+      complain("Can't read a message from " + setup.cluster().name(from) + ". " + e.getMessage());
+    } catch (Throwable bug) {
+      setup.halt().halt("A message from " + setup.cluster().name(from) + " broke the node.", bug);
+    }
+  }
+
+  void opened(Connection connection) {
+    connections.add(connection);
+  }
+
+  void closed(Connection connection) {
+    connections.remove(connection);
+  }
+
+  void failed(Channel channel, Throwable cause) {
+    if (cause instanceof MalformedException || cause instanceof DecoderException) {
+      counters.add(Counter.MALFORMED_MESSAGES, 1);
+      complain("Closed the connection with " + channel.remoteAddress() + " on the peer port. " + cause.getMessage());
+    } else if (!(cause instanceof IOException)) {
+      LOG.error("{}: A connection to a peer failed.", setup.name(), cause);
+    }
+  }
+
+  /** Whoever causes a complaint will try again and again, so most are not logged. */
+  void complain(String text) {
+    if (loop.now() >= nextComplaint) {
+      nextComplaint = loop.now() + BETWEEN_COMPLAINTS;
+      LOG.warn("{}: {}", setup.name(), text.substring(0, Math.min(text.length(), 300)));
+    }
+  }
+
+  private void accepted(Channel channel) {
+    setup.tls().acceptPeer(channel);
+    channel.pipeline().addLast(new Connection(this, channel, Connection.UNKNOWN));
+  }
+
+  private void flush() {
+    long now = loop.now();
+    for (int i = 0; i < unflushed.size(); i++) {
+      Link link = unflushed.get(i);
+      long delay = impairments.delayTo(link.peer());
+      long due = link.seal(delay == 0 ? now : DelayLine.round(now + delay));
+      if (due <= now) {
+        link.release(now);
+      } else {
+        delayLine.add(link, now, due);
+      }
+    }
+    unflushed.clear();
+  }
+}

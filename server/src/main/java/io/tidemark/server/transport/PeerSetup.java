@@ -1,0 +1,26 @@
+package io.tidemark.server.transport;
+
+import io.netty.channel.EventLoop;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.host.Counters;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.Halt;
+import io.tidemark.server.security.Tls;
+import io.tidemark.time.Loop;
+import java.util.concurrent.Executor;
+
+/**
+ * What a node's transport is built from.
+ *
+ * @param thread the one that runs {@code loop}
+ * @param blocking for name look-ups
+ */
+public record PeerSetup(ClusterFile file, int self, EventLoop thread, Loop loop, Executor blocking, Tls tls, AddressBook addresses, Counters counters, Halt halt) {
+  Cluster cluster() {
+    return file.cluster();
+  }
+
+  String name() {
+    return cluster().name(self);
+  }
+}
