@@ -10,7 +10,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 
-import io.netty.channel.DefaultEventLoopGroup;
+import io.netty.util.concurrent.DefaultEventExecutorGroup;
+import io.netty.util.concurrent.EventExecutorGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
@@ -21,7 +22,7 @@ import io.netty.util.concurrent.EventExecutor;
  */
 public final class Threads implements AutoCloseable {
   private final EventLoopGroup protocol;
-  private final EventLoopGroup owners;
+  private final EventExecutorGroup owners;
   private final EventLoopGroup http;
   private final ExecutorService blocking = Executors.newCachedThreadPool(named("worker"));
   private final ScheduledExecutorService chores = Executors.newSingleThreadScheduledExecutor(named("chores"));
@@ -32,7 +33,7 @@ public final class Threads implements AutoCloseable {
     // A busy thread batches better than two idle ones, so there are few more than cores.
     int loops = Integer.getInteger("tidemark.loops", cores + 1);
     protocol = new MultiThreadIoEventLoopGroup(Math.min(nodes, loops), named("node"), Sockets.ioHandlers());
-    owners = new DefaultEventLoopGroup(Integer.getInteger("tidemark.ownerLoops", cores), named("owner"));
+    owners = new DefaultEventExecutorGroup(Integer.getInteger("tidemark.ownerLoops", cores), named("owner"));
     http = new MultiThreadIoEventLoopGroup(Math.min(8, (cores + 1) / 2), named("http"), Sockets.ioHandlers());
   }
 
@@ -61,7 +62,7 @@ public final class Threads implements AutoCloseable {
   @Override
   public void close() {
     chores.shutdownNow();
-    for (EventLoopGroup group : List.of(http, protocol, owners)) {
+    for (EventExecutorGroup group : List.of(http, protocol, owners)) {
       group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
     blocking.shutdown();

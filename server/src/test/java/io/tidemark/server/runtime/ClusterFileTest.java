@@ -1,0 +1,66 @@
+package io.tidemark.server.runtime;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterFileTest {
+  private static final String SMALLEST =
+      """
+      format = 1
+      id = "x"
+      [settings]
+      replicas = 3
+      [[node]]
+      name = "a"
+      region = "london"
+      peer = "a.example:7401"
+      client = "[::1]:7400"
+      data = "data"
+      """;
+
+  @TempDir private Path folder;
+
+  @Test
+  void whatIsWrittenIsReadBack() throws IOException {
+    var node = new NodeEntry(Address.parse("[::1]:1"), Address.parse("https://b:2"), "0.0.0.0", folder.resolve("d \"1\""), new ClockSpec(-5, 7, -50, 6));
+    var security = new Security(folder.resolve("tls"), List.of(new Security.Token("t", "ab".repeat(32), Set.of(Right.READ, Right.SEND))));
+    Cluster cluster = Cluster.standard(1, Settings.of(Map.of("grace", "3s", "signal_kind", "tap")));
+    var file = new ClusterFile("id", cluster, List.of(node), true, true, 50_000, security);
+
+    file.write(folder.resolve("c.toml"));
+
+    assertThat(ClusterFile.read(folder.resolve("c.toml"))).isEqualTo(file);
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+      format = 1     | format = 2      | 'format' at the top must be 1
+      id = "x"       | id = x          | not TOML near line 2
+      replicas = 3   | replica = 3     | 'replica' is unknown
+      replicas = 3   | window = 5      | '5' is not a duration
+      london         | paris           | 'region' in [[node]] number 1 must be one of
+      data =         | dta =           | 'dta' in [[node]] number 1 is unknown
+      a.example:7401 | a.example       | 'a.example' is not an address
+      a.example:7401 | [::1]:7400      | [::1]:7400 is used twice
+      name = "a"     | name = "../a"   | 'name' in [[node]] number 1 must be 1 to 63
+      id = "x"       | wan = true      | 'wan' at the top needs simulated = true
+      """)
+  void aMistakeIsNamed(String right, String wrong, String message) throws IOException {
+    Path path = Files.writeString(folder.resolve("c.toml"), SMALLEST.replace(right, wrong));
+
+    assertThatThrownBy(() -> ClusterFile.read(path)).isInstanceOf(SetupException.class).hasMessageContaining(message);
+  }
+}

@@ -1,0 +1,48 @@
+package io.tidemark.server.runtime;
+
+import io.tidemark.host.Disk;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+class FolderDiskTest {
+  @TempDir private Path folder;
+
+  @Test
+  void aLargeWriteIsReadBackWholeAndNoFurther() throws IOException {
+    byte[] written = new byte[1_000_003];
+    new Random(1).nextBytes(written);
+    var disk = new FolderDisk(folder.resolve("new"));
+    try (Disk.File file = disk.open("a/b/draft")) {
+      file.write(10, written, 0, written.length);
+      file.sync();
+    }
+    disk.rename("a/b/draft", "a/b/done");
+
+    assertThat(disk.list("a/b")).containsExactly("done");
+    assertThat(disk.list("absent")).isEmpty();
+    try (Disk.File file = disk.open("a/b/done")) {
+      byte[] read = new byte[written.length];
+      file.read(10, read, 0, read.length);
+      assertThat(read).isEqualTo(written);
+      assertThatThrownBy(() -> file.read(11, read, 0, read.length)).isInstanceOf(EOFException.class);
+    }
+  }
+
+  @Test
+  void spillLeavesNoFileBehind() throws IOException {
+    var disk = new FolderDisk(folder);
+
+    ByteBuffer spill = disk.spill(1 << 20).putLong(1_000_000, 42);
+
+    assertThat(List.of(spill.getLong(0), spill.getLong(1_000_000))).containsExactly(0L, 42L);
+    assertThat(disk.list("")).isEmpty();
+  }
+}

@@ -1,0 +1,170 @@
+package io.tidemark.server.transport;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Counter;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.NodeEntry;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static io.tidemark.server.transport.PeerRig.connect;
+import static io.tidemark.server.transport.PeerRig.until;
+
+import io.tidemark.server.transport.PeerRig.Peer;
+
+class PeerNetworkTest {
+  private PeerRig rig;
+  private ClusterFile file;
+
+  @BeforeEach
+  void plan(@TempDir Path folder) throws IOException {
+    rig = new PeerRig(folder);
+    file = rig.file(3);
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  @Test
+  void messagesOfAnySizeArriveInOrderOverOneConnection() throws Exception {
+    Peer a = rig.start(file, 0);
+    Peer b = rig.start(file, 1);
+    connect(a, 1, b);
+    connect(b, 0, a);
+    until(() -> a.network.connections() == 1 && b.network.connections() == 1);
+    long bytesBefore = a.counters.get(Counter.GOSSIP_BYTES_SENT);
+
+    List<String> texts = Stream.of(1, 1_016, 1_017, 70_000, 5, 3_000_000, 2).map("x"::repeat).toList();
+    texts.forEach(text -> a.send(1, text));
+    a.send(0, "to myself");
+
+    for (String text : texts) {
+      assertThat(b.next()).isEqualTo("0:" + text);
+    }
+    assertThat(a.next()).isEqualTo("0:to myself");
+    assertThat(a.counters.get(Counter.GOSSIP_BYTES_SENT) - bytesBefore).isEqualTo(texts.stream().mapToInt(text -> text.length() + Frames.HEADER_BYTES).sum());
+  }
+
+  @Test
+  void aPeerThatRestartsIsReachedAgain() throws Exception {
+    Peer a = rig.start(file, 0);
+    Peer b = rig.start(file, 1);
+    connect(a, 1, b);
+
+    b.stop();
+    a.send(1, "ping");
+    b = rig.start(file, 1);
+    connect(a, 1, b);
+
+    a.send(1, "again");
+    assertThat(b.next()).isEqualTo("0:again");
+  }
+
+  @Test
+  void oneEndAloneKeepsACutInBothDirections() throws Exception {
+    Peer a = rig.start(file, 0);
+    Peer b = rig.start(file, 1);
+    connect(a, 1, b);
+    connect(b, 0, a);
+
+    a.network.impairments().cut(Set.of(1));
+    a.send(1, "lost");
+    b.send(0, "lost");
+    // The close follows the message, so by then it has been read and dropped.
+    b.send(1, "flushed");
+    assertThat(b.next()).isEqualTo("1:flushed");
+    b.stop();
+    until(() -> a.network.connections() == 0);
+    assertThat(b.received).doesNotContain("0:lost");
+    assertThat(a.received).doesNotContain("1:lost");
+
+    a.network.impairments().cut(Set.of());
+    connect(rig.start(file, 1), 0, a);
+  }
+
+  @Test
+  void aMessageDoesNotOvertakeASlowedOne() throws Exception {
+    Peer a = rig.start(file, 0);
+    Peer b = rig.start(file, 1);
+    connect(b, 0, a);
+    connect(a, 1, b);
+    until(() -> a.network.connections() == 1);
+
+    a.network.impairments().slow(200 * Micros.MILLI);
+    long sent = System.nanoTime();
+    a.send(1, "first");
+    a.send(0, "flushed");
+    a.next();
+    a.network.impairments().slow(0);
+    a.send(1, "second");
+
+    assertThat(b.next()).isEqualTo("0:first");
+    assertThat(Duration.ofNanos(System.nanoTime() - sent)).isGreaterThan(Duration.ofMillis(199));
+    assertThat(b.next()).isEqualTo("0:second");
+  }
+
+  @Test
+  void aNodeThatDiffersStopsItselfAndNobodyElseEvenIfItCameFirst() throws Exception {
+    Cluster odd = Cluster.standard(3, Settings.of(Map.of("within", "20ms")));
+    Peer c = rig.start(new ClusterFile(file.id(), odd, file.nodes(), false, false, 1, null), 2);
+    Peer a = rig.start(file, 0);
+    Peer b = rig.start(file, 1);
+
+    assertThat(c.halted.get(60, TimeUnit.SECONDS)).contains("within is 20ms here, but 10ms on");
+    connect(a, 1, b);
+    assertThat(a.halted).isNotDone();
+    assertThat(b.halted).isNotDone();
+  }
+
+  @Test
+  void peersLearnAndRememberAReplacementsAddress() throws Exception {
+    Peer a = rig.start(file, 0);
+    Peer b = rig.start(file, 1);
+    NodeEntry elsewhere = rig.entry("new-disk");
+    Peer replacement = rig.start(with(2, elsewhere), 2);
+
+    connect(a, 2, replacement);
+    connect(b, 2, replacement);
+    a.stop();
+
+    assertThat(new AddressBook(file, 0, Runnable::run).client(2)).isEqualTo(elsewhere.client());
+    NodeEntry edited = rig.entry("third-disk");
+    assertThat(new AddressBook(with(2, edited), 0, Runnable::run).peer(2)).isEqualTo(edited.peer());
+  }
+
+  @Test
+  void noiseOnThePeerPortIsCountedAndHarmless() throws Exception {
+    Peer a = rig.start(file, 0);
+    try (var socket = new Socket("127.0.0.1", file.node(0).peer().port())) {
+      socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+
+    assertThat(a.counters.get(Counter.MALFORMED_MESSAGES)).isEqualTo(1);
+    connect(rig.start(file, 1), 0, a);
+  }
+
+  private ClusterFile with(int node, NodeEntry entry) {
+    List<NodeEntry> nodes = new ArrayList<>(file.nodes());
+    nodes.set(node, entry);
+    return new ClusterFile(file.id(), file.cluster(), nodes, false, false, 1, null);
+  }
+}

@@ -1,0 +1,137 @@
+package io.tidemark.server.transport;
+
+import io.netty.channel.EventLoop;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Counters;
+import io.tidemark.server.runtime.Address;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.Halt;
+import io.tidemark.server.runtime.NettyLoop;
+import io.tidemark.server.runtime.NodeEntry;
+import io.tidemark.server.runtime.Threads;
+import io.tidemark.server.security.Tls;
+import io.tidemark.time.Loop;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Transports without engines, on real sockets in this process. */
+final class PeerRig implements AutoCloseable {
+  private static final long PATIENCE_SECONDS = 60;
+
+  /** One node's transport, on threads of its own so that it can be stopped alone. */
+  final class Peer {
+    final Counters counters = new Counters();
+    final BlockingQueue<String> received = new LinkedBlockingQueue<>();
+    final CompletableFuture<String> halted = new CompletableFuture<>();
+    final AddressBook addresses;
+    final PeerNetwork network;
+    final CompletableFuture<Void> started;
+    private final Threads threads = new Threads(1);
+    private final Loop loop;
+
+    private Peer(ClusterFile file, int self, Tls tls) throws IOException {
+      Halt halt = (reason, cause) -> halted.complete(reason);
+      EventLoop thread = threads.nextNodeLoop();
+      loop = new NettyLoop(thread, halt);
+      Files.createDirectories(file.node(self).data());
+      addresses = new AddressBook(file, self, Runnable::run);
+      network = new PeerNetwork(new PeerSetup(file, self, thread, loop, threads.blocking(), tls, addresses, counters, halt));
+      network.deliverTo((from, message) -> received.add(from + ":" + new String(message, StandardCharsets.UTF_8)));
+      started = network.start(file.node(self).peer().resolve());
+    }
+
+    /** Returns once the loop has taken the message. */
+    void send(int to, String text) {
+      CompletableFuture.runAsync(() -> network.send(to, text.getBytes(StandardCharsets.UTF_8), 0), loop::execute).join();
+    }
+
+    /** The next message, as {@code sender:text}, that is not left over from {@link #connect}. */
+    String next() throws InterruptedException {
+      String message;
+      do {
+        message = received.poll(PATIENCE_SECONDS, TimeUnit.SECONDS);
+      } while (message != null && message.endsWith(":ping"));
+      return message;
+    }
+
+    void stop() {
+      if (running.remove(this)) {
+        threads.close();
+      }
+    }
+  }
+
+  private final Path folder;
+  private final List<Peer> running = new ArrayList<>();
+
+  PeerRig(Path folder) {
+    this.folder = folder;
+  }
+
+  ClusterFile file(int nodes) throws IOException {
+    List<NodeEntry> entries = new ArrayList<>();
+    for (int node = 0; node < nodes; node++) {
+      entries.add(entry("data-" + node));
+    }
+    return new ClusterFile("test", Cluster.standard(nodes, Settings.DEFAULTS), entries, false, false, 1, null);
+  }
+
+  /** A node at a new address. Its port is below those that outgoing connections take. */
+  NodeEntry entry(String data) {
+    while (true) {
+      Address peer = Address.loopback(ThreadLocalRandom.current().nextInt(23_000, 32_000));
+      try (var free = new ServerSocket()) {
+        free.bind(peer.resolve());
+        return new NodeEntry(peer, Address.loopback(peer.port() + 1), null, folder.resolve(data), null);
+      } catch (IOException taken) {
+        continue;
+      }
+    }
+  }
+
+  Peer start(ClusterFile file, int self) throws IOException {
+    return start(file, self, Tls.of(file.security(), file.cluster().name(self)));
+  }
+
+  /** Returns when the node has been cleared to start, or has refused to. */
+  Peer start(ClusterFile file, int self, Tls tls) throws IOException {
+    var peer = new Peer(file, self, tls);
+    running.add(peer);
+    peer.started.exceptionally(refusal -> null).join();
+    return peer;
+  }
+
+  /** Pings until one arrives. */
+  static void connect(Peer from, int to, Peer receiver) throws InterruptedException {
+    receiver.received.clear();
+    until(() -> {
+      from.send(to, "ping");
+      return !receiver.received.isEmpty();
+    });
+  }
+
+  static void until(BooleanSupplier condition) throws InterruptedException {
+    for (long waited = 0; !condition.getAsBoolean(); waited += 20) {
+      assertThat(waited).as("milliseconds waited").isLessThan(PATIENCE_SECONDS * 1_000);
+      Thread.sleep(20);
+    }
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(running).forEach(Peer::stop);
+  }
+}

@@ -1,0 +1,128 @@
+package io.tidemark.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.NodeEntry;
+import io.tidemark.server.runtime.Security;
+import io.tidemark.server.security.Credentials;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.server.transport.PeerRig.Peer;
+import java.security.KeyFactory;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.security.spec.PKCS8EncodedKeySpec;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.TrustManagerFactory;
+
+/** Each caller knows the whole cluster file, says a perfect hello as us-west-0, and then gossips. */
+class StrangerTest {
+  @TempDir private Path folder;
+  private PeerRig rig;
+  private ClusterFile file;
+  private Security security;
+  private Peer target;
+
+  @BeforeEach
+  void start() throws IOException {
+    rig = new PeerRig(folder);
+    ClusterFile plain = rig.file(3);
+    security = new Credentials(folder).create(plain.cluster(), plain.nodes());
+    file = new ClusterFile(plain.id(), plain.cluster(), plain.nodes(), false, false, 1, security);
+    target = rig.start(file, 0);
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  @Test
+  void theRightCertificateIsHeard() throws Exception {
+    assertThat(greeted(showing(security, "us-west-0"))).isTrue();
+    assertThat(target.next()).isEqualTo("1:gossip");
+    PeerRig.connect(target, 2, rig.start(file, 2));
+  }
+
+  @Test
+  void plainTextIsNot() throws Exception {
+    assertTurnedAway(new Socket());
+  }
+
+  @Test
+  void noCertificateIsNot() throws Exception {
+    assertTurnedAway(Credentials.trusting(security.authority()).getSocketFactory().createSocket());
+  }
+
+  @Test
+  void anotherAuthoritysCertificateIsNot() throws Exception {
+    Security forged = new Credentials(folder.resolve("forged")).create(file.cluster(), file.nodes());
+    assertTurnedAway(showing(forged, "us-west-0"));
+  }
+
+  @Test
+  void anotherNodesCertificateIsNot() throws Exception {
+    assertTurnedAway(showing(security, "london-0"));
+  }
+
+  private void assertTurnedAway(Socket socket) throws Exception {
+    assertThat(greeted(socket)).isFalse();
+    target.send(0, "nothing came before this");
+    assertThat(target.next()).isEqualTo("0:nothing came before this");
+    assertThat(target.halted).isNotDone();
+  }
+
+  private boolean greeted(Socket socket) throws IOException {
+    NodeEntry claimed = file.node(1);
+    var hello = new Hello(file.id(), "us-west-0", "virginia-0", Hello.termsOf(file.cluster()), true, claimed.peer(), claimed.client(), file.node(0).peer());
+    ByteBuf frames = Unpooled.buffer();
+    Frames.write(hello.encode(), frames);
+    Frames.write("gossip".getBytes(StandardCharsets.US_ASCII), frames);
+    socket.connect(file.node(0).peer().resolve());
+    try (socket) {
+      socket.getOutputStream().write(ByteBufUtil.getBytes(frames));
+      // A frame starts with a zero. A TLS alert in plain text does not.
+      return socket.getInputStream().read() == 0;
+    } catch (IOException refused) {
+      return false;
+    }
+  }
+
+  private Socket showing(Security credentials, String name) throws Exception {
+    byte[] der = Base64.getMimeDecoder().decode(Files.readString(credentials.key(name)).replaceAll("-----.*-----", ""));
+    PrivateKey key = KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(der));
+    KeyStore store = KeyStore.getInstance("JKS");
+    store.load(null, null);
+    store.setKeyEntry("own", key, new char[0], new Certificate[] {certificate(credentials.certificate(name))});
+    store.setCertificateEntry("ca", certificate(security.authority()));
+    var keys = KeyManagerFactory.getInstance("SunX509");
+    keys.init(store, new char[0]);
+    var trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(store);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+    return context.getSocketFactory().createSocket();
+  }
+
+  private static Certificate certificate(Path path) throws Exception {
+    try (InputStream pem = Files.newInputStream(path)) {
+      return CertificateFactory.getInstance("X.509").generateCertificate(pem);
+    }
+  }
+}
