@@ -1,0 +1,101 @@
+package io.tidemark.cli.operate;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.cli.local.Ports;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static io.tidemark.cli.operate.Calls.succeed;
+import static io.tidemark.cli.operate.Calls.tidemark;
+import static io.tidemark.cli.operate.Calls.until;
+
+import io.tidemark.cli.operate.Calls.Outcome;
+
+class LocalCommandsTest {
+  @TempDir private Path dir;
+  private final Calls calls = new Calls(null, null);
+
+  @AfterEach
+  void stop() {
+    tidemark("down", "--dir", dir);
+  }
+
+  @Test
+  void aClusterSurvivesItsOperator() throws Exception {
+    succeed("up", "--dir", dir, "--nodes", 3, "--per-process", 2, "--set", "within=20ms", "--detach");
+    LocalCluster local = LocalCluster.open(dir);
+    JsonNode listed = Calls.JSON.readTree(dir.resolve("nodes.json").toFile()).get(2);
+    String london = listed.get("http").asText();
+    assertThat(listed.get("name").asText()).isEqualTo("london-0");
+    assertThat(local.pids()).hasSize(2).contains(listed.get("pid").asLong());
+    String result = calls.save(london, "a", 42);
+
+    // A clock is broken and mended.
+    succeed("fault", "--dir", dir, "clock", "london-0", "--jump-ms", -3_600_000);
+    until(() -> calls.send(london, "s", 0).path("code").asText().equals("clock-untrusted"));
+    succeed("fault", "--dir", dir, "clock", "london-0", "--reset");
+    calls.awaitReady(london);
+
+    // A node misses the end of a cut because it is stopped, and comes back with no disk.
+    succeed("fault", "--dir", dir, "cut", "london-0");
+    until(() -> !calls.send(london, "s", 0).path("status").asText().equals("saved"));
+    local.wipe(2);
+    succeed("fault", "--dir", dir, "heal");
+    succeed("start", "--dir", dir, "london-0");
+    assertThat(local.pid(2)).isNotEqualTo(listed.get("pid").asLong());
+    calls.awaitReady(london);
+
+    // A changed setting is refused before anything is stopped.
+    Outcome changed = tidemark("up", "--dir", dir, "--nodes", 3, "--set", "within=10ms", "--detach");
+    assertThat(changed.exit()).isEqualTo(1);
+    assertThat(changed.err()).contains("within is 10ms", "made with 20ms");
+    assertThat(local.pids()).hasSize(2);
+
+    // Even a paused process goes down, and the same cluster comes up again.
+    local.pause(0);
+    succeed("down", "--dir", dir);
+    assertThat(local.pids()).isEmpty();
+    succeed("up", "--dir", dir, "--nodes", 3, "--detach");
+    calls.awaitFinalSum(london, result, 42);
+  }
+
+  @Test
+  void aPortInUseIsNamed() throws IOException {
+    int first = Ports.findFree(6);
+    try (var squatter = new ServerSocket(first + 4)) {
+      Outcome outcome = tidemark("up", "--dir", dir, "--nodes", 3, "--port", first, "--detach");
+
+      assertThat(outcome.exit()).isEqualTo(1);
+      assertThat(outcome.err()).contains("Port " + (first + 4) + " is in use");
+    }
+  }
+
+  @Test
+  void mistakesGetAnExplanationAndNoStackTrace() {
+    assertThat(tidemark("up", "--dir", dir, "--nodes", 3, "--set", "grace=soon").err()).startsWith("Bad setting grace");
+    assertThat(tidemark("up", "--dir", dir, "--nodes", 0).err()).startsWith("--nodes is 0");
+    assertThat(tidemark("start", "--dir", dir, "london-0").err()).startsWith("There is no cluster file");
+  }
+
+  @Test
+  void downLeavesAStrangerWithAReusedPidAlone() throws Exception {
+    succeed("init", "--dir", dir, "--insecure");
+    Process stranger = new ProcessBuilder("sleep", "60").start();
+    try {
+      Files.writeString(dir.resolve("nodes.json"), "[{\"pid\": " + stranger.pid() + "}]");
+
+      succeed("down", "--dir", dir);
+
+      assertThat(stranger.isAlive()).isTrue();
+    } finally {
+      stranger.destroy();
+    }
+  }
+}
