@@ -50,9 +50,9 @@ final class Dialer {
     return Math.min(LONGEST_PAUSE, LEAST_PAUSE * Math.max(1, unreachable / 4));
   }
 
-  void reachabilityChanged(int peer, boolean reachable) {
+  void reachabilityChanged(int peer, boolean reachable, boolean newsworthy) {
     unreachable += reachable ? -1 : 1;
-    if (network.handshake().met(peer)) {
+    if (newsworthy) {
       LOG.info("{}: {} {} at {}.", setup.name(), setup.cluster().name(peer), reachable ? "answers again" : "does not answer", setup.addresses().peer(peer));
     }
   }

@@ -54,7 +54,7 @@ final class Handshake {
   }
 
   /** Whether the two have greeted each other since this node started. */
-  boolean met(int peer) {
+  private boolean met(int peer) {
     return met.get(peer);
   }
 

@@ -15,6 +15,7 @@ final class Link {
   private Connection current;
   private boolean dialing;
   private boolean unreachable;
+  private boolean everReached;
   private long nextDial = Long.MIN_VALUE;
 
   Link(PeerNetwork network, Loop loop, int peer) {
@@ -81,6 +82,7 @@ final class Link {
   void established(Connection connection) {
     current = connection;
     setUnreachable(false);
+    everReached = true;
     release(loop.now());
   }
 
@@ -129,7 +131,7 @@ final class Link {
   private void setUnreachable(boolean now) {
     if (now != unreachable) {
       unreachable = now;
-      network.dialer().reachabilityChanged(peer, !now);
+      network.dialer().reachabilityChanged(peer, !now, everReached);
     }
   }
 }
