@@ -27,30 +27,53 @@ import picocli.CommandLine.Option;
 @Command(
     name = "init",
     description = "Makes a real cluster's file, certificates and tokens.",
-    footer = {"%nExamples:", "  tidemark init --dir prod --hosts 10.0.0.7,10.1.0.7,10.2.0.7", "  tidemark init --dir prod --hosts a.example@london,b.example@tokyo,c.example@virginia", "  tidemark init --dir prod --renew london-0"})
+    footer = {
+      "%nExamples:",
+      "  tidemark init --dir prod --hosts 10.0.0.7,10.1.0.7,10.2.0.7",
+      "  tidemark init --dir prod --hosts a.example@london,b.example@tokyo,c.example@virginia",
+      "  tidemark init --dir prod --renew london-0"
+    })
 public final class InitCommand implements Callable<Integer> {
   @Option(names = "--dir", required = true, paramLabel = "D", description = "Where they go.")
   private Path dir;
 
-  @Option(names = "--hosts", split = ",", paramLabel = "HOST[@REGION]", description = "One for each node. Without a region, they take the six in turn. Default: three on loopback.")
+  @Option(
+      names = "--hosts",
+      split = ",",
+      paramLabel = "HOST[@REGION]",
+      description =
+          "One for each node. Without a region, they take the six in turn. Default: three on loopback.")
   private List<String> hosts = List.of("127.0.0.1", "127.0.0.1", "127.0.0.1");
 
-  @Option(names = "--port", paramLabel = "P", description = "For clients; peers use the next. Default: 7400.")
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "For clients; peers use the next. Default: 7400.")
   private int port = 7400;
 
-  @Option(names = "--data", paramLabel = "FOLDER", description = "Each node keeps its data in FOLDER/NAME. Default: D/data.")
+  @Option(
+      names = "--data",
+      paramLabel = "FOLDER",
+      description = "Each node keeps its data in FOLDER/NAME. Default: D/data.")
   private Path data = Path.of("data");
 
   @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Overrides a setting.")
   private Map<String, String> settings = new LinkedHashMap<>();
 
-  @Option(names = "--clock-bound", paramLabel = "DURATION", description = "How wrong the clocks may be, such as 50ms. Default: ask chrony.")
+  @Option(
+      names = "--clock-bound",
+      paramLabel = "DURATION",
+      description = "How wrong the clocks may be, such as 50ms. Default: ask chrony.")
   private String clockBound = "0";
 
   @Option(names = "--insecure", description = "Makes no certificates or tokens.")
   private boolean insecure;
 
-  @Option(names = "--renew", paramLabel = "NODE", description = "Only makes a new key and certificate for this node, at its address in D's cluster file.")
+  @Option(
+      names = "--renew",
+      paramLabel = "NODE",
+      description =
+          "Only makes a new key and certificate for this node, at its address in D's cluster file.")
   private String renew;
 
   @Override
@@ -78,20 +101,33 @@ public final class InitCommand implements Callable<Integer> {
     long bound = Micros.parse(clockBound);
     Files.createDirectories(dir);
     Security security = insecure ? null : new Credentials(dir).create(cluster, nodes);
-    new ClusterFile(UUID.randomUUID().toString(), cluster, nodes, false, false, bound, security).write(path);
+    new ClusterFile(UUID.randomUUID().toString(), cluster, nodes, false, false, bound, security)
+        .write(path);
     System.err.println("Wrote " + path + ".");
     if (!insecure) {
-      System.err.println("Each machine needs that file, tls/ca.pem, and its own tls/NAME.pem and tls/NAME.key.");
-      System.err.println("Each client needs tls/ca.pem and one of tokens/. Keep tls/ca.key offline.");
+      System.err.println(
+          "Each machine needs that file, tls/ca.pem, and its own tls/NAME.pem and tls/NAME.key.");
+      System.err.println(
+          "Each client needs tls/ca.pem and one of tokens/. Keep tls/ca.key offline.");
     }
-    System.err.printf("Next: ./tidemark node --config %s --name %s%s%n", path, cluster.name(0), insecure ? " --insecure" : "");
+    System.err.printf(
+        "Next: ./tidemark node --config %s --name %s%s%n",
+        path, cluster.name(0), insecure ? " --insecure" : "");
   }
 
   private static Member member(String host, List<Member> earlier) {
     List<String> regions = Regions.STANDARD.names();
-    int region = host.contains("@") ? regions.indexOf(host.replaceFirst(".*@", "")) : earlier.size() % regions.size();
+    int region =
+        host.contains("@")
+            ? regions.indexOf(host.replaceFirst(".*@", ""))
+            : earlier.size() % regions.size();
     if (region < 0) {
-      throw new SetupException("The region of " + host + " is not one of " + regions + ". For others, edit the cluster file afterwards.");
+      throw new SetupException(
+          "The region of "
+              + host
+              + " is not one of "
+              + regions
+              + ". For others, edit the cluster file afterwards.");
     }
     long place = earlier.stream().filter(member -> member.region() == region).count();
     return new Member(regions.get(region) + "-" + place, region);
@@ -100,8 +136,10 @@ public final class InitCommand implements Callable<Integer> {
   /** Nodes that share a host take the next two ports each. */
   private NodeEntry entry(String host, String name, List<NodeEntry> earlier) {
     String bare = Address.parse(host + ":" + port).host();
-    int first = port + 2 * (int) earlier.stream().filter(node -> node.client().host().equals(bare)).count();
-    return new NodeEntry(new Address(bare, first + 1), new Address(bare, first), null, data.resolve(name), null);
+    int first =
+        port + 2 * (int) earlier.stream().filter(node -> node.client().host().equals(bare)).count();
+    return new NodeEntry(
+        new Address(bare, first + 1), new Address(bare, first), null, data.resolve(name), null);
   }
 
   private void renew(ClusterFile file) throws IOException {
@@ -109,6 +147,7 @@ public final class InitCommand implements Callable<Integer> {
       throw new SetupException("This cluster has no certificates to renew.");
     }
     Authority.load(file.security()).issue(renew, file.node(file.numberOf(renew)).client().host());
-    System.err.printf("Wrote %s and %s.%n", file.security().certificate(renew), file.security().key(renew));
+    System.err.printf(
+        "Wrote %s and %s.%n", file.security().certificate(renew), file.security().key(renew));
   }
 }

@@ -11,10 +11,18 @@ import picocli.CommandLine.Option;
     description = "Runs one node, as on a real machine.",
     footer = {"%nExample:", "  tidemark node --config /etc/tidemark/cluster.toml --name london-0"})
 public final class NodeCommand implements Runnable {
-  @Option(names = "--config", required = true, paramLabel = "FILE", description = "The cluster file.")
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The cluster file.")
   private Path config;
 
-  @Option(names = "--name", required = true, paramLabel = "NAME", description = "Which of its nodes this is.")
+  @Option(
+      names = "--name",
+      required = true,
+      paramLabel = "NAME",
+      description = "Which of its nodes this is.")
   private String name;
 
   @Option(names = "--insecure", description = "Listens beyond loopback even without credentials.")

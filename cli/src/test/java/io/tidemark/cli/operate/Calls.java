@@ -1,21 +1,21 @@
 package io.tidemark.cli.operate;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidemark.cli.Main;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.tidemark.cli.Main;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 
 /** What an operator does in these tests: runs commands, and calls nodes over HTTP. */
 final class Calls {
@@ -34,7 +34,10 @@ final class Calls {
 
   static Outcome tidemark(Object... words) {
     var err = new StringWriter();
-    int exit = Main.commandLine().setErr(new PrintWriter(err, true)).execute(Stream.of(words).map(String::valueOf).toArray(String[]::new));
+    int exit =
+        Main.commandLine()
+            .setErr(new PrintWriter(err, true))
+            .execute(Stream.of(words).map(String::valueOf).toArray(String[]::new));
     return new Outcome(exit, err.toString());
   }
 
@@ -57,7 +60,11 @@ final class Calls {
   }
 
   HttpResponse<String> call(String method, String url, String body) throws Exception {
-    var request = HttpRequest.newBuilder(URI.create(url)).timeout(Duration.ofMinutes(2)).header("Content-Type", "application/json").method(method, HttpRequest.BodyPublishers.ofString(body));
+    var request =
+        HttpRequest.newBuilder(URI.create(url))
+            .timeout(Duration.ofMinutes(2))
+            .header("Content-Type", "application/json")
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }
@@ -74,14 +81,18 @@ final class Calls {
 
   /** Sends an authorization for the key {@code m}, and returns its receipt. */
   JsonNode send(String node, String id, long amount) throws Exception {
-    String event = "[{\"id\": \"%s\", \"key\": \"m\", \"kind\": \"authorization\", \"amount\": %d}]".formatted(id, amount);
+    String event =
+        "[{\"id\": \"%s\", \"key\": \"m\", \"kind\": \"authorization\", \"amount\": %d}]"
+            .formatted(id, amount);
     return JSON.readTree(call("POST", node + "/v1/events", event).body()).path(0);
   }
 
   /** Sends until it is saved. Returns the path of its window's result. */
   String save(String node, String id, long amount) throws Exception {
     until(() -> send(node, id, amount).path("status").asText().equals("saved"));
-    return "/v1/windows/" + get(node + "/v1/keys/m/events/" + id + "?wait=60s").path("window").asLong() + "/keys/m";
+    return "/v1/windows/"
+        + get(node + "/v1/keys/m/events/" + id + "?wait=60s").path("window").asLong()
+        + "/keys/m";
   }
 
   void awaitFinalSum(String node, String resultPath, long sum) throws Exception {

@@ -1,6 +1,13 @@
 package io.tidemark.cli.operate;
 
+import static io.tidemark.cli.operate.Calls.succeed;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.cli.Main;
 import io.tidemark.cli.local.Ports;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.Right;
 import io.tidemark.server.security.Credentials;
@@ -16,14 +23,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import static io.tidemark.cli.operate.Calls.succeed;
-
-import io.tidemark.cli.Main;
-import io.tidemark.client.ClientConfig;
-import io.tidemark.client.TidemarkClient;
 
 /** Follows {@code docs/deployment.md}: {@code init}, then {@code node} on real clocks, with TLS. */
 class DeploymentTest {
@@ -55,7 +54,11 @@ class DeploymentTest {
 
     // The machine is gone for good. The first try at a new one has a wrong setting.
     doomed.destroyForcibly().onExit().join();
-    String moved = Files.readString(config).replace(":" + (port + 4), ":" + (port + 6)).replace(":" + (port + 5), ":" + (port + 7)).replace("data/london-0", "data/new");
+    String moved =
+        Files.readString(config)
+            .replace(":" + (port + 4), ":" + (port + 6))
+            .replace(":" + (port + 5), ":" + (port + 7))
+            .replace("data/london-0", "data/new");
     Path wrong = Files.writeString(dir.resolve("wrong.toml"), moved.replace("\"30s\"", "\"20s\""));
     assertRefuses(node(wrong, "london-0"), "horizon is 20s here, but 30s on");
 
@@ -86,18 +89,25 @@ class DeploymentTest {
     assertThat(as(Right.READ).call("POST", node + "/v1/events", "[]").statusCode()).isEqualTo(403);
     assertThat(as(Right.SEND).call("POST", node + "/v1/events", "[]").statusCode()).isEqualTo(200);
     assertThat(as(Right.SEND).call("GET", node + result, "").statusCode()).isEqualTo(403);
-    assertThat(as(Right.ADMINISTER).call("POST", node + "/v1/faults/clock", "{\"freeze\": true}").statusCode()).isEqualTo(404);
-    assertThatThrownBy(() -> new Calls(null, null).get(node.replace("https", "http") + result)).isInstanceOf(IOException.class);
+    assertThat(
+            as(Right.ADMINISTER)
+                .call("POST", node + "/v1/faults/clock", "{\"freeze\": true}")
+                .statusCode())
+        .isEqualTo(404);
+    assertThatThrownBy(() -> new Calls(null, null).get(node.replace("https", "http") + result))
+        .isInstanceOf(IOException.class);
   }
 
   private void assertTheBinaryProtocolWorks(String node) {
     ClientConfig reaching = new ClientConfig(List.of(node)).trust(file.security().authority());
-    try (var client = TidemarkClient.connect(reaching.token(new Credentials(dir).token(Right.READ)))) {
+    try (var client =
+        TidemarkClient.connect(reaching.token(new Credentials(dir).token(Right.READ)))) {
       assertThat(client.layout().cluster().size()).isEqualTo(3);
     } catch (Exception e) {
       throw new AssertionError(e);
     }
-    assertThatThrownBy(() -> TidemarkClient.connect(reaching.token("a-guess"))).hasMessageContaining("token");
+    assertThatThrownBy(() -> TidemarkClient.connect(reaching.token("a-guess")))
+        .hasMessageContaining("token");
   }
 
   private void assertRefuses(Process node, String reason) throws Exception {
@@ -107,23 +117,37 @@ class DeploymentTest {
   }
 
   private void init(Object... options) {
-    succeed(Stream.concat(Stream.of("init", "--dir", dir, "--clock-bound", "20ms"), Stream.of(options)).toArray());
+    succeed(
+        Stream.concat(Stream.of("init", "--dir", dir, "--clock-bound", "20ms"), Stream.of(options))
+            .toArray());
     config = dir.resolve(ClusterFile.NAME);
     file = ClusterFile.read(config);
   }
 
   private Calls as(Right right) {
-    return new Calls(Credentials.trusting(file.security().authority()), new Credentials(dir).token(right));
+    return new Calls(
+        Credentials.trusting(file.security().authority()), new Credentials(dir).token(right));
   }
 
   private Process node(Path clusterFile, String name) throws IOException {
     Path log = dir.resolve(logs.size() + ".log");
-    Process node = new ProcessBuilder(
+    Process node =
+        new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx512m", "-XX:TieredStopAtLevel=1", "-Dtidemark.tethered=true",
-                "-cp", System.getProperty("java.class.path"), Main.class.getName(),
-                "node", "--config", clusterFile.toString(), "--name", name)
-            .redirectErrorStream(true).redirectOutput(log.toFile()).start();
+                "-Xmx512m",
+                "-XX:TieredStopAtLevel=1",
+                "-Dtidemark.tethered=true",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "node",
+                "--config",
+                clusterFile.toString(),
+                "--name",
+                name)
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
     logs.put(node, log);
     return node;
   }

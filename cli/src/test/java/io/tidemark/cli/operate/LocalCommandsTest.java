@@ -1,8 +1,14 @@
 package io.tidemark.cli.operate;
 
+import static io.tidemark.cli.operate.Calls.succeed;
+import static io.tidemark.cli.operate.Calls.tidemark;
+import static io.tidemark.cli.operate.Calls.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.local.LocalCluster;
 import io.tidemark.cli.local.Ports;
+import io.tidemark.cli.operate.Calls.Outcome;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -10,13 +16,6 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static io.tidemark.cli.operate.Calls.succeed;
-import static io.tidemark.cli.operate.Calls.tidemark;
-import static io.tidemark.cli.operate.Calls.until;
-
-import io.tidemark.cli.operate.Calls.Outcome;
 
 class LocalCommandsTest {
   @TempDir private Path dir;
@@ -29,7 +28,8 @@ class LocalCommandsTest {
 
   @Test
   void aClusterSurvivesItsOperator() throws Exception {
-    succeed("up", "--dir", dir, "--nodes", 3, "--per-process", 2, "--set", "within=20ms", "--detach");
+    succeed(
+        "up", "--dir", dir, "--nodes", 3, "--per-process", 2, "--set", "within=20ms", "--detach");
     LocalCluster local = LocalCluster.open(dir);
     JsonNode listed = Calls.JSON.readTree(dir.resolve("nodes.json").toFile()).get(2);
     String london = listed.get("http").asText();
@@ -53,7 +53,8 @@ class LocalCommandsTest {
     calls.awaitReady(london);
 
     // A changed setting is refused before anything is stopped.
-    Outcome changed = tidemark("up", "--dir", dir, "--nodes", 3, "--set", "within=10ms", "--detach");
+    Outcome changed =
+        tidemark("up", "--dir", dir, "--nodes", 3, "--set", "within=10ms", "--detach");
     assertThat(changed.exit()).isEqualTo(1);
     assertThat(changed.err()).contains("within is 10ms", "made with 20ms");
     assertThat(local.pids()).hasSize(2);
@@ -79,9 +80,11 @@ class LocalCommandsTest {
 
   @Test
   void mistakesGetAnExplanationAndNoStackTrace() {
-    assertThat(tidemark("up", "--dir", dir, "--nodes", 3, "--set", "grace=soon").err()).startsWith("Bad setting grace");
+    assertThat(tidemark("up", "--dir", dir, "--nodes", 3, "--set", "grace=soon").err())
+        .startsWith("Bad setting grace");
     assertThat(tidemark("up", "--dir", dir, "--nodes", 0).err()).startsWith("--nodes is 0");
-    assertThat(tidemark("start", "--dir", dir, "london-0").err()).startsWith("There is no cluster file");
+    assertThat(tidemark("start", "--dir", dir, "london-0").err())
+        .startsWith("There is no cluster file");
   }
 
   @Test

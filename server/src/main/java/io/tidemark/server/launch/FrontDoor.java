@@ -4,15 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.tidemark.server.binary.BinaryApi;
+import io.tidemark.server.http.HttpApi;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.Threads;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
-
-import io.tidemark.server.binary.BinaryApi;
-import io.tidemark.server.http.HttpApi;
 
 /**
  * Tells a client's protocol by its first byte, then steps aside. The binary protocol stays on the
@@ -71,14 +70,25 @@ final class FrontDoor extends ChannelInboundHandlerAdapter {
     Channel channel = context.channel();
     channel.config().setAutoRead(false);
     // Netty tells the pipeline in a task of its own; the move must come after it.
-    channel.deregister().addListener(left -> node.host().loop().execute(() ->
-        threads.nextHttpLoop().register(channel).addListener(arrived -> {
-          if (arrived.isSuccess()) {
-            channel.config().setAutoRead(true);
-            HttpApi.install(context.pipeline(), node);
-            stepAside(context);
-          }
-        })));
+    channel
+        .deregister()
+        .addListener(
+            left ->
+                node.host()
+                    .loop()
+                    .execute(
+                        () ->
+                            threads
+                                .nextHttpLoop()
+                                .register(channel)
+                                .addListener(
+                                    arrived -> {
+                                      if (arrived.isSuccess()) {
+                                        channel.config().setAutoRead(true);
+                                        HttpApi.install(context.pipeline(), node);
+                                        stepAside(context);
+                                      }
+                                    })));
   }
 
   private void stepAside(ChannelHandlerContext context) {

@@ -10,4 +10,5 @@ import io.tidemark.server.runtime.Threads;
  * @param nodes how many they are
  * @param insecure whether they may listen beyond loopback without credentials
  */
-record Neighbourhood(ClusterFile file, Layout layout, Threads threads, int nodes, boolean insecure) {}
+record Neighbourhood(
+    ClusterFile file, Layout layout, Threads threads, int nodes, boolean insecure) {}

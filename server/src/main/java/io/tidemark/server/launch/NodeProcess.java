@@ -48,7 +48,8 @@ public final class NodeProcess {
   /** Never returns. {@code insecure} lets nodes listen beyond loopback without credentials. */
   public static void run(Path config, List<String> names, boolean insecure) {
     String label = names.size() == 1 ? names.get(0) : names.get(0) + " and others";
-    Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> halt(label, "It could not go on.", cause));
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, cause) -> halt(label, "It could not go on.", cause));
     var process = new NodeProcess(config);
     process.start(names, insecure);
     process.await();
@@ -56,21 +57,35 @@ public final class NodeProcess {
 
   private void start(List<String> names, boolean insecure) {
     ClusterFile file = ClusterFile.read(config);
-    var shared = new Neighbourhood(file, new Layout(file.cluster()), new Threads(names.size()), names.size(), insecure);
+    var shared =
+        new Neighbourhood(
+            file, new Layout(file.cluster()), new Threads(names.size()), names.size(), insecure);
     for (String name : names) {
-      nodes.add(new RunningNode(shared, file.numberOf(name), (reason, cause) -> halt(name, reason, cause)));
+      nodes.add(
+          new RunningNode(
+              shared, file.numberOf(name), (reason, cause) -> halt(name, reason, cause)));
     }
     if (file.simulated()) {
       followCut(file.cluster());
-      shared.threads().chores().scheduleWithFixedDelay(() -> followCut(file.cluster()), 500, 500, TimeUnit.MILLISECONDS);
+      shared
+          .threads()
+          .chores()
+          .scheduleWithFixedDelay(() -> followCut(file.cluster()), 500, 500, TimeUnit.MILLISECONDS);
     }
     for (int i = 0; i < names.size(); i++) {
       String name = names.get(i);
-      nodes.get(i).start().whenComplete((started, failure) -> {
-        if (failure != null) {
-          halt(name, "It could not start.", failure instanceof CompletionException ? failure.getCause() : failure);
-        }
-      });
+      nodes
+          .get(i)
+          .start()
+          .whenComplete(
+              (started, failure) -> {
+                if (failure != null) {
+                  halt(
+                      name,
+                      "It could not start.",
+                      failure instanceof CompletionException ? failure.getCause() : failure);
+                }
+              });
     }
   }
 
@@ -93,7 +108,11 @@ public final class NodeProcess {
       List<String> names = new CutFile(config.getParent()).read();
       if (!names.equals(cutOff)) {
         cutOff = names;
-        Set<Integer> victims = names.stream().map(cluster::numberOf).filter(node -> node >= 0).collect(Collectors.toSet());
+        Set<Integer> victims =
+            names.stream()
+                .map(cluster::numberOf)
+                .filter(node -> node >= 0)
+                .collect(Collectors.toSet());
         nodes.forEach(node -> node.faults().cut(victims));
       }
     } catch (IOException e) {

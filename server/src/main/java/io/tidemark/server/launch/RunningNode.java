@@ -7,8 +7,8 @@ import io.tidemark.host.ClockSource;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
 import io.tidemark.lane.store.UnusableFolderException;
-import io.tidemark.node.Service;
 import io.tidemark.node.Node;
+import io.tidemark.node.Service;
 import io.tidemark.server.runtime.Address;
 import io.tidemark.server.runtime.ChronyClock;
 import io.tidemark.server.runtime.ClockSpec;
@@ -38,10 +38,9 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import java.util.concurrent.locks.LockSupport;
 
 /** One node: the engine, with a disk, a clock, peers and clients joined to it. */
 final class RunningNode implements NodeContext {
@@ -81,19 +80,40 @@ final class RunningNode implements NodeContext {
     Threads threads = shared.threads();
     EventLoop thread = threads.nextNodeLoop();
     var addresses = new AddressBook(file, self, threads.blocking());
-    setup = new PeerSetup(file, self, thread, new NettyLoop(thread, halt), threads.blocking(), tls, addresses, new Counters(), halt);
+    setup =
+        new PeerSetup(
+            file,
+            self,
+            thread,
+            new NettyLoop(thread, halt),
+            threads.blocking(),
+            tls,
+            addresses,
+            new Counters(),
+            halt);
     network = new PeerNetwork(setup);
     tokens = new Tokens(file.security());
     ClockSource clock = clock(entry.simulatedClock());
-    faults = clock instanceof SimulatedClock simulated ? new SimulatedFaults(name, simulated, network.impairments()) : null;
+    faults =
+        clock instanceof SimulatedClock simulated
+            ? new SimulatedFaults(name, simulated, network.impairments())
+            : null;
     host = new ServerHost(shared, setup, network, disk, clock);
   }
 
   /** Completes when the node listens for clients. It is ready some time later. */
   CompletableFuture<?> start() {
-    return network.start(peerPort)
+    return network
+        .start(peerPort)
         .thenComposeAsync(cleared -> open(), host.loop()::execute)
-        .thenRun(() -> LOG.info("{}: Serving clients at {} and peers at {}. Its data is in {}.", name, clientAddress(self), file.node(self).peer(), file.node(self).data()));
+        .thenRun(
+            () ->
+                LOG.info(
+                    "{}: Serving clients at {} and peers at {}. Its data is in {}.",
+                    name,
+                    clientAddress(self),
+                    file.node(self).peer(),
+                    file.node(self).data()));
   }
 
   @Override
@@ -138,21 +158,30 @@ final class RunningNode implements NodeContext {
       service = node;
     } catch (IOException | UnusableFolderException e) {
       String reason = e instanceof IOException ? e.toString() : e.getMessage();
-      throw new SetupException("Refusing to start from " + file.node(self).data() + ". " + reason, e);
+      throw new SetupException(
+          "Refusing to start from " + file.node(self).data() + ". " + reason, e);
     }
     long horizon = file.cluster().settings().horizon();
     var guard = new PauseGuard(host.loop()::now, horizon);
     host.loop().every(Math.min(horizon / 8, 250 * Micros.MILLI), guard::beat);
-    return Sockets.listen(setup.thread(), clientPort, channel -> {
-      channel.pipeline().addLast(guard.watch());
-      setup.tls().acceptClient(channel);
-      channel.pipeline().addLast(new FrontDoor(this, shared.threads()));
-    });
+    return Sockets.listen(
+        setup.thread(),
+        clientPort,
+        channel -> {
+          channel.pipeline().addLast(guard.watch());
+          setup.tls().acceptClient(channel);
+          channel.pipeline().addLast(new FrontDoor(this, shared.threads()));
+        });
   }
 
   private ClockSource clock(ClockSpec simulated) {
     if (simulated != null) {
-      return new SimulatedClock(SystemTime::micros, simulated.offset(), simulated.bound(), simulated.driftPpm(), simulated.maxOffset());
+      return new SimulatedClock(
+          SystemTime::micros,
+          simulated.offset(),
+          simulated.bound(),
+          simulated.driftPpm(),
+          simulated.maxOffset());
     }
     if (file.clockBound() > 0) {
       return SystemTime.within(file.clockBound());
@@ -164,25 +193,37 @@ final class RunningNode implements NodeContext {
 
   private InetSocketAddress bindAddress(Address advertised) {
     String listen = file.node(self).listen();
-    InetSocketAddress address = (listen == null ? advertised : new Address(listen, advertised.port())).resolve();
+    InetSocketAddress address =
+        (listen == null ? advertised : new Address(listen, advertised.port())).resolve();
     if (address.isUnresolved()) {
-      throw new SetupException("Can't find the host " + address.getHostString() + ". Check its name in the cluster file.");
+      throw new SetupException(
+          "Can't find the host "
+              + address.getHostString()
+              + ". Check its name in the cluster file.");
     }
-    if (!address.getAddress().isLoopbackAddress() && file.security() == null && !shared.insecure()) {
-      throw new SetupException("Refusing to listen on " + address.getHostString() + " without credentials: anybody could send, read and join. Make some with `tidemark init`, or pass --insecure.");
+    if (!address.getAddress().isLoopbackAddress()
+        && file.security() == null
+        && !shared.insecure()) {
+      throw new SetupException(
+          "Refusing to listen on "
+              + address.getHostString()
+              + " without credentials: anybody could send, read and join. Make some with `tidemark init`, or pass --insecure.");
     }
     return address;
   }
 
   private static Closeable lock(FolderDisk disk, Path folder) {
     try {
-      for (long deadline = System.nanoTime() + LOCK_PATIENCE.toNanos(); System.nanoTime() < deadline; LockSupport.parkNanos(20_000_000)) {
+      for (long deadline = System.nanoTime() + LOCK_PATIENCE.toNanos();
+          System.nanoTime() < deadline;
+          LockSupport.parkNanos(20_000_000)) {
         Closeable lock = disk.lock();
         if (lock != null) {
           return lock;
         }
       }
-      throw new SetupException("Another process uses " + folder + ". Is this node running already?");
+      throw new SetupException(
+          "Another process uses " + folder + ". Is this node running already?");
     } catch (IOException e) {
       throw new SetupException("Can't use " + folder + " for data: " + e, e);
     }

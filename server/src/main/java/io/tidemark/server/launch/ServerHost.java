@@ -17,7 +17,6 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
-
 /** The real world, as one node's engine sees it. */
 final class ServerHost implements Host {
   private final Neighbourhood shared;

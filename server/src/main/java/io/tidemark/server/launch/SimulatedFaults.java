@@ -9,7 +9,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A simulated node's clock and network, ready to be broken. Each fault is logged. */
-record SimulatedFaults(String name, SimulatedClock clock, Impairments network) implements FaultControls {
+record SimulatedFaults(String name, SimulatedClock clock, Impairments network)
+    implements FaultControls {
   private static final Logger LOG = LoggerFactory.getLogger("Fault");
 
   @Override

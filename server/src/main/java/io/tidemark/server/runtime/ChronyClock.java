@@ -4,14 +4,13 @@ import io.tidemark.host.ClockSource;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import java.math.BigDecimal;
-import java.math.RoundingMode;
 
 /** The system clock, with the error bound that chronyd gave at the last {@link #poll}. */
 public final class ChronyClock implements ClockSource {
@@ -31,7 +30,10 @@ public final class ChronyClock implements ClockSource {
 
   /** {@code options} go to chronyc, to name a daemon other than the usual one. */
   public ChronyClock(String... options) {
-    command = Stream.of(List.of("chronyc", "-c"), List.of(options), List.of("tracking")).flatMap(List::stream).toList();
+    command =
+        Stream.of(List.of("chronyc", "-c"), List.of(options), List.of("tracking"))
+            .flatMap(List::stream)
+            .toList();
   }
 
   @Override
@@ -58,7 +60,9 @@ public final class ChronyClock implements ClockSource {
     } catch (IOException e) {
       if (!e.getMessage().equals(trouble)) {
         trouble = e.getMessage();
-        LOG.warn("chrony gives no error bound: {}. Fix it, or set clock_bound in the cluster file.", trouble);
+        LOG.warn(
+            "chrony gives no error bound: {}. Fix it, or set clock_bound in the cluster file.",
+            trouble);
       }
     }
   }
@@ -73,7 +77,9 @@ public final class ChronyClock implements ClockSource {
       throw new IOException("chronyd is not synchronised");
     }
     try {
-      return micros(columns[OFFSET]) + micros(columns[ROOT_DISPERSION]) + (micros(columns[ROOT_DELAY]) + 1) / 2;
+      return micros(columns[OFFSET])
+          + micros(columns[ROOT_DISPERSION])
+          + (micros(columns[ROOT_DELAY]) + 1) / 2;
     } catch (NumberFormatException e) {
       throw new IOException("chronyc said '" + tracking + "'", e);
     }
@@ -84,7 +90,8 @@ public final class ChronyClock implements ClockSource {
   }
 
   private String ask() throws IOException {
-    try (InputStream output = new ProcessBuilder(command).redirectErrorStream(true).start().getInputStream()) {
+    try (InputStream output =
+        new ProcessBuilder(command).redirectErrorStream(true).start().getInputStream()) {
       return new String(output.readNBytes(4_096), StandardCharsets.US_ASCII).strip();
     }
   }

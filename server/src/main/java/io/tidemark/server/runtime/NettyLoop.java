@@ -1,11 +1,10 @@
 package io.tidemark.server.runtime;
 
+import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
-import java.util.concurrent.TimeUnit;
-
-import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /** A {@link Loop} on one of Netty's threads, which would only log an exception and go on. */
 public final class NettyLoop implements Loop {

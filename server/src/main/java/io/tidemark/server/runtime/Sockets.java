@@ -8,10 +8,6 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import java.net.InetSocketAddress;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -21,6 +17,9 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Linux's epoll where it can be had, and Java's own sockets elsewhere. */
 public final class Sockets {
@@ -33,27 +32,40 @@ public final class Sockets {
   }
 
   public static Bootstrap dialer(EventLoop loop) {
-    return new Bootstrap().group(loop).channelFactory(() -> NATIVE ? new EpollSocketChannel() : new NioSocketChannel()).option(ChannelOption.TCP_NODELAY, true);
+    return new Bootstrap()
+        .group(loop)
+        .channelFactory(() -> NATIVE ? new EpollSocketChannel() : new NioSocketChannel())
+        .option(ChannelOption.TCP_NODELAY, true);
   }
 
   /** Completes when the port is open, or fails by {@link SetupException}. */
-  public static CompletableFuture<Channel> listen(EventLoop loop, InetSocketAddress address, Consumer<Channel> accepted) {
+  public static CompletableFuture<Channel> listen(
+      EventLoop loop, InetSocketAddress address, Consumer<Channel> accepted) {
     var bound = new CompletableFuture<Channel>();
-    ChannelFuture binding = new ServerBootstrap()
-        .group(loop)
-        .channelFactory(() -> NATIVE ? new EpollServerSocketChannel() : new NioServerSocketChannel())
-        .option(ChannelOption.SO_REUSEADDR, true)
-        .childOption(ChannelOption.TCP_NODELAY, true)
-        .childOption(ChannelOption.SO_KEEPALIVE, true)
-        .childHandler(initializer(accepted))
-        .bind(address);
-    binding.addListener(done -> {
-      if (done.isSuccess()) {
-        bound.complete(binding.channel());
-      } else {
-        bound.completeExceptionally(new SetupException("Can't listen on %s:%d (%s). Stop what uses the port, or change the cluster file.".formatted(address.getHostString(), address.getPort(), done.cause().getMessage())));
-      }
-    });
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(loop)
+            .channelFactory(
+                () -> NATIVE ? new EpollServerSocketChannel() : new NioServerSocketChannel())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(initializer(accepted))
+            .bind(address);
+    binding.addListener(
+        done -> {
+          if (done.isSuccess()) {
+            bound.complete(binding.channel());
+          } else {
+            bound.completeExceptionally(
+                new SetupException(
+                    "Can't listen on %s:%d (%s). Stop what uses the port, or change the cluster file."
+                        .formatted(
+                            address.getHostString(),
+                            address.getPort(),
+                            done.cause().getMessage())));
+          }
+        });
     return bound;
   }
 

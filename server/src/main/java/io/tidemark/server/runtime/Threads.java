@@ -2,6 +2,11 @@ package io.tidemark.server.runtime;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultEventExecutorGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.EventExecutorGroup;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -9,12 +14,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-
-import io.netty.util.concurrent.DefaultEventExecutorGroup;
-import io.netty.util.concurrent.EventExecutorGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.EventExecutor;
 
 /**
  * The threads that all nodes of a process share. A thread starts when it is first needed. The
@@ -25,16 +24,23 @@ public final class Threads implements AutoCloseable {
   private final EventExecutorGroup owners;
   private final EventLoopGroup http;
   private final ExecutorService blocking = Executors.newCachedThreadPool(named("worker"));
-  private final ScheduledExecutorService chores = Executors.newSingleThreadScheduledExecutor(named("chores"));
+  private final ScheduledExecutorService chores =
+      Executors.newSingleThreadScheduledExecutor(named("chores"));
 
   public Threads(int nodes) {
     int processes = Integer.getInteger("tidemark.processes", 1);
     int cores = Math.max(1, Runtime.getRuntime().availableProcessors() / processes);
     // A busy thread batches better than two idle ones, so there are few more than cores.
     int loops = Integer.getInteger("tidemark.loops", cores + 1);
-    protocol = new MultiThreadIoEventLoopGroup(Math.min(nodes, loops), named("node"), Sockets.ioHandlers());
-    owners = new DefaultEventExecutorGroup(Integer.getInteger("tidemark.ownerLoops", cores), named("owner"));
-    http = new MultiThreadIoEventLoopGroup(Math.min(8, (cores + 1) / 2), named("http"), Sockets.ioHandlers());
+    protocol =
+        new MultiThreadIoEventLoopGroup(
+            Math.min(nodes, loops), named("node"), Sockets.ioHandlers());
+    owners =
+        new DefaultEventExecutorGroup(
+            Integer.getInteger("tidemark.ownerLoops", cores), named("owner"));
+    http =
+        new MultiThreadIoEventLoopGroup(
+            Math.min(8, (cores + 1) / 2), named("http"), Sockets.ioHandlers());
   }
 
   public EventLoop nextNodeLoop() {

@@ -1,17 +1,16 @@
 package io.tidemark.server.security;
 
 import io.netty.channel.Channel;
-import io.tidemark.server.runtime.Security;
-import io.tidemark.server.runtime.SetupException;
-import java.util.List;
-import javax.net.ssl.SSLException;
-
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.tidemark.server.runtime.Security;
+import io.tidemark.server.runtime.SetupException;
 import java.io.File;
 import java.security.cert.X509Certificate;
+import java.util.List;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** One node's TLS: mutual with its peers, and one-way with clients, who show tokens instead. */
@@ -39,11 +38,30 @@ public final class Tls {
     try {
       return new Tls(
           // A peer is known by its node's name, not its host's: see proves.
-          SslContextBuilder.forClient().keyManager(certificate, key).trustManager(authority).endpointIdentificationAlgorithm(null).protocols("TLSv1.3").build(),
-          SslContextBuilder.forServer(certificate, key).trustManager(authority).clientAuth(ClientAuth.REQUIRE).protocols("TLSv1.3").build(),
+          SslContextBuilder.forClient()
+              .keyManager(certificate, key)
+              .trustManager(authority)
+              .endpointIdentificationAlgorithm(null)
+              .protocols("TLSv1.3")
+              .build(),
+          SslContextBuilder.forServer(certificate, key)
+              .trustManager(authority)
+              .clientAuth(ClientAuth.REQUIRE)
+              .protocols("TLSv1.3")
+              .build(),
           SslContextBuilder.forServer(certificate, key).protocols("TLSv1.3", "TLSv1.2").build());
     } catch (SSLException | IllegalArgumentException e) {
-      throw new SetupException("Can't use the certificates of " + node + ". " + e.getMessage() + ". Copy ca.pem, " + certificate.getName() + " and " + key.getName() + " from `tidemark init`.", e);
+      throw new SetupException(
+          "Can't use the certificates of "
+              + node
+              + ". "
+              + e.getMessage()
+              + ". Copy ca.pem, "
+              + certificate.getName()
+              + " and "
+              + key.getName()
+              + " from `tidemark init`.",
+          e);
     }
   }
 
@@ -65,8 +83,16 @@ public final class Tls {
       return true;
     }
     try {
-      var shown = (X509Certificate) channel.pipeline().get(SslHandler.class).engine().getSession().getPeerCertificates()[0];
-      return List.of(shown.getSubjectX500Principal().getName().split("(?<!\\\\),")).contains("CN=" + node);
+      var shown =
+          (X509Certificate)
+              channel
+                  .pipeline()
+                  .get(SslHandler.class)
+                  .engine()
+                  .getSession()
+                  .getPeerCertificates()[0];
+      return List.of(shown.getSubjectX500Principal().getName().split("(?<!\\\\),"))
+          .contains("CN=" + node);
     } catch (SSLPeerUnverifiedException e) {
       return false;
     }

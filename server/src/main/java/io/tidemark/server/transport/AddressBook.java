@@ -58,7 +58,12 @@ public final class AddressBook {
     if (node == self || place.equals(place(node))) {
       return false;
     }
-    LOG.info("{}: {} has moved from {} to {}.", file.cluster().name(self), file.cluster().name(node), peer(node), peer);
+    LOG.info(
+        "{}: {} has moved from {} to {}.",
+        file.cluster().name(self),
+        file.cluster().name(node),
+        peer(node),
+        peer);
     moved.put(node, place);
     blocking.execute(this::save);
     return true;
@@ -79,11 +84,20 @@ public final class AddressBook {
 
   private synchronized void save() {
     var text = new StringBuilder(HEADER + "\n");
-    moved.forEach((node, place) -> text.append("%s %s %s %s\n".formatted(file.cluster().name(node), file.node(node).peer(), place.peer, place.client)));
+    moved.forEach(
+        (node, place) ->
+            text.append(
+                "%s %s %s %s\n"
+                    .formatted(
+                        file.cluster().name(node),
+                        file.node(node).peer(),
+                        place.peer,
+                        place.client)));
     try {
       AtomicFile.write(path, text.toString());
     } catch (IOException e) {
-      LOG.warn("Can't save {}, so update the cluster file before a restart: {}", path, e.toString());
+      LOG.warn(
+          "Can't save {}, so update the cluster file before a restart: {}", path, e.toString());
     }
   }
 }

@@ -1,14 +1,13 @@
 package io.tidemark.server.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.WriteBufferWaterMark;
 import io.tidemark.host.Network;
 import io.tidemark.server.runtime.Sockets;
-
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
-import io.netty.channel.WriteBufferWaterMark;
 
 /** One TCP connection to a peer: the dialer's hello, the other's hello, then messages both ways. */
 final class Connection extends ChannelInboundHandlerAdapter {
@@ -35,8 +34,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.peer = peer;
     dialed = peer != UNKNOWN;
     Sockets.giveUpAfter(channel, UNACKNOWLEDGED_MILLIS);
-    channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(Outbox.LIMIT_BYTES / 2, Outbox.LIMIT_BYTES));
-    channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2 << 10, 4 << 10, 256 << 10).maxMessagesPerRead(4));
+    channel
+        .config()
+        .setWriteBufferWaterMark(
+            new WriteBufferWaterMark(Outbox.LIMIT_BYTES / 2, Outbox.LIMIT_BYTES));
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(2 << 10, 4 << 10, 256 << 10).maxMessagesPerRead(4));
   }
 
   Channel channel() {

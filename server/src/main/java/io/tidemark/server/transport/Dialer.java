@@ -3,6 +3,7 @@ package io.tidemark.server.transport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
+import io.netty.util.NetUtil;
 import io.tidemark.server.runtime.Address;
 import io.tidemark.server.runtime.Sockets;
 import io.tidemark.time.Micros;
@@ -11,8 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import io.netty.util.NetUtil;
 
 /** Makes a node's outgoing connections. */
 final class Dialer {
@@ -35,13 +34,16 @@ final class Dialer {
     bootstrap = Sockets.dialer(setup.thread()).disableResolver();
   }
 
-  /** Tells {@code ending}, on the loop, when the attempt has failed or its connection has closed. */
+  /**
+   * Tells {@code ending}, on the loop, when the attempt has failed or its connection has closed.
+   */
   void dial(int peer, Ending ending) {
     Address address = setup.addresses().peer(peer);
     if (NetUtil.isValidIpV4Address(address.host())) {
       connect(peer, address.resolve(), ending);
     } else {
-      CompletableFuture.supplyAsync(address::resolve, setup.blocking()).thenAccept(resolved -> setup.loop().execute(() -> connect(peer, resolved, ending)));
+      CompletableFuture.supplyAsync(address::resolve, setup.blocking())
+          .thenAccept(resolved -> setup.loop().execute(() -> connect(peer, resolved, ending)));
     }
   }
 
@@ -53,7 +55,12 @@ final class Dialer {
   void reachabilityChanged(int peer, boolean reachable, boolean newsworthy) {
     unreachable += reachable ? -1 : 1;
     if (newsworthy) {
-      LOG.info("{}: {} {} at {}.", setup.name(), setup.cluster().name(peer), reachable ? "answers again" : "does not answer", setup.addresses().peer(peer));
+      LOG.info(
+          "{}: {} {} at {}.",
+          setup.name(),
+          setup.cluster().name(peer),
+          reachable ? "answers again" : "does not answer",
+          setup.addresses().peer(peer));
     }
   }
 
@@ -66,21 +73,29 @@ final class Dialer {
     // Shorter than TCP's first retry, so that the end of a partition is noticed quickly.
     int patience = (int) (250 + 2 * setup.cluster().roundTrip(setup.self(), peer) / Micros.MILLI);
     var greeted = new BooleanSupplier[] {() -> false};
-    ChannelFuture attempt = bootstrap.clone()
+    ChannelFuture attempt =
+        bootstrap
+            .clone()
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, patience)
-            .handler(Sockets.initializer(channel -> {
-              var connection = new Connection(network, channel, peer);
-              greeted[0] = connection::greeted;
-              setup.tls().dialPeer(channel);
-              channel.pipeline().addLast(connection);
-            }))
+            .handler(
+                Sockets.initializer(
+                    channel -> {
+                      var connection = new Connection(network, channel, peer);
+                      greeted[0] = connection::greeted;
+                      setup.tls().dialPeer(channel);
+                      channel.pipeline().addLast(connection);
+                    }))
             .connect(address);
-    attempt.addListener(done -> {
-      if (done.isSuccess()) {
-        attempt.channel().closeFuture().addListener(closed -> ending.ended(greeted[0].getAsBoolean()));
-      } else {
-        setup.loop().execute(() -> ending.ended(false));
-      }
-    });
+    attempt.addListener(
+        done -> {
+          if (done.isSuccess()) {
+            attempt
+                .channel()
+                .closeFuture()
+                .addListener(closed -> ending.ended(greeted[0].getAsBoolean()));
+          } else {
+            setup.loop().execute(() -> ending.ended(false));
+          }
+        });
   }
 }

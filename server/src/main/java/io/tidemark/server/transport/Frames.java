@@ -65,7 +65,8 @@ public final class Frames {
     }
     long length = header >>> 32;
     if (length == 0 || length > limit) {
-      throw new MalformedException("A message claims " + length + " bytes; the limit is " + limit + ".");
+      throw new MalformedException(
+          "A message claims " + length + " bytes; the limit is " + limit + ".");
     }
     message = new byte[(int) length];
     filled = 0;

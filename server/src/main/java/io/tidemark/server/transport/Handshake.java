@@ -43,10 +43,15 @@ final class Handshake {
     this.setup = setup;
     cluster = setup.cluster();
     terms = Hello.termsOf(cluster);
-    witnesses = IntStream.range(1, Math.min(cluster.size(), WITNESSES + 1)).map(step -> (setup.self() + step) % cluster.size()).toArray();
+    witnesses =
+        IntStream.range(1, Math.min(cluster.size(), WITNESSES + 1))
+            .map(step -> (setup.self() + step) % cluster.size())
+            .toArray();
   }
 
-  /** Completes once the witnesses that are up have had their say, so that the disk may be opened. */
+  /**
+   * Completes once the witnesses that are up have had their say, so that the disk may be opened.
+   */
   CompletableFuture<Void> begin() {
     setup.loop().schedule(FIRST_ROUND, () -> cleared.complete(null));
     askWitnesses();
@@ -60,7 +65,15 @@ final class Handshake {
 
   Hello hello(int to) {
     NodeEntry own = setup.file().node(setup.self());
-    return new Hello(setup.file().id(), setup.name(), cluster.name(to), terms, settled, own.peer(), own.client(), setup.addresses().peer(to));
+    return new Hello(
+        setup.file().id(),
+        setup.name(),
+        cluster.name(to),
+        terms,
+        settled,
+        own.peer(),
+        own.client(),
+        setup.addresses().peer(to));
   }
 
   /** The sender's number, or {@link Connection#UNKNOWN} if it is not to be answered. */
@@ -73,13 +86,22 @@ final class Handshake {
       problem = "no peer has that name";
     } else if (!setup.tls().proves(channel, hello.from())) {
       problem = "its certificate is in another name";
-    } else if (!hello.to().equals(setup.name()) || expected != Connection.UNKNOWN && sender != expected) {
+    } else if (!hello.to().equals(setup.name())
+        || expected != Connection.UNKNOWN && sender != expected) {
       problem = "an address in a cluster file leads to the wrong node";
-    } else if (!hello.peer().equals(setup.addresses().peer(sender)) && network.link(sender).heardLately()) {
+    } else if (!hello.peer().equals(setup.addresses().peer(sender))
+        && network.link(sender).heardLately()) {
       problem = "that node is still running at " + setup.addresses().peer(sender);
     }
     if (problem != null) {
-      network.complain("Turned away '" + hello.from().replaceAll("[^ -~]", "?") + "' at " + hello.peer() + ": " + problem + ".");
+      network.complain(
+          "Turned away '"
+              + hello.from().replaceAll("[^ -~]", "?")
+              + "' at "
+              + hello.peer()
+              + ": "
+              + problem
+              + ".");
     }
     return problem == null ? sender : Connection.UNKNOWN;
   }
@@ -105,7 +127,11 @@ final class Handshake {
 
   private void differ(String difference, boolean peerSettled) {
     if (peerSettled && !settled) {
-      var refusal = new SetupException("Refusing to start: " + difference + ". Give this node the same cluster file as the others.");
+      var refusal =
+          new SetupException(
+              "Refusing to start: "
+                  + difference
+                  + ". Give this node the same cluster file as the others.");
       cleared.completeExceptionally(refusal);
       setup.halt().halt(refusal.getMessage(), refusal);
     } else {

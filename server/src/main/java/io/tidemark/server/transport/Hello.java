@@ -17,7 +17,15 @@ import java.util.Map;
  * @param settled whether the sender has found that its peers share its terms
  * @param yourAddress where the sender believed the receiver to be
  */
-public record Hello(String clusterId, String from, String to, Map<String, String> terms, boolean settled, Address peer, Address client, Address yourAddress) {
+public record Hello(
+    String clusterId,
+    String from,
+    String to,
+    Map<String, String> terms,
+    boolean settled,
+    Address peer,
+    Address client,
+    Address yourAddress) {
   static final int MAX_BYTES = 8 << 10;
 
   /** "TMP1". The digit is the version of this greeting and of the frames. */
@@ -30,7 +38,12 @@ public record Hello(String clusterId, String from, String to, Map<String, String
     Map<String, String> terms = new LinkedHashMap<>();
     terms.put("wire format", FORMAT);
     terms.putAll(cluster.settings().binding());
-    terms.put("the list of nodes", digest(cluster.members().stream().map(member -> member.name() + "@" + member.region()).toList()));
+    terms.put(
+        "the list of nodes",
+        digest(
+            cluster.members().stream()
+                .map(member -> member.name() + "@" + member.region())
+                .toList()));
     terms.put("the table of regions", digest(cluster.regions().roundTripMs()));
     return terms;
   }
@@ -40,20 +53,36 @@ public record Hello(String clusterId, String from, String to, Map<String, String
     if (in.int32() != MAGIC) {
       throw new MalformedException("It is not a Tidemark node of this version.");
     }
-    return new Hello(in.string(), in.string(), in.string(), readTerms(in), in.bool(), address(in), address(in), address(in));
+    return new Hello(
+        in.string(),
+        in.string(),
+        in.string(),
+        readTerms(in),
+        in.bool(),
+        address(in),
+        address(in),
+        address(in));
   }
 
   public byte[] encode() {
-    var out = new Writer().int32(MAGIC).string(clusterId).string(from).string(to).varint(terms.size());
+    var out =
+        new Writer().int32(MAGIC).string(clusterId).string(from).string(to).varint(terms.size());
     terms.forEach((name, value) -> out.string(name).string(value));
-    return out.bool(settled).string(peer.toString()).string(client.toString()).string(yourAddress.toString()).toBytes();
+    return out.bool(settled)
+        .string(peer.toString())
+        .string(client.toString())
+        .string(yourAddress.toString())
+        .toBytes();
   }
 
   /** The first term on which the sender differs from {@code ours}, in words, or null. */
   String differenceFrom(Map<String, String> ours) {
     return ours.keySet().stream()
         .filter(name -> !ours.get(name).equals(terms.get(name)))
-        .map(name -> "%s is %s here, but %s on %s".formatted(name, ours.get(name), terms.get(name), from))
+        .map(
+            name ->
+                "%s is %s here, but %s on %s"
+                    .formatted(name, ours.get(name), terms.get(name), from))
         .findFirst()
         .orElse(null);
   }

@@ -1,6 +1,7 @@
 package io.tidemark.server.transport;
 
 import io.netty.channel.Channel;
+import io.netty.handler.codec.DecoderException;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Network;
@@ -19,9 +20,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-import io.netty.handler.codec.DecoderException;
-
-/** The {@link Network} over TCP. It lives on the node's loop, but for the calls that say otherwise. */
+/**
+ * The {@link Network} over TCP. It lives on the node's loop, but for the calls that say otherwise.
+ */
 public final class PeerNetwork implements Network {
   /** Where messages go. */
   public interface Receiver {
@@ -61,10 +62,12 @@ public final class PeerNetwork implements Network {
    */
   public CompletableFuture<Void> start(InetSocketAddress address) {
     return Sockets.listen(setup.thread(), address, this::accepted)
-        .thenComposeAsync(listening -> {
-          loop.every(Micros.SECOND, () -> connections.forEach(Connection::age));
-          return handshake.begin();
-        }, loop::execute);
+        .thenComposeAsync(
+            listening -> {
+              loop.every(Micros.SECOND, () -> connections.forEach(Connection::age));
+              return handshake.begin();
+            },
+            loop::execute);
   }
 
   /** Until this is called, messages are dropped. */
@@ -91,7 +94,8 @@ public final class PeerNetwork implements Network {
   @Override
   public void send(int to, byte[] message, int payloadBytes) {
     if (message.length > MAX_MESSAGE_BYTES) {
-      throw new IllegalArgumentException("A message has " + message.length + " bytes; the limit is " + MAX_MESSAGE_BYTES + ".");
+      throw new IllegalArgumentException(
+          "A message has " + message.length + " bytes; the limit is " + MAX_MESSAGE_BYTES + ".");
     }
     if (to == setup.self()) {
       loop.execute(() -> deliver(to, message));
@@ -158,7 +162,11 @@ public final class PeerNetwork implements Network {
   void failed(Channel channel, Throwable cause) {
     if (cause instanceof MalformedException || cause instanceof DecoderException) {
       counters.add(Counter.MALFORMED_MESSAGES, 1);
-      complain("Closed the connection with " + channel.remoteAddress() + " on the peer port. " + cause.getMessage());
+      complain(
+          "Closed the connection with "
+              + channel.remoteAddress()
+              + " on the peer port. "
+              + cause.getMessage());
     } else if (!(cause instanceof IOException)) {
       LOG.error("{}: A connection to a peer failed.", setup.name(), cause);
     }

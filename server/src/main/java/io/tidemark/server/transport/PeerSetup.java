@@ -15,7 +15,16 @@ import java.util.concurrent.Executor;
  * @param thread the one that runs {@code loop}
  * @param blocking for name look-ups
  */
-public record PeerSetup(ClusterFile file, int self, EventLoop thread, Loop loop, Executor blocking, Tls tls, AddressBook addresses, Counters counters, Halt halt) {
+public record PeerSetup(
+    ClusterFile file,
+    int self,
+    EventLoop thread,
+    Loop loop,
+    Executor blocking,
+    Tls tls,
+    AddressBook addresses,
+    Counters counters,
+    Halt halt) {
   Cluster cluster() {
     return file.cluster();
   }

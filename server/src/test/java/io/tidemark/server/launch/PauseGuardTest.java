@@ -1,11 +1,11 @@
 package io.tidemark.server.launch;
 
-import io.netty.buffer.Unpooled;
-import io.tidemark.time.Micros;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.tidemark.time.Micros;
+import org.junit.jupiter.api.Test;
 
 class PauseGuardTest {
   private static final long HORIZON = 30 * Micros.SECOND;

@@ -1,8 +1,13 @@
 package io.tidemark.server.runtime;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,12 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
-import java.net.DatagramSocket;
 
 /** Every chronyd here runs with {@code -x}, and so never touches the system's clock. */
 class ChronyClockTest {
@@ -31,10 +30,12 @@ class ChronyClockTest {
 
   @Test
   void theBoundIsOffsetPlusDispersionPlusHalfTheDelay() throws IOException {
-    String tracking = "A9FEA97B,169.254.169.123,4,1700000000.1,-0.000250000,0.0,0.0,1.5,0.0,0.02,0.004000000,0.001000000,16.1,";
+    String tracking =
+        "A9FEA97B,169.254.169.123,4,1700000000.1,-0.000250000,0.0,0.0,1.5,0.0,0.02,0.004000000,0.001000000,16.1,";
 
     assertThat(ChronyClock.bound(tracking + "Normal")).isEqualTo(250 + 1_000 + 2_000);
-    assertThatThrownBy(() -> ChronyClock.bound(tracking + "Not synchronised")).hasMessageContaining("not synchronised");
+    assertThatThrownBy(() -> ChronyClock.bound(tracking + "Not synchronised"))
+        .hasMessageContaining("not synchronised");
   }
 
   @Test
@@ -47,8 +48,18 @@ class ChronyClockTest {
     assertThat(clock.read()).as("without a daemon").isNull();
 
     // The source seems 30 ms ahead of the system clock.
-    chronyd("source", "local stratum 1", "bindaddress 127.0.0.1", "port " + ntpPort, "allow 127.0.0.1", "cmdport 0");
-    chronyd("follower", "server 127.0.0.1 port " + ntpPort + " minpoll -4 maxpoll -4 offset 0.030", "port 0", "cmdport " + commandPort);
+    chronyd(
+        "source",
+        "local stratum 1",
+        "bindaddress 127.0.0.1",
+        "port " + ntpPort,
+        "allow 127.0.0.1",
+        "cmdport 0");
+    chronyd(
+        "follower",
+        "server 127.0.0.1 port " + ntpPort + " minpoll -4 maxpoll -4 offset 0.030",
+        "port 0",
+        "cmdport " + commandPort);
     for (int tries = 0; tries < 600 && clock.read() == null; tries++) {
       Thread.sleep(100);
       clock.poll();
@@ -62,13 +73,30 @@ class ChronyClockTest {
     stop();
     Thread.sleep(300);
     clock.poll();
-    assertThat(clock.read().uncertainty()).as("after the daemon has gone").isGreaterThan(stamp.uncertainty());
+    assertThat(clock.read().uncertainty())
+        .as("after the daemon has gone")
+        .isGreaterThan(stamp.uncertainty());
   }
 
   private void chronyd(String name, String... directives) throws IOException {
-    List<String> command = new ArrayList<>(List.of(CHRONYD.toString(), "-x", "-d", "-U", "-4", "-u", System.getProperty("user.name"), "bindcmdaddress /", "pidfile " + folder.resolve(name + ".pid")));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                CHRONYD.toString(),
+                "-x",
+                "-d",
+                "-U",
+                "-4",
+                "-u",
+                System.getProperty("user.name"),
+                "bindcmdaddress /",
+                "pidfile " + folder.resolve(name + ".pid")));
     command.addAll(List.of(directives));
-    daemons.add(new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(folder.resolve(name + ".log").toFile()).start());
+    daemons.add(
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(folder.resolve(name + ".log").toFile())
+            .start());
   }
 
   private static int freePort() throws IOException {

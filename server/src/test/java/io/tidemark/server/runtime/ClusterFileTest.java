@@ -1,5 +1,8 @@
 package io.tidemark.server.runtime;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import java.io.IOException;
@@ -10,9 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,8 +35,17 @@ class ClusterFileTest {
 
   @Test
   void whatIsWrittenIsReadBack() throws IOException {
-    var node = new NodeEntry(Address.parse("[::1]:1"), Address.parse("https://b:2"), "0.0.0.0", folder.resolve("d \"1\""), new ClockSpec(-5, 7, -50, 6));
-    var security = new Security(folder.resolve("tls"), List.of(new Security.Token("t", "ab".repeat(32), Set.of(Right.READ, Right.SEND))));
+    var node =
+        new NodeEntry(
+            Address.parse("[::1]:1"),
+            Address.parse("https://b:2"),
+            "0.0.0.0",
+            folder.resolve("d \"1\""),
+            new ClockSpec(-5, 7, -50, 6));
+    var security =
+        new Security(
+            folder.resolve("tls"),
+            List.of(new Security.Token("t", "ab".repeat(32), Set.of(Right.READ, Right.SEND))));
     Cluster cluster = Cluster.standard(1, Settings.of(Map.of("grace", "3s", "signal_kind", "tap")));
     var file = new ClusterFile("id", cluster, List.of(node), true, true, 50_000, security);
 
@@ -46,7 +55,11 @@ class ClusterFileTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
       format = 1     | format = 2      | 'format' at the top must be 1
       id = "x"       | id = x          | not TOML near line 2
       replicas = 3   | replica = 3     | 'replica' is unknown
@@ -61,6 +74,8 @@ class ClusterFileTest {
   void aMistakeIsNamed(String right, String wrong, String message) throws IOException {
     Path path = Files.writeString(folder.resolve("c.toml"), SMALLEST.replace(right, wrong));
 
-    assertThatThrownBy(() -> ClusterFile.read(path)).isInstanceOf(SetupException.class).hasMessageContaining(message);
+    assertThatThrownBy(() -> ClusterFile.read(path))
+        .isInstanceOf(SetupException.class)
+        .hasMessageContaining(message);
   }
 }

@@ -1,5 +1,8 @@
 package io.tidemark.server.runtime;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tidemark.host.Disk;
 import java.io.EOFException;
 import java.io.IOException;
@@ -9,8 +12,6 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class FolderDiskTest {
   @TempDir private Path folder;
@@ -32,7 +33,8 @@ class FolderDiskTest {
       byte[] read = new byte[written.length];
       file.read(10, read, 0, read.length);
       assertThat(read).isEqualTo(written);
-      assertThatThrownBy(() -> file.read(11, read, 0, read.length)).isInstanceOf(EOFException.class);
+      assertThatThrownBy(() -> file.read(11, read, 0, read.length))
+          .isInstanceOf(EOFException.class);
     }
   }
 

@@ -1,11 +1,12 @@
 package io.tidemark.server.runtime;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class PoolWorkerTest {
   @Test
@@ -14,10 +15,16 @@ class PoolWorkerTest {
     List<Integer> ran = new CopyOnWriteArrayList<>();
     try (var threads = new Threads(1)) {
       Halt halt = (reason, cause) -> halted.complete(reason);
-      var worker = new PoolWorker("journal", Runnable::run, new NettyLoop(threads.nextNodeLoop(), halt), halt);
+      var worker =
+          new PoolWorker(
+              "journal", Runnable::run, new NettyLoop(threads.nextNodeLoop(), halt), halt);
 
       worker.submit(() -> ran.add(1), done -> {});
-      worker.submit(() -> { throw new IOException("sync failed"); }, done -> {});
+      worker.submit(
+          () -> {
+            throw new IOException("sync failed");
+          },
+          done -> {});
       worker.submit(() -> ran.add(3), done -> {});
     }
 

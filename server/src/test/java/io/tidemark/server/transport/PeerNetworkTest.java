@@ -1,10 +1,15 @@
 package io.tidemark.server.transport;
 
+import static io.tidemark.server.transport.PeerRig.connect;
+import static io.tidemark.server.transport.PeerRig.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.NodeEntry;
+import io.tidemark.server.transport.PeerRig.Peer;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.net.Socket;
@@ -21,12 +26,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static io.tidemark.server.transport.PeerRig.connect;
-import static io.tidemark.server.transport.PeerRig.until;
-
-import io.tidemark.server.transport.PeerRig.Peer;
 
 class PeerNetworkTest {
   private PeerRig rig;
@@ -52,7 +51,8 @@ class PeerNetworkTest {
     until(() -> a.network.connections() == 1 && b.network.connections() == 1);
     long bytesBefore = a.counters.get(Counter.GOSSIP_BYTES_SENT);
 
-    List<String> texts = Stream.of(1, 1_016, 1_017, 70_000, 5, 3_000_000, 2).map("x"::repeat).toList();
+    List<String> texts =
+        Stream.of(1, 1_016, 1_017, 70_000, 5, 3_000_000, 2).map("x"::repeat).toList();
     texts.forEach(text -> a.send(1, text));
     a.send(0, "to myself");
 
@@ -60,7 +60,8 @@ class PeerNetworkTest {
       assertThat(b.next()).isEqualTo("0:" + text);
     }
     assertThat(a.next()).isEqualTo("0:to myself");
-    assertThat(a.counters.get(Counter.GOSSIP_BYTES_SENT) - bytesBefore).isEqualTo(texts.stream().mapToInt(text -> text.length() + Frames.HEADER_BYTES).sum());
+    assertThat(a.counters.get(Counter.GOSSIP_BYTES_SENT) - bytesBefore)
+        .isEqualTo(texts.stream().mapToInt(text -> text.length() + Frames.HEADER_BYTES).sum());
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.tidemark.server.transport;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.channel.EventLoop;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
@@ -25,7 +27,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Transports without engines, on real sockets in this process. */
 final class PeerRig implements AutoCloseable {
@@ -48,14 +49,21 @@ final class PeerRig implements AutoCloseable {
       loop = new NettyLoop(thread, halt);
       Files.createDirectories(file.node(self).data());
       addresses = new AddressBook(file, self, Runnable::run);
-      network = new PeerNetwork(new PeerSetup(file, self, thread, loop, threads.blocking(), tls, addresses, counters, halt));
-      network.deliverTo((from, message) -> received.add(from + ":" + new String(message, StandardCharsets.UTF_8)));
+      network =
+          new PeerNetwork(
+              new PeerSetup(
+                  file, self, thread, loop, threads.blocking(), tls, addresses, counters, halt));
+      network.deliverTo(
+          (from, message) ->
+              received.add(from + ":" + new String(message, StandardCharsets.UTF_8)));
       started = network.start(file.node(self).peer().resolve());
     }
 
     /** Returns once the loop has taken the message. */
     void send(int to, String text) {
-      CompletableFuture.runAsync(() -> network.send(to, text.getBytes(StandardCharsets.UTF_8), 0), loop::execute).join();
+      CompletableFuture.runAsync(
+              () -> network.send(to, text.getBytes(StandardCharsets.UTF_8), 0), loop::execute)
+          .join();
     }
 
     /** The next message, as {@code sender:text}, that is not left over from {@link #connect}. */
@@ -86,7 +94,8 @@ final class PeerRig implements AutoCloseable {
     for (int node = 0; node < nodes; node++) {
       entries.add(entry("data-" + node));
     }
-    return new ClusterFile("test", Cluster.standard(nodes, Settings.DEFAULTS), entries, false, false, 1, null);
+    return new ClusterFile(
+        "test", Cluster.standard(nodes, Settings.DEFAULTS), entries, false, false, 1, null);
   }
 
   /** A node at a new address. Its port is below those that outgoing connections take. */
@@ -95,7 +104,8 @@ final class PeerRig implements AutoCloseable {
       Address peer = Address.loopback(ThreadLocalRandom.current().nextInt(23_000, 32_000));
       try (var free = new ServerSocket()) {
         free.bind(peer.resolve());
-        return new NodeEntry(peer, Address.loopback(peer.port() + 1), null, folder.resolve(data), null);
+        return new NodeEntry(
+            peer, Address.loopback(peer.port() + 1), null, folder.resolve(data), null);
       } catch (IOException taken) {
         continue;
       }
@@ -117,10 +127,11 @@ final class PeerRig implements AutoCloseable {
   /** Pings until one arrives. */
   static void connect(Peer from, int to, Peer receiver) throws InterruptedException {
     receiver.received.clear();
-    until(() -> {
-      from.send(to, "ping");
-      return !receiver.received.isEmpty();
-    });
+    until(
+        () -> {
+          from.send(to, "ping");
+          return !receiver.received.isEmpty();
+        });
   }
 
   static void until(BooleanSupplier condition) throws InterruptedException {

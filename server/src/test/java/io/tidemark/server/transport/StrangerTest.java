@@ -1,5 +1,7 @@
 package io.tidemark.server.transport;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -7,31 +9,31 @@ import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.NodeEntry;
 import io.tidemark.server.runtime.Security;
 import io.tidemark.server.security.Credentials;
+import io.tidemark.server.transport.PeerRig.Peer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Base64;
-import javax.net.ssl.SSLContext;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.tidemark.server.transport.PeerRig.Peer;
 import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
 import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
-/** Each caller knows the whole cluster file, says a perfect hello as us-west-0, and then gossips. */
+/**
+ * Each caller knows the whole cluster file, says a perfect hello as us-west-0, and then gossips.
+ */
 class StrangerTest {
   @TempDir private Path folder;
   private PeerRig rig;
@@ -72,7 +74,8 @@ class StrangerTest {
 
   @Test
   void anotherAuthoritysCertificateIsNot() throws Exception {
-    Security forged = new Credentials(folder.resolve("forged")).create(file.cluster(), file.nodes());
+    Security forged =
+        new Credentials(folder.resolve("forged")).create(file.cluster(), file.nodes());
     assertTurnedAway(showing(forged, "us-west-0"));
   }
 
@@ -90,7 +93,16 @@ class StrangerTest {
 
   private boolean greeted(Socket socket) throws IOException {
     NodeEntry claimed = file.node(1);
-    var hello = new Hello(file.id(), "us-west-0", "virginia-0", Hello.termsOf(file.cluster()), true, claimed.peer(), claimed.client(), file.node(0).peer());
+    var hello =
+        new Hello(
+            file.id(),
+            "us-west-0",
+            "virginia-0",
+            Hello.termsOf(file.cluster()),
+            true,
+            claimed.peer(),
+            claimed.client(),
+            file.node(0).peer());
     ByteBuf frames = Unpooled.buffer();
     Frames.write(hello.encode(), frames);
     Frames.write("gossip".getBytes(StandardCharsets.US_ASCII), frames);
@@ -105,11 +117,14 @@ class StrangerTest {
   }
 
   private Socket showing(Security credentials, String name) throws Exception {
-    byte[] der = Base64.getMimeDecoder().decode(Files.readString(credentials.key(name)).replaceAll("-----.*-----", ""));
+    byte[] der =
+        Base64.getMimeDecoder()
+            .decode(Files.readString(credentials.key(name)).replaceAll("-----.*-----", ""));
     PrivateKey key = KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(der));
     KeyStore store = KeyStore.getInstance("JKS");
     store.load(null, null);
-    store.setKeyEntry("own", key, new char[0], new Certificate[] {certificate(credentials.certificate(name))});
+    store.setKeyEntry(
+        "own", key, new char[0], new Certificate[] {certificate(credentials.certificate(name))});
     store.setCertificateEntry("ca", certificate(security.authority()));
     var keys = KeyManagerFactory.getInstance("SunX509");
     keys.init(store, new char[0]);
