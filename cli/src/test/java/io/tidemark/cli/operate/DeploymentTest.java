@@ -98,13 +98,11 @@ class DeploymentTest {
         .isInstanceOf(IOException.class);
   }
 
-  private void assertTheBinaryProtocolWorks(String node) {
+  private void assertTheBinaryProtocolWorks(String node) throws Exception {
     ClientConfig reaching = new ClientConfig(List.of(node)).trust(file.security().authority());
     try (var client =
         TidemarkClient.connect(reaching.token(new Credentials(dir).token(Right.READ)))) {
       assertThat(client.layout().cluster().size()).isEqualTo(3);
-    } catch (Exception e) {
-      throw new AssertionError(e);
     }
     assertThatThrownBy(() -> TidemarkClient.connect(reaching.token("a-guess")))
         .hasMessageContaining("token");
