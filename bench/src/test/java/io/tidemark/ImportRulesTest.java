@@ -1,0 +1,77 @@
+package io.tidemark;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * ARCHITECTURE.md's rules. The test is in this module because it can see the most of the others.
+ */
+class ImportRulesTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.tidemark");
+  private static final List<String> ENGINE_LAYERS =
+      List.of("host", "clock lane window join", "ingest gossip", "route", "owner", "node");
+
+  @Test
+  void noPackagesImportEachOther() {
+    slices().matching("io.tidemark.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void theEngineImportsOnlyLowerLayers() {
+    for (int layer = 0; layer < ENGINE_LAYERS.size() - 1; layer++) {
+      noClasses()
+          .that()
+          .resideInAnyPackage(packages(ENGINE_LAYERS.get(layer)))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(
+              packages(String.join(" ", ENGINE_LAYERS.subList(layer + 1, ENGINE_LAYERS.size()))))
+          .check(CLASSES);
+    }
+  }
+
+  @Test
+  void theEngineGetsTheWorldOnlyFromItsHost() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages(String.join(" ", ENGINE_LAYERS) + " query"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..", "io.netty..")
+        .orShould()
+        .dependOnClassesThat()
+        .haveNameMatching("java.lang.Thread|java.util.concurrent.(ThreadLocalRandom|Executors)")
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .check(CLASSES);
+  }
+
+  @Test
+  void theChecksDoNotUseTheOwnersArithmetic() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages("bench cli.audit"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(packages("window join"))
+        .check(CLASSES);
+  }
+
+  private static String[] packages(String names) {
+    return Arrays.stream(names.split(" "))
+        .map(name -> "io.tidemark." + name + "..")
+        .toArray(String[]::new);
+  }
+}
