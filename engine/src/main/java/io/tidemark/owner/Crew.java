@@ -110,13 +110,17 @@ final class Crew implements FeedSink {
 
   private void passOn() {
     passedOnAt = host.loop().now();
+    for (int index = 0; index < shards.size(); index++) {
+      passOn(index);
+    }
+  }
+
+  private void passOn(int index) {
     long told = policy.frontier(frontier);
     Usage usage = usage();
-    for (int i = 0; i < shards.size(); i++) {
-      List<Shard.Run> runs = gathered.set(i, new ArrayList<>());
-      Shard shard = shards.get(i);
-      stations.get(i).loop.execute(() -> shard.deliver(runs, told, usage));
-    }
+    List<Shard.Run> runs = gathered.set(index, new ArrayList<>());
+    Shard shard = shards.get(index);
+    stations.get(index).loop.execute(() -> shard.deliver(runs, told, usage));
   }
 
   @Override
@@ -151,6 +155,9 @@ final class Crew implements FeedSink {
     Question question =
         new Question(
             query, waitMicros, current, answer -> host.loop().execute(() -> reply.accept(answer)));
+    if (!gathered.get(index).isEmpty()) {
+      passOn(index);
+    }
     loop.execute(() -> shard.ask(question));
     return () -> loop.execute(question::end);
   }

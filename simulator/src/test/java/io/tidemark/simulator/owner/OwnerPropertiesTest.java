@@ -1,0 +1,189 @@
+package io.tidemark.simulator.owner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.Grade;
+import io.tidemark.result.Pair;
+import io.tidemark.result.Result;
+import io.tidemark.result.Stage;
+import io.tidemark.simulator.check.Oracle;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Combinators;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.PropertyDefaults;
+import net.jqwik.api.Provide;
+import net.jqwik.api.ShrinkingMode;
+
+/** However events arrive, and whenever the owner restarts, its finals are the contract's. */
+@PropertyDefaults(shrinking = ShrinkingMode.OFF)
+class OwnerPropertiesTest {
+  private static final long ROOMY = 64 << 20;
+  private static final long CRAMPED = 1 << 10;
+
+  @Property(tries = 24)
+  void finalsAndPairListsAreThoseOfTheReferenceScript(
+      @ForAll long seed, @ForAll boolean matchDevice, @ForAll boolean cramped) throws Exception {
+    Settings settings = Settings.of(Map.of("match_device", String.valueOf(matchDevice)));
+    List<Event> events = EdgeCases.draw(settings, seed, 12, 60);
+    OwnerRig rig = new OwnerRig(seed, settings, cramped ? CRAMPED : ROOMY, events);
+
+    List<String> lines =
+        play(rig, events, result -> {}).stream()
+            .map(
+                result ->
+                    Reference.line(
+                        result, rig.pairs(result.key(), result.window(), Grade.POSSIBLE, null)))
+            .sorted()
+            .toList();
+
+    assertThat(lines).isEqualTo(Reference.lines(events, matchDevice).stream().sorted().toList());
+  }
+
+  @Property(tries = 40)
+  void everyQueryAgreesWithBruteForceUnderAnySettings(
+      @ForAll long seed, @ForAll("settings") Settings settings, @ForAll boolean cramped) {
+    List<Event> events = EdgeCases.draw(settings, seed, 2, 80);
+    Oracle oracle = new Oracle(settings, events);
+    OwnerRig rig = new OwnerRig(seed, settings, cramped ? CRAMPED : ROOMY, events);
+    List<Result> early = new ArrayList<>();
+
+    List<Result> finals = play(rig, events, early::add);
+
+    assertThat(
+            finals.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        Result::window, Collectors.mapping(Result::key, Collectors.toSet()))))
+        .isEqualTo(oracle.keysByWindow(Micros.BEGINNING, Micros.NEVER));
+    for (Result result : finals) {
+      assertThat(result.totals()).isEqualTo(oracle.totals(result.key(), result.window()));
+      assertThat(result.pairs())
+          .isEqualTo(
+              Oracle.tally(oracle.pairs(result.key(), result.window()), result.pairs().digest()));
+    }
+    for (Result result : early) {
+      Result last = rig.result(result.key(), result.window());
+      assertThat(result.totals()).isEqualTo(last.totals());
+      assertThat(result.stage() == Stage.TOTALS_FINAL || result.equals(last))
+          .as("%s, then %s", result, last)
+          .isTrue();
+    }
+    for (int i = 0; i < 20; i++) {
+      List<Event> counted = oracle.counted("m" + i % 2);
+      checkEvent(rig, oracle, counted.get(rig.random.nextInt(counted.size())));
+    }
+  }
+
+  @Property(tries = 6)
+  void ownersThatWereFedDifferentlyAgreeOnDigests(@ForAll long seed) {
+    List<Event> events = EdgeCases.draw(Settings.DEFAULTS, seed, 1, 3000);
+    List<Result> one =
+        play(new OwnerRig(seed, Settings.DEFAULTS, ROOMY, events), events, result -> {});
+    List<Result> other =
+        play(new OwnerRig(~seed, Settings.DEFAULTS, CRAMPED, events), events, result -> {});
+
+    assertThat(one).isEqualTo(other);
+    assertThat(
+            one.stream()
+                .filter(result -> result.pairs().possible() > 0)
+                .map(result -> result.pairs().digest()))
+        .isNotEmpty()
+        .doesNotHaveDuplicates();
+  }
+
+  private static void checkEvent(OwnerRig rig, Oracle oracle, Event event) {
+    String key = event.key();
+    long window = oracle.filedIn(event);
+    Query find =
+        new Query.FindEvent(
+            rig.partitionOf(key), key, event.kind(), event.id(), event.stamp().earliest());
+    Answer.Found found = rig.ask(find, Answer.Found.class);
+    assertThat(found.event()).isEqualTo(event);
+    assertThat(found.isFinal()).isTrue();
+    if (event.kind() == Kind.AUTHORIZATION) {
+      assertThat(found.pairs())
+          .isEqualTo(Oracle.tally(oracle.pairsOf(event), found.pairs().digest()));
+    }
+    Grade grade = Grade.values()[rig.random.nextInt(3)];
+    List<Pair> pairs =
+        oracle.pairs(key, window).stream()
+            .filter(pair -> pair.grade().compareTo(grade) <= 0)
+            .toList();
+    assertThat(rig.pairs(key, window, grade, null)).isEqualTo(pairs);
+    assertThat(rig.pairs(key, window, grade, event.id()))
+        .isEqualTo(pairs.stream().filter(pair -> pair.authorization().equals(event.id())).toList());
+    assertThat(
+            rig.ask(new Query.Events(rig.partitionOf(key), key, window, 1000), Answer.Events.class)
+                .events())
+        .containsExactlyInAnyOrderElementsOf(
+            oracle.counted(key).stream().filter(other -> oracle.filedIn(other) == window).toList());
+  }
+
+  /**
+   * Moves the frontier to boundaries of the events' own stamps, with restarts and power cuts
+   * between. Tells of results whose totals were called final on the way, and returns the finals at
+   * the end.
+   */
+  private static List<Result> play(OwnerRig rig, List<Event> events, Consumer<Result> early) {
+    List<Event> stops =
+        rig.random
+            .ints(40, 0, events.size())
+            .mapToObj(events::get)
+            .sorted(Comparator.comparingLong(event -> event.stamp().latest()))
+            .toList();
+    for (Event stop : stops) {
+      rig.advanceTo(stop.stamp().latest() + rig.settings.within() + rig.random.nextInt(-1, 2));
+      Result result = rig.result(stop.key(), stop.stamp().window(rig.settings.window()));
+      if (result.stage() != Stage.PROVISIONAL) {
+        early.accept(result);
+      }
+      switch (rig.random.nextInt(12)) {
+        case 0 -> rig.machine.kill();
+        case 1 -> rig.machine.crash();
+        default -> {}
+      }
+      rig.machine.start();
+    }
+    long end = EdgeCases.end(rig.settings, events);
+    rig.settle(end + rig.settings.window());
+    return rig.finals(end);
+  }
+
+  @Provide
+  Arbitrary<Settings> settings() {
+    return Combinators.combine(
+            Arbitraries.of("10ms", "70ms", "1s", "5s"),
+            Arbitraries.of("0", "1us", "10ms", "200ms"),
+            Arbitraries.of("1us", "15ms", "200ms"),
+            Arbitraries.of("200ms", "2s"),
+            Arbitraries.of("true", "false"))
+        .as(
+            (window, within, uncertainty, horizon, device) ->
+                Settings.of(
+                    Map.of(
+                        "window",
+                        window,
+                        "within",
+                        within,
+                        "max_uncertainty",
+                        uncertainty,
+                        "horizon",
+                        horizon,
+                        "match_device",
+                        device)));
+  }
+}

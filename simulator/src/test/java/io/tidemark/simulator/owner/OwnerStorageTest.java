@@ -1,0 +1,155 @@
+package io.tidemark.simulator.owner;
+
+import static io.tidemark.simulator.owner.Stories.KEY;
+import static io.tidemark.simulator.owner.Stories.authorization;
+import static io.tidemark.simulator.owner.Stories.ms;
+import static io.tidemark.simulator.owner.Stories.steady;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.host.Disk;
+import io.tidemark.owner.ArchiveReader;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.Grade;
+import io.tidemark.result.Result;
+import io.tidemark.result.Stage;
+import io.tidemark.result.Totals;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OwnerStorageTest {
+  private static final Totals FOUR = new Totals(4, 4, 4, 4, 4);
+
+  @Test
+  void aRestartIsFedOnlyWhatTheArchiveLacksAndStillKnowsOldIds() {
+    OwnerRig rig =
+        new OwnerRig(List.of(authorization("a", 5, 0, 0), authorization("a", 5, 60_000, 60_000)));
+    rig.settle(ms(59_000));
+    rig.machine.kill();
+    rig.machine.start();
+
+    assertThat(rig.feed().from).isEqualTo(ms(59_000));
+    rig.settle(ms(62_000));
+    assertThat(rig.finals(ms(62_000))).extracting(Result::window).containsExactly(ms(0));
+  }
+
+  @Test
+  void damageIsReportedAndNeverServedAndThenRepaired() throws IOException {
+    for (String suffix : List.of(".data", ".index")) {
+      OwnerRig rig = new OwnerRig(steady(200, 4));
+      rig.settle(ms(201_000));
+      String folder = "finals/" + rig.partitionOf(KEY) + "/";
+      rig.machine.disk().corrupt(folder + ms(0) + suffix, 30);
+      assertThat(damage(rig)).isNotEmpty();
+
+      Query pairs =
+          new Query.Pairs(rig.partitionOf(KEY), KEY, ms(0), Grade.CERTAIN, null, null, 10);
+      rig.ask(pairs, Answer.Unavailable.class);
+      rig.world.runFor(Micros.SECOND);
+      rig.settle(ms(201_000));
+
+      assertThat(rig.ask(pairs, Answer.PairPage.class).pairs()).hasSize(4);
+      assertThat(damage(rig)).isEmpty();
+    }
+  }
+
+  private static List<String> damage(OwnerRig rig) throws IOException {
+    try (ArchiveReader reader = reader(rig)) {
+      return reader.damage();
+    }
+  }
+
+  private static ArchiveReader reader(OwnerRig rig) throws IOException {
+    return new ArchiveReader(rig.machine.disk(), rig.settings, rig.partitionOf(KEY));
+  }
+
+  @Test
+  void aTornTailIsNoDamage() throws IOException {
+    OwnerRig rig = new OwnerRig(steady(5, 4));
+    rig.settle(ms(5000));
+    Disk.File data =
+        rig.machine.disk().open("finals/" + rig.partitionOf(KEY) + "/" + ms(0) + ".data");
+    data.truncate(data.size() - 1);
+
+    try (ArchiveReader reader = reader(rig)) {
+      assertThat(reader.hasTornTail()).isTrue();
+      assertThat(reader.damage()).isEmpty();
+      assertThat(reader.until()).isEqualTo(ms(4000));
+      assertThat(reader.finals(reader.nextWindow(reader.from())).toList().get(0).totals())
+          .isEqualTo(FOUR);
+    }
+  }
+
+  @Test
+  void aFullDiskDelaysOnlyTheArchive() {
+    OwnerRig rig = new OwnerRig(steady(20, 4));
+    rig.settle(ms(0));
+    rig.machine.disk().fill(100);
+    rig.settle(ms(20_000));
+    assertThat(rig.finals(ms(20_000))).extracting(Result::totals).hasSize(20).containsOnly(FOUR);
+    assertThat(rig.feed().sink.storedBefore()).isEqualTo(ms(0));
+
+    rig.machine.disk().mend();
+    rig.settle(ms(20_000));
+    assertThat(rig.feed().sink.storedBefore()).isEqualTo(ms(20_000));
+  }
+
+  @Test
+  void keepFreesTheDiskButNotWhatARepeatCheckNeeds() {
+    List<Event> events = steady(300, 4);
+    events.add(authorization("a1000", 1, 305_000, 305_000));
+    OwnerRig rig = new OwnerRig(events);
+    rig.settle(ms(285_000));
+    long before = rig.machine.disk().usedBytes();
+
+    rig.owner.removeBefore(ms(280_000));
+    rig.settle(ms(300_000));
+    rig.machine.crash();
+    rig.machine.start();
+    rig.settle(ms(310_000));
+
+    assertThat(rig.machine.disk().usedBytes()).isLessThan(before / 2);
+    assertThat(rig.ask(new Query.Window(rig.partitionOf(KEY), ms(279_000)), 0))
+        .isEqualTo(new Answer.Removed(ms(280_000)));
+    assertThat(rig.result(KEY, ms(280_000)).totals()).isEqualTo(FOUR);
+    assertThat(rig.result(KEY, ms(305_000)).totals()).isEqualTo(Totals.ZERO);
+  }
+
+  @Test
+  void windowsThatMayHoldARepeatOfARemovedEventAreNotServed() {
+    OwnerRig rig = new OwnerRig(steady(100, 4));
+    rig.removedBefore = ms(10_000);
+    rig.settle(ms(100_000));
+
+    assertThat(rig.ask(new Query.KeyResult(rig.partitionOf(KEY), KEY, ms(70_000)), 0))
+        .isEqualTo(new Answer.Removed(ms(72_000)));
+    assertThat(rig.result(KEY, ms(72_000)).totals()).isEqualTo(FOUR);
+  }
+
+  @Test
+  void aStallHoldsTheFeedsBackWhileProvisionalResultsGoOn() {
+    OwnerRig rig = new OwnerRig(1, Settings.DEFAULTS, 256 << 10, steady(600, 20));
+    long fedUntil = ms(0);
+    for (long now = ms(0); now <= ms(600_000); now += 10 * Micros.SECOND) {
+      rig.passed = now;
+      fedUntil = Math.max(fedUntil, Math.min(now, ms(0) + rig.feed().sink.lead()));
+      rig.settle(ms(0), fedUntil);
+    }
+    assertThat(fedUntil).isLessThan(ms(100_000));
+
+    rig.feeds.get(1).deliver(ms(0), ms(600_000), 1);
+    Result latest = rig.result(KEY, ms(599_000));
+    assertThat(latest.stage()).isEqualTo(Stage.PROVISIONAL);
+    assertThat(latest.totals().count()).isEqualTo(20);
+
+    rig.settle(ms(601_000));
+    assertThat(rig.finals(ms(600_000)))
+        .hasSize(600)
+        .allMatch(result -> result.totals().sum() == 20);
+    assertThat(rig.feeds).hasSize(1);
+  }
+}
