@@ -1,0 +1,308 @@
+package io.tidemark.cli.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidemark.cli.Main;
+import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.cli.local.LocalSpec;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.event.Event;
+import io.tidemark.event.Receipt;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One real cluster runs once. Each test then audits its own copy of the data folders. */
+class AuditTest {
+  private static final int EVENTS = 1_000;
+  private static final Event TARGET = Event.authorization("the-target", "m7", 4_200);
+
+  @TempDir static Path original;
+  private static final List<Path> ORIGINAL_FOLDERS = new ArrayList<>();
+  private static Report whileRunning;
+  private static long window;
+
+  @TempDir Path copy;
+  private final List<Path> folders = new ArrayList<>();
+
+  @BeforeAll
+  static void runACluster() throws Exception {
+    try (LocalCluster cluster =
+            LocalCluster.start(new LocalSpec(original).nodes(3).perProcess(3)).awaitReady();
+        TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
+      IntStream.range(0, 3).mapToObj(cluster::dataFolder).forEach(ORIGINAL_FOLDERS::add);
+      List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
+      for (int i = 0; i < EVENTS + 50; i++) {
+        int n = i % EVENTS;
+        receipts.add(
+            client.send(
+                n % 2 == 0
+                    ? Event.signal("s" + n, "m" + n % 9).withDevice("d" + n)
+                    : Event.authorization("a" + n, "m" + n % 9, n - 100)));
+      }
+      receipts.add(client.send(TARGET));
+      assertThat(receipts).allMatch(receipt -> receipt.join() instanceof Receipt.Saved);
+      window =
+          cluster
+              .cluster()
+              .settings()
+              .windowOf(
+                  ((Receipt.Saved) receipts.get(receipts.size() - 1).join()).stamp().midpoint());
+      client.result(TARGET.key(), window, Duration.ofSeconds(30)).join();
+
+      // Finals reach the disks a little after they are given out.
+      long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+      do {
+        Thread.sleep(300);
+        whileRunning = new Audit(DataFolders.find(List.of(original))).run();
+      } while (whileRunning.ok()
+          && whileRunning.finalsCompared() < 3 * whileRunning.results()
+          && System.nanoTime() < deadline);
+    }
+  }
+
+  @BeforeEach
+  void copyTheDataFolders() throws IOException {
+    for (Path from : ORIGINAL_FOLDERS) {
+      Path to = copy.resolve("backup-" + folders.size());
+      folders.add(to);
+      try (Stream<Path> paths = Files.walk(from)) {
+        for (Path path : paths.toList()) {
+          Files.copy(path, to.resolve(from.relativize(path)));
+        }
+      }
+    }
+  }
+
+  @Test
+  void aRunningClusterMatches() {
+    assertThat(whileRunning.findings()).isEmpty();
+    assertThat(whileRunning.events()).isEqualTo(EVENTS + 1);
+    assertThat(whileRunning.copies()).isGreaterThanOrEqualTo(EVENTS + 51);
+    assertThat(whileRunning.finalsCompared()).isEqualTo(3 * whileRunning.results());
+  }
+
+  @Test
+  void theExportsAreWhatTheReferenceReadsAndWrites() throws Exception {
+    Path records = copy.resolve("saved.ndjson");
+    Path results = copy.resolve("results.ndjson");
+    JsonNode report = command(0, "--dir", copy, "--records", records, "--results", results);
+    assertThat(Files.readAllLines(records)).hasSize(report.get("copies").asInt());
+    assertThat(Files.readAllLines(results)).isNotEmpty().isEqualTo(Reference.results(records));
+  }
+
+  @Test
+  void theDocumentedQueryRunsInDuckDb() throws Exception {
+    audit().records(copy.resolve("saved.ndjson")).results(copy.resolve("results.ndjson")).run();
+    String query = Files.readString(Path.of("../docs/audit.md")).split("```sql")[1].split("```")[0];
+    long cents = 0;
+    try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+        ResultSet rows =
+            duck.createStatement()
+                .executeQuery(query.replace("read_ndjson('", "read_ndjson('" + copy + "/"))) {
+      while (rows.next()) {
+        assertThat(rows.getLong("cents")).isEqualTo(rows.getLong("audited_cents"));
+        cents += rows.getLong("cents");
+      }
+    }
+    assertThat(cents)
+        .isEqualTo(
+            TARGET.amount()
+                + IntStream.range(0, EVENTS).filter(n -> n % 2 == 1).map(n -> n - 100).sum());
+  }
+
+  @Test
+  void aSpanHasJustItsOwnWindows() throws Exception {
+    Path all = copy.resolve("all.ndjson");
+    Path some = copy.resolve("some.ndjson");
+    audit().results(all).run();
+    command(0, "--dir", copy, "--from", window, "--to", window + 1, "--results", some);
+    assertThat(Files.readAllLines(some))
+        .isNotEmpty()
+        .isEqualTo(
+            Files.readAllLines(all).stream().filter(line -> line.contains("" + window)).toList());
+    assertThat(command(0, "--dir", copy, "--to", "2001-01-01T00:00Z").get("copies").asInt())
+        .isZero();
+  }
+
+  @Test
+  void catchesADroppedEvent() throws Exception {
+    forgeEverywhere(Forger.replacing(TARGET.id(), event -> List.of()));
+    assertEveryNodeIsOffBy(TARGET.amount());
+  }
+
+  @Test
+  void catchesADoubledEvent() throws Exception {
+    forgeEverywhere(
+        Forger.replacing(
+            TARGET.id(),
+            event ->
+                List.of(
+                    event,
+                    Event.authorization("twin", event.key(), event.amount())
+                        .withStamp(event.stamp()))));
+    assertEveryNodeIsOffBy(-TARGET.amount());
+  }
+
+  @Test
+  void catchesAnAlteredCent() throws Exception {
+    forgeEverywhere(oneCentMore());
+    assertEveryNodeIsOffBy(-1);
+  }
+
+  @Test
+  void namesTheOneHolderWhoseEntryWasAlteredUnderAGoodChecksum() throws Exception {
+    Forger.rewrite(folders.get(1), oneCentMore());
+    assertOnlyDamage("us-west-0", "differs from another holder's");
+  }
+
+  @Test
+  void catchesAMissingEntry() throws Exception {
+    Forger.rewrite(
+        folders.get(1),
+        (term, entry, to) -> {
+          if (!entry.sections().next()) {
+            to.append(term, entry);
+          }
+        });
+    assertOnlyDamage("us-west-0", "differs from another holder's");
+  }
+
+  @Test
+  void catchesAFlippedByteInALog() throws Exception {
+    flipByteOf(TARGET.id(), folders.get(2).resolve("lanes"));
+    assertOnlyDamage("london-0", "damaged");
+  }
+
+  /** It is damage if those finals had been synced, and a torn tail if not. */
+  @Test
+  void aFlippedByteInStoredFinalsIsNotPassedInSilence() throws Exception {
+    flipByteOf(TARGET.key(), folders.get(2).resolve("finals"));
+    Report report = audit().run();
+    assertThat(report.differences()).isZero();
+    assertThat(report.finalsCompared()).isLessThan(3 * report.results());
+    assertThat(report.findings() + " " + report.notes()).contains("london-0");
+  }
+
+  @Test
+  void catchesAnEventBehindTheFrontier() throws Exception {
+    forgeEverywhere(
+        Forger.replacing(
+            TARGET.id(),
+            event ->
+                List.of(
+                    event.withStamp(
+                        new Stamp(window - 9 * Micros.SECOND, window - 9 * Micros.SECOND)))));
+    assertThat(audit().run().findings())
+        .anyMatch(finding -> finding.detail().contains("behind the frontier"));
+  }
+
+  @Test
+  void aLostDiskAndAnUncommittedTailAreNoDamage() throws Exception {
+    // A deposed leader's tail: longer than the others' logs, but of an older term.
+    Forger.rewrite(
+        folders.get(0),
+        (term, entry, to) -> {
+          for (int i = 0; i < 3; i++) {
+            to.append(0, entry);
+          }
+        });
+    JsonNode report = command(0, "--data", folders.get(0), folders.get(1));
+    assertThat(report.get("events").asInt()).isEqualTo(EVENTS + 1);
+    assertThat(report.get("notes").toString()).contains("london-0");
+  }
+
+  @Test
+  void misuseExitsWithTwo() throws Exception {
+    command(2);
+    command(2, "--dir", Files.createDirectory(copy.resolve("empty")));
+    command(2, "--dir", copy, "--from", "yesterday");
+    command(2, "--data", folders.get(0), ORIGINAL_FOLDERS.get(0));
+  }
+
+  private Audit audit() throws IOException {
+    return new Audit(DataFolders.find(List.of(copy)));
+  }
+
+  private static JsonNode command(int exitCode, Object... options) throws IOException {
+    StringWriter out = new StringWriter();
+    String[] args =
+        Stream.concat(Stream.of("audit", "--json"), Arrays.stream(options).map(String::valueOf))
+            .toArray(String[]::new);
+    int exited =
+        Main.commandLine()
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(new StringWriter()))
+            .execute(args);
+    assertThat(exited).as(out.toString()).isEqualTo(exitCode);
+    return new ObjectMapper().readTree(out.toString());
+  }
+
+  private static Forger.Change oneCentMore() {
+    return Forger.replacing(
+        TARGET.id(),
+        event ->
+            List.of(
+                Event.authorization(event.id(), event.key(), event.amount() + 1)
+                    .withStamp(event.stamp())));
+  }
+
+  private void forgeEverywhere(Forger.Change change) throws IOException {
+    for (Path folder : folders) {
+      Forger.rewrite(folder, change);
+    }
+  }
+
+  private void assertEveryNodeIsOffBy(long cents) throws IOException {
+    JsonNode report = command(1, "--dir", copy);
+    assertThat(report.get("damage").asInt()).isZero();
+    assertThat(report.get("findings"))
+        .allMatch(finding -> finding.get("key").asText().equals(TARGET.key()))
+        .filteredOn(finding -> finding.get("cents").asLong() == cents)
+        .extracting(finding -> finding.get("node").asText())
+        .containsExactlyInAnyOrder("virginia-0", "us-west-0", "london-0");
+  }
+
+  private void assertOnlyDamage(String node, String words) throws IOException {
+    Report report = audit().run();
+    assertThat(report.ok()).isFalse();
+    assertThat(report.findings())
+        .allMatch(finding -> finding.kind() == Finding.Kind.DAMAGE && finding.node().equals(node))
+        .anyMatch(finding -> finding.detail().contains(words));
+  }
+
+  private static void flipByteOf(String text, Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        byte[] bytes = Files.readAllBytes(file);
+        int at = new String(bytes, StandardCharsets.ISO_8859_1).indexOf(text);
+        if (at >= 0) {
+          bytes[at] ^= 1;
+          Files.write(file, bytes);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.tidemark.cli.audit;
+
+import io.tidemark.event.Event;
+import io.tidemark.event.EventCursor;
+import io.tidemark.event.EventWriter;
+import io.tidemark.host.Disk;
+import io.tidemark.lane.Entry;
+import io.tidemark.lane.Sections;
+import io.tidemark.lane.store.Journal;
+import io.tidemark.lane.store.JournalReader;
+import io.tidemark.lane.store.LaneLog;
+import io.tidemark.server.runtime.FolderDisk;
+import io.tidemark.simulator.world.SimulatedDisk;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Writer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+
+/** Writes a node's journal afresh, with changes, so that all its checksums are right. */
+final class Forger {
+  interface Change {
+    /** May put other entries in this one's place, or none. */
+    void copy(long term, Entry entry, LaneLog to);
+  }
+
+  private Forger() {}
+
+  static void rewrite(Path folder, Change change) throws IOException {
+    Disk real = new FolderDisk(folder);
+    JournalReader original = JournalReader.open(real);
+    World world = new World(0, original.cluster());
+    boolean[] synced = {false};
+    world
+        .machine(original.node())
+        .install(
+            host -> {
+              Journal journal = Journal.open(host);
+              for (int lane : original.lanes()) {
+                for (JournalReader.Cursor entries = original.entries(lane, 0); entries.next(); ) {
+                  change.copy(entries.term(), entries.entry(), journal.log(lane));
+                }
+              }
+              journal.sync(() -> synced[0] = true);
+              return (from, message) -> {};
+            });
+    world.machine(original.node()).start();
+    world.runUntil(() -> synced[0], Micros.SECOND);
+
+    for (String name : real.list("lanes")) {
+      real.delete("lanes/" + name);
+    }
+    SimulatedDisk forged = world.machine(original.node()).disk();
+    for (String path : forged.paths()) {
+      try (Disk.File file = forged.open(path)) {
+        byte[] bytes = new byte[(int) file.size()];
+        file.read(0, bytes, 0, bytes.length);
+        Files.write(folder.resolve(path), bytes);
+      }
+    }
+  }
+
+  /** Puts other events in the place of each copy of the one with that id. */
+  static Change replacing(String id, Function<Event, List<Event>> replacement) {
+    return (term, entry, to) -> {
+      Writer out = Entry.header(entry.frontier(), entry.reach(), 0);
+      for (Sections sections = entry.sections(); sections.next(); ) {
+        EventCursor events = sections.events();
+        EventWriter run = new EventWriter(0);
+        boolean changed = false;
+        while (events.next()) {
+          Event event = events.toEvent();
+          changed |= event.id().equals(id);
+          (event.id().equals(id) ? replacement.apply(event) : List.of(event)).forEach(run::add);
+        }
+        if (changed) {
+          Sections.write(out, sections.partition(), run.array(), 0, run.size());
+        } else {
+          sections.copyTo(out);
+        }
+      }
+      to.append(term, new Entry(out.toBytes()));
+    };
+  }
+}
