@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -100,9 +101,7 @@ final class ColdReader {
       index = Summary.index(disk, number);
     }
     if (index == null) {
-      try (Segment segment = new Segment(disk, number)) {
-        return segment.scanClosed().headers();
-      }
+      return Objects.requireNonNullElse(Summary.mendedIndex(disk, number), List.of());
     }
     indexes.put(number, index);
     if (indexes.size() > INDEXES_KEPT) {

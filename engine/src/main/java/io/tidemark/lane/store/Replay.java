@@ -80,7 +80,8 @@ final class Replay {
   private boolean replay(long number, long newest) throws IOException {
     List<Header> headers = null;
     if (summaries.contains(number)) {
-      headers = number >= newest - 1 ? Summary.index(disk, number) : Summary.outline(disk, number);
+      boolean inFull = number >= newest - 1 || !segments.contains(number);
+ headers = inFull ? Summary.index(disk, number) : Summary.outline(disk, number);
     }
     if (headers == null) {
       Segment.Scan scan = scan(number, number < newest || summaries.contains(number));

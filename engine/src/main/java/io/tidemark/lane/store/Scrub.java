@@ -117,18 +117,11 @@ final class Scrub {
     if (headers != null && Summary.outline(disk, number) != null) {
       return headers;
     }
+    headers = Summary.mendedIndex(disk, number);
     if (headers == null) {
-      try (Segment segment = new Segment(disk, number)) {
-        Segment.Scan scan = segment.scanClosed();
-        if (scan.damaged()) {
-          LOG.error(
-              "{} and its summary are both damaged. Restart this node to fetch it again.",
-              Folder.segment(number));
-          disk.delete(Folder.path(number, Folder.SUMMARY));
-          return scan.headers();
-        }
-        headers = scan.headers();
-      }
+      // Nothing says what belongs there. Without the summary, a start takes the disk for an old one.
+      disk.delete(Folder.path(number, Folder.SUMMARY));
+      throw new IOException(Folder.segment(number) + " and its summary are damaged in the same place. Start this node again, and it fetches what it lacks.");
     }
     Summary.write(disk, number, headers);
     return headers;

@@ -98,7 +98,8 @@ final class Segment implements Closeable {
     return end;
   }
 
-  private Header headerAt(long offset) throws IOException {
+  /** Null if there is none. */
+ Header headerAt(long offset) throws IOException {
     byte[] bytes = new byte[Header.BYTES];
     try {
       file.read(offset, bytes, 0, bytes.length);

@@ -34,38 +34,35 @@ final class Summary {
 
   /** Null if it is damaged. */
   static List<Header> outline(Disk disk, long segment) throws IOException {
-    return read(disk, segment, true);
+    Reader in = part(disk, segment, true);
+    List<Header> headers = new ArrayList<>();
+    while (in.remaining() >= 8 + Header.BYTES) {
+      long offset = in.int64();
+      headers.add(Header.parse(in.array(), in.skip(Header.BYTES), segment, offset));
+    }
+    return !headers.contains(null) && new Segment.Scan(headers, false).closed() ? headers : null;
   }
 
   /** Null if it is damaged. */
   static List<Header> index(Disk disk, long segment) throws IOException {
-    return read(disk, segment, false);
+    return index(disk, segment, null);
   }
 
-  private static List<Header> read(Disk disk, long segment, boolean outline) throws IOException {
-    try (Disk.File file = disk.open(Folder.path(segment, Folder.SUMMARY))) {
-      long size = file.size();
-      if (size < 4 || size > MAX_BYTES) {
-        return null;
-      }
-      byte[] prefix = new byte[4];
-      file.read(0, prefix, 0, 4);
-      int outlineBytes = new Reader(prefix).int32();
-      if (outlineBytes < 0 || outlineBytes > size - 4) {
-        return null;
-      }
-      byte[] bytes = new byte[outline ? outlineBytes : (int) size - 4 - outlineBytes];
-      file.read(outline ? 4 : 4 + outlineBytes, bytes, 0, bytes.length);
-      return parse(new Reader(bytes), segment, outline);
+  /** Takes damaged headers from the segment instead. Null if one is damaged in both. */
+  static List<Header> mendedIndex(Disk disk, long number) throws IOException {
+    try (Segment segment = new Segment(disk, number)) {
+      return index(disk, number, segment);
     }
   }
 
-  private static List<Header> parse(Reader in, long segment, boolean withOffsets) {
+  private static List<Header> index(Disk disk, long number, Segment spare) throws IOException {
+    Reader in = part(disk, number, false);
     List<Header> headers = new ArrayList<>();
-    long next = 0;
-    while (in.remaining() >= Header.BYTES + (withOffsets ? 8 : 0)) {
-      long offset = withOffsets ? in.int64() : next;
-      Header header = Header.parse(in.array(), in.skip(Header.BYTES), segment, offset);
+    for (long offset = 0; ; ) {
+      Header header = in.remaining() < Header.BYTES ? null : Header.parse(in.array(), in.skip(Header.BYTES), number, offset);
+      if (header == null && spare != null) {
+        header = spare.headerAt(offset);
+      }
       if (header == null) {
         return null;
       }
@@ -73,9 +70,24 @@ final class Summary {
       if (header.type() == Header.Type.END) {
         return headers;
       }
-      next = header.end();
+      offset = header.end();
     }
-    return null;
+  }
+
+  /** The outline's bytes or the index's; none if the file makes no sense. */
+  private static Reader part(Disk disk, long segment, boolean outline) throws IOException {
+    try (Disk.File file = disk.open(Folder.path(segment, Folder.SUMMARY))) {
+      long size = file.size();
+      byte[] prefix = new byte[4];
+      file.read(0, prefix, 0, (int) Math.min(4, size));
+      int outlineBytes = new Reader(prefix).int32();
+      if (size > MAX_BYTES || outlineBytes < 0 || outlineBytes > size - 4) {
+        return new Reader(new byte[0]);
+      }
+      byte[] bytes = new byte[outline ? outlineBytes : (int) size - 4 - outlineBytes];
+      file.read(outline ? 4 : 4 + outlineBytes, bytes, 0, bytes.length);
+      return new Reader(bytes);
+    }
   }
 
   /** Leaves out the committed entries in the middle of a run. */

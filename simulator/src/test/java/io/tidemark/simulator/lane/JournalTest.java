@@ -81,6 +81,15 @@ class JournalTest {
   }
 
   @Test
+  void aSegmentAndItsSummaryMendEachOther() throws IOException {
+    fill(300);
+    disk().corrupt(SECOND_SEGMENT, 5);
+    disk().corrupt(SECOND_SUMMARY, disk().open(SECOND_SUMMARY).size() - 100);
+    restart();
+    assertRepaired(2 * SECOND);
+  }
+
+  @Test
   void aMissingSegmentIsRebuiltFromWhicheverHolderAnswers() throws IOException {
     fill(300);
     world.machine(1).kill();
