@@ -21,7 +21,7 @@ public final class Ingest {
   private static final Receipt.Refused DISK_FULL =
       new Receipt.Refused(
           Refusal.DISK_FULL,
-          "This node's disk is full. Send to another node; free some space, or set 'keep'.");
+          "This node's disk, or a replica's, is full. Send to another node; free some space, or set 'keep'.");
   private static final Receipt.Refused OVERLOADED =
       new Receipt.Refused(
           Refusal.OVERLOADED,

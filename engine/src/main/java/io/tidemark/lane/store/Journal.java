@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class Journal implements LaneStore {
   private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
   private static final Appender.Limits SEGMENT_LIMITS = new Appender.Limits(64 << 20, 1 << 14);
-  private static final long MAX_CACHE_BYTES = 128 << 20;
+  private static final long MAX_CACHE_BYTES = 32 << 20;
   private static final long FULL_BELOW_BYTES = 256 << 20;
   private static final long ROOMY_ABOVE_BYTES = 320 << 20;
   private static final long LOOK_AFTER_BYTES = 8 << 20;

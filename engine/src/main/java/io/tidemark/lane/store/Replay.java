@@ -81,7 +81,7 @@ final class Replay {
     List<Header> headers = null;
     if (summaries.contains(number)) {
       boolean inFull = number >= newest - 1 || !segments.contains(number);
- headers = inFull ? Summary.index(disk, number) : Summary.outline(disk, number);
+      headers = inFull ? Summary.index(disk, number) : Summary.outline(disk, number);
     }
     if (headers == null) {
       Segment.Scan scan = scan(number, number < newest || summaries.contains(number));

@@ -20,10 +20,11 @@ import org.slf4j.LoggerFactory;
  */
 final class Scrub {
   private static final Logger LOG = LoggerFactory.getLogger(Scrub.class);
-  private static final int STEP_BYTES = 4 << 20;
-  private static final long BRISK_PAUSE = 50 * Micros.MILLI;
+  private static final int STEP_BYTES = 1 << 20;
+  private static final int STEP_RECORDS = 512;
+  private static final long BRISK_PAUSE = 20 * Micros.MILLI;
   private static final long SLOW_PAUSE = 2 * Micros.SECOND;
-  private static final long BETWEEN_PASSES = 30 * Micros.SECOND;
+  private static final long BETWEEN_PASSES = 10 * Micros.SECOND;
 
   private final Host host;
   private final Worker upkeep;
@@ -74,7 +75,7 @@ final class Scrub {
       return;
     }
     int to = from;
-    while (to < headers.size()
+    while (to < Math.min(headers.size(), from + STEP_RECORDS)
         && headers.get(to).offset() < headers.get(from).offset() + STEP_BYTES) {
       to++;
     }
@@ -119,9 +120,12 @@ final class Scrub {
     }
     headers = Summary.mendedIndex(disk, number);
     if (headers == null) {
-      // Nothing says what belongs there. Without the summary, a start takes the disk for an old one.
+      // Nothing says what belongs there. Without the summary, a start takes the disk for an old
+      // one.
       disk.delete(Folder.path(number, Folder.SUMMARY));
-      throw new IOException(Folder.segment(number) + " and its summary are damaged in the same place. Start this node again, and it fetches what it lacks.");
+      throw new IOException(
+          Folder.segment(number)
+              + " and its summary are damaged in the same place. Start this node again, and it fetches what it lacks.");
     }
     Summary.write(disk, number, headers);
     return headers;

@@ -99,7 +99,7 @@ final class Segment implements Closeable {
   }
 
   /** Null if there is none. */
- Header headerAt(long offset) throws IOException {
+  Header headerAt(long offset) throws IOException {
     byte[] bytes = new byte[Header.BYTES];
     try {
       file.read(offset, bytes, 0, bytes.length);

@@ -59,7 +59,10 @@ final class Summary {
     Reader in = part(disk, number, false);
     List<Header> headers = new ArrayList<>();
     for (long offset = 0; ; ) {
-      Header header = in.remaining() < Header.BYTES ? null : Header.parse(in.array(), in.skip(Header.BYTES), number, offset);
+      Header header =
+          in.remaining() < Header.BYTES
+              ? null
+              : Header.parse(in.array(), in.skip(Header.BYTES), number, offset);
       if (header == null && spare != null) {
         header = spare.headerAt(offset);
       }
