@@ -1,4 +1,4 @@
-// Every node's clock as an interval about the true time, a column to a region.
+// Every node's clock as an interval about the median of them all, a column to a region.
 import { byId, duration, html, offset, say, some, svg } from "./dom.js";
 
 const MOST_LABELLED = 8;
@@ -38,7 +38,7 @@ function drawRegion({ name, nodes }, rows, reach) {
       svg("line", { class: "truth", x1: "50%", x2: "50%", y1: 0, y2: bottom }),
       svg("line", { class: "axis", x1: 0, x2: "100%", y1: bottom, y2: bottom }),
       label(0, "start", `−${duration(reach)}`),
-      label("50%", "middle", "true"),
+      label("50%", "middle", "median"),
       label("100%", "end", `+${duration(reach)}`),
     ),
   );

@@ -208,7 +208,7 @@ paths:
       summary: Asks every node how it is. This takes up to a second.
       responses:
         "200":
-          description: The nodes. Their clocks are given relative to the true time, as best it is known.
+          description: The nodes. Their clocks are given relative to their median.
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
         default: {$ref: "#/components/responses/Problem"}
 

@@ -93,6 +93,12 @@ public final class CheckedClock implements Clock {
     return agreed == null ? Micros.BEGINNING : now + agreed.carriedTo(now).low();
   }
 
+  /** The middle of what most clocks agree on. Only for display: it promises nothing. */
+  public long estimate() {
+    long now = host.loop().now();
+    return agreed == null ? Micros.BEGINNING : now + Stamp.midpoint(agreed.low(), agreed.high());
+  }
+
   private boolean isUsable(Stamp reading) {
     return reading != null && reading.uncertainty() <= host.layout().settings().maxUncertainty();
   }

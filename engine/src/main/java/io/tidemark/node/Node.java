@@ -22,7 +22,6 @@ import io.tidemark.owner.Owner;
 import io.tidemark.query.Asker;
 import io.tidemark.route.Feeds;
 import io.tidemark.route.Routes;
-import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import java.io.IOException;
@@ -118,7 +117,6 @@ public final class Node implements Service {
 
   @Override
   public Status status() {
-    Stamp trusted = clock.trusted();
     Feeds feeds = owner.feeds();
     return new Status(
         name(host.self()),
@@ -126,8 +124,8 @@ public final class Node implements Service {
         feeds.frontier(),
         Arrays.stream(feeds.heldBackBy()).mapToObj(this::name).toList(),
         host.clock().read(),
-        trusted != null,
-        trusted != null ? trusted.midpoint() : clock.passed(),
+        clock.trusted() != null,
+        clock.estimate(),
         owner.caughtUp(),
         lanes.all().stream()
             .map(

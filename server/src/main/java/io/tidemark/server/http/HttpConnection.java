@@ -4,6 +4,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
@@ -165,7 +166,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void hangUp(Problem problem) {
     endCall();
     state = State.LINGERING;
-    context.writeAndFlush(ReplyWriter.whole(problem.toReply(), false));
+    context
+        .writeAndFlush(ReplyWriter.whole(problem.toReply(), false))
+        .addListener(
+            sent -> {
+              if (context.channel() instanceof DuplexChannel socket) {
+                socket.shutdownOutput();
+              }
+            });
     context.executor().schedule(() -> context.close(), LINGER_SECONDS, TimeUnit.SECONDS);
   }
 
