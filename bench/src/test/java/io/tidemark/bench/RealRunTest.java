@@ -1,0 +1,118 @@
+package io.tidemark.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidemark.bench.load.Wall;
+import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.cli.local.LocalSpec;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Short runs on real processes. Each kills a paused node, which leaves copies in doubt. */
+class RealRunTest {
+  private static final int VICTIM = 2;
+
+  @TempDir Path dir;
+
+  @Test
+  void aRunChecksEveryAnswerAndLeavesNothingBehind() throws IOException {
+    Path workload =
+        workload(
+            "'faults': [{'at': 1, 'for': 0.3, 'do': 'pause', 'region': 2}, {'at': 1.5, 'for': 0.5, 'do': 'kill', 'region': 2}]");
+
+    JsonNode report = report(workload, "--per-process", 5, "--dir", dir);
+
+    assertAllRight(report);
+    assertThat(report.at("/faults/1/slowest_window_ms").isNumber()).isTrue();
+    assertThat(report.get("cpu_s_per_million").asDouble()).isPositive();
+    assertThat(dir.toFile().list()).containsExactly("workload.json");
+  }
+
+  @Test
+  void partsMergeIntoTheSameReport() throws Exception {
+    Path workload = workload("");
+    List<Path> files = IntStream.range(0, 6).mapToObj(part -> dir.resolve(part + ".part")).toList();
+    LocalSpec spec =
+        new LocalSpec(dir.resolve("cluster")).nodes(6).perProcess(5).alone(Set.of(VICTIM));
+    try (LocalCluster local = LocalCluster.start(spec).awaitReady()) {
+      long start = Wall.now() / Micros.SECOND + 6;
+      List<CompletableFuture<String>> parts =
+          IntStream.range(0, 6)
+              .mapToObj(
+                  part ->
+                      CompletableFuture.supplyAsync(
+                          () ->
+                              bench(
+                                  workload,
+                                  "--cluster",
+                                  local.dir().resolve("cluster.toml"),
+                                  "--part",
+                                  part + "/6",
+                                  "--start-at",
+                                  start,
+                                  "--out",
+                                  files.get(part)),
+                          task -> new Thread(task).start()))
+              .toList();
+      Wall.sleepUntil((start + 1) * Micros.SECOND);
+      local.pause(VICTIM);
+      Wall.sleepUntil((start + 2) * Micros.SECOND);
+      local.kill(VICTIM);
+      parts.forEach(CompletableFuture::join);
+    }
+
+    JsonNode report = report(Stream.concat(Stream.of("merge"), files.stream()).toArray());
+
+    assertAllRight(report);
+    assertThat(report.get("copies_in_doubt").asLong()).isPositive();
+  }
+
+  private Path workload(String changes) throws IOException {
+    return Files.writeString(dir.resolve("workload.json"), Examples.json(changes));
+  }
+
+  private static void assertAllRight(JsonNode report) {
+    assertThat(List.of("wrong", "lost", "doubled", "disagreements"))
+        .allSatisfy(field -> assertThat(report.get(field).asLong()).isZero());
+    assertThat(report.at("/checked/events").asLong()).isBetween(5_400L, 6_300L);
+    assertThat(
+            List.of(
+                "ack_ms",
+                "totals_final_ms",
+                "pairs_final_ms",
+                "authorization_final_ms",
+                "provisional_ms"))
+        .allSatisfy(field -> assertThat(report.get(field).get("p99").isNumber()).isTrue());
+  }
+
+  private static JsonNode report(Object... args) throws IOException {
+    return new ObjectMapper().readTree(bench(args));
+  }
+
+  /** Returns what it printed, if it passed. */
+  private static String bench(Object... args) {
+    StringWriter out = new StringWriter();
+    StringWriter log = new StringWriter();
+    int exit =
+        Main.commandLine()
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(log))
+            .execute(Arrays.stream(args).map(String::valueOf).toArray(String[]::new));
+    assertThat(exit).as(log::toString).isZero();
+    return out.toString();
+  }
+}
