@@ -42,6 +42,13 @@ public final class Check {
   }
 
   private Findings allWindows() {
+    if (seen.ledger().earliest() < plan.firstWindow()) {
+      seen.verdict()
+          .add(
+              Failure.MISSING_FINALS,
+              1,
+              () -> "an event was stamped before the first window that the subscribers asked for");
+    }
     ExecutorService pool = Executors.newFixedThreadPool(threads());
     try {
       List<CompletableFuture<Findings.Counts>> windows = new ArrayList<>();

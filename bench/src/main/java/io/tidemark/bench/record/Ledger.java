@@ -37,6 +37,7 @@ public final class Ledger {
   /** A linked list never stops to grow, which would show in the times of the receipts. */
   private final Collection<Single> singles = new ConcurrentLinkedQueue<>();
 
+  private long earliest = Micros.NEVER;
   private long latest;
 
   public Ledger(Traffic traffic) {
@@ -60,12 +61,22 @@ public final class Ledger {
     pages[page][place(node, tick) + 1] = first.latest() - first.earliest() << 24 | first.node() + 1;
     pageEarliest[page] = Math.min(pageEarliest[page], first.earliest());
     pageLatest[page] = Math.max(pageLatest[page], first.latest());
-    latest = Math.max(latest, copy.latest());
+    reach(copy);
   }
 
   public synchronized void savedSingle(long serial, Copy copy) {
     singles.add(new Single(serial, copy));
+    reach(copy);
+  }
+
+  private void reach(Copy copy) {
+    earliest = Math.min(earliest, copy.earliest());
     latest = Math.max(latest, copy.latest());
+  }
+
+  /** No saved copy starts before this. */
+  public synchronized long earliest() {
+    return earliest;
   }
 
   /** No saved copy reaches beyond this. */

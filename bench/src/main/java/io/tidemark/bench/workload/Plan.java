@@ -56,11 +56,11 @@ public record Plan(Workload workload, Settings settings, long start, long linger
     return start + (tick + 1) * linger;
   }
 
-  /** No event of this run can touch an earlier window. */
+  /** Subscriptions start here. No event of this run should touch an earlier window. */
   public long firstWindow() {
     long age = workload.shares().late() > 0 ? workload.shares().lateAge().most() : 0;
     return settings.windowOf(
-        start - Math.min(age, settings.grace()) - 2 * settings.maxUncertainty());
+        start - Math.min(age, settings.horizon()) - 2 * settings.maxUncertainty());
   }
 
   /** Whether a clock's bound may have been false, or its width unusual, near these times. */
