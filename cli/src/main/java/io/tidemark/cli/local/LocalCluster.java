@@ -53,7 +53,7 @@ public final class LocalCluster implements AutoCloseable {
               processes.kill(before.stream().map(Row::pid).toList());
               ClusterFile file = plan.file();
               file.write(dir.resolve(ClusterFile.NAME));
-              new CutFile(dir).write(List.of());
+              new CutFile(dir).delete();
               boolean regroup = spec.perProcess != 0 || before.size() != file.nodes().size();
               List<Row> rows =
                   NodesFile.describe(

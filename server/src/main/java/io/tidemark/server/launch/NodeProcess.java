@@ -34,7 +34,7 @@ public final class NodeProcess {
 
   private final Path config;
   private final List<RunningNode> nodes = new ArrayList<>();
-  private List<String> cutOff = List.of();
+  private CutFile.Cut followed = CutFile.Cut.NONE;
 
   private NodeProcess(Path config) {
     this.config = config.toAbsolutePath();
@@ -51,7 +51,11 @@ public final class NodeProcess {
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, cause) -> halt(label, "It could not go on.", cause));
     var process = new NodeProcess(config);
-    process.start(names, insecure);
+    try {
+      process.start(names, insecure);
+    } catch (RuntimeException e) {
+      halt(label, "It could not start.", e);
+    }
     process.await();
   }
 
@@ -105,11 +109,11 @@ public final class NodeProcess {
 
   private void followCut(Cluster cluster) {
     try {
-      List<String> names = new CutFile(config.getParent()).read();
-      if (!names.equals(cutOff)) {
-        cutOff = names;
+      CutFile.Cut cut = new CutFile(config.getParent()).read();
+      if (!cut.equals(followed)) {
+        followed = cut;
         Set<Integer> victims =
-            names.stream()
+            cut.victims().stream()
                 .map(cluster::numberOf)
                 .filter(node -> node >= 0)
                 .collect(Collectors.toSet());

@@ -48,8 +48,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return channel;
   }
 
-  boolean greeted() {
-    return link != null;
+  boolean dialed() {
+    return dialed;
   }
 
   boolean heardLately() {
@@ -102,6 +102,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     network.closed(this);
     if (link != null) {
       link.lost(this);
+    } else if (dialed) {
+      network.link(peer).dialFailed();
     }
   }
 

@@ -1,7 +1,7 @@
 package io.tidemark.server.transport;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.ChannelFuture;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.util.NetUtil;
 import io.tidemark.server.runtime.Address;
@@ -9,16 +9,11 @@ import io.tidemark.server.runtime.Sockets;
 import io.tidemark.time.Micros;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Makes a node's outgoing connections. */
 final class Dialer {
-  interface Ending {
-    void ended(boolean greeted);
-  }
-
   private static final Logger LOG = LoggerFactory.getLogger(Dialer.class);
   private static final long LEAST_PAUSE = 100 * Micros.MILLI;
   private static final long LONGEST_PAUSE = Micros.SECOND;
@@ -34,16 +29,14 @@ final class Dialer {
     bootstrap = Sockets.dialer(setup.thread()).disableResolver();
   }
 
-  /**
-   * Tells {@code ending}, on the loop, when the attempt has failed or its connection has closed.
-   */
-  void dial(int peer, Ending ending) {
+  /** The link hears later that it is established, or that the dial has failed. */
+  void dial(int peer) {
     Address address = setup.addresses().peer(peer);
     if (NetUtil.isValidIpV4Address(address.host())) {
-      connect(peer, address.resolve(), ending);
+      connect(peer, address.resolve());
     } else {
       CompletableFuture.supplyAsync(address::resolve, setup.blocking())
-          .thenAccept(resolved -> setup.loop().execute(() -> connect(peer, resolved, ending)));
+          .thenAccept(resolved -> setup.loop().execute(() -> connect(peer, resolved)));
     }
   }
 
@@ -64,38 +57,29 @@ final class Dialer {
     }
   }
 
-  private void connect(int peer, InetSocketAddress address, Ending ending) {
+  private void connect(int peer, InetSocketAddress address) {
     if (address.isUnresolved()) {
       network.complain("Can't find the host " + address.getHostString() + ".");
-      ending.ended(false);
+      network.link(peer).dialFailed();
       return;
     }
     // Shorter than TCP's first retry, so that the end of a partition is noticed quickly.
     int patience = (int) (250 + 2 * setup.cluster().roundTrip(setup.self(), peer) / Micros.MILLI);
-    var greeted = new BooleanSupplier[] {() -> false};
-    ChannelFuture attempt =
-        bootstrap
-            .clone()
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, patience)
-            .handler(
-                Sockets.initializer(
-                    channel -> {
-                      var connection = new Connection(network, channel, peer);
-                      greeted[0] = connection::greeted;
-                      setup.tls().dialPeer(channel);
-                      channel.pipeline().addLast(connection);
-                    }))
-            .connect(address);
-    attempt.addListener(
-        done -> {
-          if (done.isSuccess()) {
-            attempt
-                .channel()
-                .closeFuture()
-                .addListener(closed -> ending.ended(greeted[0].getAsBoolean()));
-          } else {
-            setup.loop().execute(() -> ending.ended(false));
-          }
-        });
+    bootstrap
+        .clone()
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, patience)
+        .handler(Sockets.initializer(channel -> setUp(channel, peer)))
+        .connect(address)
+        .addListener(
+            attempt -> {
+              if (!attempt.isSuccess()) {
+                setup.loop().execute(() -> network.link(peer).dialFailed());
+              }
+            });
+  }
+
+  private void setUp(Channel channel, int peer) {
+    setup.tls().dialPeer(channel);
+    channel.pipeline().addLast(new Connection(network, channel, peer));
   }
 }

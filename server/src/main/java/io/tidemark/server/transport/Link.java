@@ -80,16 +80,27 @@ final class Link {
 
   /** The newest connection wins, because an older one may lead to a machine that has restarted. */
   void established(Connection connection) {
+    dialing &= !connection.dialed();
     current = connection;
     setUnreachable(false);
     everReached = true;
     release(loop.now());
   }
 
+  void dialFailed() {
+    dialing = false;
+    if (current == null) {
+      setUnreachable(true);
+      outbox.dropDue(loop.now());
+      nextDial = loop.now() + network.dialer().pause();
+    }
+  }
+
   /** If both dialed at once, the higher number follows the lower, and the spare one goes idle. */
   void heardOn(Connection connection) {
     if (current == null || current != connection && peer < network.self()) {
       current = connection;
+      release(loop.now());
     }
   }
 
@@ -115,17 +126,7 @@ final class Link {
       dialing = false;
       return;
     }
-    network.dialer().dial(peer, this::dialEnded);
-  }
-
-  /** A dial ends when its connection does, or fails to come about. */
-  private void dialEnded(boolean greeted) {
-    dialing = false;
-    if (!greeted && current == null) {
-      setUnreachable(true);
-      outbox.dropDue(loop.now());
-      nextDial = loop.now() + network.dialer().pause();
-    }
+    network.dialer().dial(peer);
   }
 
   private void setUnreachable(boolean now) {
