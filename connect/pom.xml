@@ -75,7 +75,7 @@
               <goal>copy-dependencies</goal>
             </goals>
             <configuration>
-              <includeScope>runtime</includeScope>
+              <includeArtifactIds>tidemark-client,tidemark-protocol,hash4j</includeArtifactIds>
               <outputDirectory>${project.build.directory}/plugin/tidemark</outputDirectory>
             </configuration>
           </execution>

@@ -21,7 +21,7 @@ public class SendAndWatch {
       client.send(Event.signal(id, "corner-shop"));
       System.out.println(receipt.get());
       if (!(receipt.get() instanceof Receipt.Saved saved)) {
-        System.exit(1);
+        throw new IllegalStateException("The authorization was not saved.");
       }
 
       long window = saved.stamp().window(client.layout().settings().window());

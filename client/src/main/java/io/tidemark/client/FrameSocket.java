@@ -11,7 +11,9 @@ import java.nio.ByteOrder;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.Objects;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
@@ -112,7 +114,7 @@ final class FrameSocket {
       boolean room;
       ByteBuffer[] some;
       do {
-        some = unsent.stream().limit(BUFFERS_PER_WRITE).toArray(ByteBuffer[]::new);
+        some = oldestUnsent();
         room = pipe.write(some);
         while (!unsent.isEmpty() && !unsent.peek().hasRemaining()) {
           unsentBytes -= unsent.remove().limit();
@@ -122,6 +124,13 @@ final class FrameSocket {
     } catch (IOException e) {
       fail(Objects.requireNonNullElse(e.getMessage(), e.toString()));
     }
+  }
+
+  private ByteBuffer[] oldestUnsent() {
+    ByteBuffer[] some = new ByteBuffer[Math.min(unsent.size(), BUFFERS_PER_WRITE)];
+    Iterator<ByteBuffer> each = unsent.iterator();
+    Arrays.setAll(some, index -> each.next());
+    return some;
   }
 
   private void read() throws IOException {

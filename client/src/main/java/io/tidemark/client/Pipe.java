@@ -3,7 +3,6 @@ package io.tidemark.client;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
-import java.util.Arrays;
 
 /** A socket's bytes, plain or through TLS. No call blocks. */
 interface Pipe {
@@ -14,7 +13,12 @@ interface Pipe {
   boolean write(ByteBuffer[] buffers) throws IOException;
 
   static boolean hasRemaining(ByteBuffer[] buffers) {
-    return Arrays.stream(buffers).anyMatch(ByteBuffer::hasRemaining);
+    for (ByteBuffer buffer : buffers) {
+      if (buffer.hasRemaining()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   record Plain(SocketChannel channel) implements Pipe {

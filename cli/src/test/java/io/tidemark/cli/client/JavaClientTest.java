@@ -149,6 +149,7 @@ class JavaClientTest {
   @Test
   void aHoldKeepsAWindowOpenForEventsWithTheirOwnStamps() throws Exception {
     try (TidemarkClient client = connect(cluster.token())) {
+      client.warmUp().get();
       long time = now() + Micros.SECOND;
       Stamp stamp = new Stamp(time, time + 1);
       long window = stamp.window(Micros.SECOND);
