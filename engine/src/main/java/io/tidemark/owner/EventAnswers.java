@@ -44,7 +44,8 @@ final class EventAnswers {
         query.sent() == null
             ? null
             : Math.max(Micros.BEGINNING / 2, Math.min(query.sent(), Micros.NEVER / 2));
-    long searchUntil = ledger.expiredBefore;
+    // A preview stores nothing, so what it has forgotten is in no archive.
+    long searchUntil = Math.min(ledger.expiredBefore, ledger.storedBefore);
     long oldest = ledger.oldest;
     boolean searches = sent != null && sent - settings.horizon() < searchUntil;
     desk.compute(

@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
  */
 final class CalmRun {
   private static final long BATCH_PERIOD = 10 * Micros.MILLI;
+  private static final long WARM_UP = 500 * Micros.MILLI;
   private static final int WINDOWS = 3;
 
   private final World world;
@@ -54,7 +55,7 @@ final class CalmRun {
     fleet.boot(Scenario.AMPLE);
     new Recovery(fleet).awaitReady();
     long window = Settings.DEFAULTS.window();
-    long start = Settings.DEFAULTS.windowOf(world.now()) + 2 * window;
+    long start = Settings.DEFAULTS.windowOf(world.now() + WARM_UP) + window;
     List<Subscriber> subscribers = subscribe(start - window);
     for (int node = 0; node < size; node++) {
       offerLoad(node);
@@ -83,7 +84,7 @@ final class CalmRun {
             share -> {
               KeyFilter keys = new KeyFilter(share, shares, List.of());
               return new Subscriber(
-                  fleet, new Interest(Stage.TOTALS_FINAL, keys, false), from, share);
+                  fleet, new Interest(Stage.TOTALS_FINAL, keys, false), from, fleet.reads(share, true));
             })
         .toList();
   }

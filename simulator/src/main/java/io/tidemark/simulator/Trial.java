@@ -22,6 +22,7 @@ import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import io.tidemark.query.Reads;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -97,10 +98,10 @@ final class Trial {
 
   private void addRoamingSubscriber() {
     Subscriber subscriber =
-        new Subscriber(fleet, inquirer.interest(), world.now() - Micros.SECOND, anyNode());
+        new Subscriber(fleet, inquirer.interest(), world.now() - Micros.SECOND, anyReads());
     subscribers.add(subscriber);
     long stay = dice.between(Micros.SECOND, 5 * Micros.SECOND);
-    world.loop().every(stay, () -> subscriber.moveTo(anyNode()));
+    world.loop().every(stay, () -> subscriber.moveTo(anyReads()));
   }
 
   /** A subscriber outside the stricken region must get every window, neither early nor late. */
@@ -113,7 +114,7 @@ final class Trial {
         IntStream.range(0, fleet.size()).filter(n -> cluster.region(n) != region).toArray();
     long start = settings.windowOf(world.now());
     Interest totals = new Interest(Stage.TOTALS_FINAL, KeyFilter.ALL, false);
-    Subscriber witness = new Subscriber(fleet, totals, start, dice.pick(spared));
+    Subscriber witness = new Subscriber(fleet, totals, start, fleet.reads(dice.pick(spared), false));
     subscribers.add(witness);
     new Schedule(world, nemesis, dice.split())
         .singly(scenario.faults(), region, scenario.duration());
@@ -145,6 +146,10 @@ final class Trial {
         "saved_per_seed", (double) fleet.receipts().savedCopies(),
         "answers_per_seed", (double) fleet.answers().size());
   }
+
+  private Reads anyReads() {
+ return fleet.reads(anyNode(), dice.oneIn(4));
+}
 
   private int anyNode() {
     return dice.below(fleet.size());

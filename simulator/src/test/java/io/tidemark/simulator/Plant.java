@@ -2,6 +2,7 @@ package io.tidemark.simulator;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.File;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -24,14 +25,13 @@ import javax.tools.ToolProvider;
  * <pre>
  * # What the bug is.
  * breaks: RIGHT_ANSWERS|NOT_EARLY
- * file: owner/Shard.java
+ * file: engine owner/Shard.java
  * - a line to find, without its indent
  * + what takes its place
  * </pre>
  */
 record Plant(String name, List<String> lines) {
   private static final Path PLANTS = Path.of("src/test/resources/plants");
-  private static final Path ENGINE = Path.of("../engine/src/main/java/io/tidemark");
 
   static List<Plant> all() throws IOException {
     List<Plant> plants = new ArrayList<>();
@@ -64,7 +64,7 @@ record Plant(String name, List<String> lines) {
       throw new IllegalStateException("The plant " + name + " no longer compiles:\n" + errors);
     }
     List<URL> urls = new ArrayList<>(List.of(folder.toUri().toURL()));
-    for (String entry : classPath.split(java.io.File.pathSeparator)) {
+    for (String entry : classPath.split(File.pathSeparator)) {
       urls.add(Path.of(entry).toUri().toURL());
     }
     return new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
@@ -75,8 +75,8 @@ record Plant(String name, List<String> lines) {
     String[] hunks = String.join("\n", lines).split("\nfile: ");
     for (String hunk : Arrays.copyOfRange(hunks, 1, hunks.length)) {
       List<String> hunkLines = hunk.lines().toList();
-      String file = hunkLines.get(0);
-      String source = sources.getOrDefault(file, Files.readString(ENGINE.resolve(file)));
+      String file = "../" + hunkLines.get(0).replace(" ", "/src/main/java/io/tidemark/");
+      String source = sources.getOrDefault(file, Files.readString(Path.of(file)));
       sources.put(file, patch(source, values(hunkLines, "- "), values(hunkLines, "+ ")));
     }
     return sources;

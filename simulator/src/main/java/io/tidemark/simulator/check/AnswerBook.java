@@ -132,7 +132,7 @@ public final class AnswerBook {
     }
     List<String> expected = new ArrayList<>();
     oracle
-        .keysByWindow(query.from(), end)
+        .keysByWindow(query.partition(), query.from(), end)
         .forEach(
             (window, keys) ->
                 keys.stream()
@@ -141,9 +141,8 @@ public final class AnswerBook {
     promise.require(got.equals(expected), "got results for %s instead of %s", got, expected);
   }
 
-  private boolean isWanted(Query.Finals query, String key) {
-    return layout.partitionOf(key) == query.partition()
-        && query.keys().accepts(key.getBytes(StandardCharsets.US_ASCII), 0, key.length());
+  private static boolean isWanted(Query.Finals query, String key) {
+    return query.keys().accepts(key.getBytes(StandardCharsets.US_ASCII), 0, key.length());
   }
 
   private void judge(Result result, boolean hasPairs) {

@@ -10,6 +10,9 @@ import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.node.Node;
+import io.tidemark.query.Reads;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.time.Loop;
 import io.tidemark.node.Service;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Asker;
@@ -98,6 +101,25 @@ public final class Fleet {
                 receipts.arrived(node, batch).andThen(toClient(done))));
   }
 
+  /** A client that asks through this node, or else straight from this node's region. */
+  public Reads reads(int node, boolean direct) {
+    int region = world.layout().cluster().region(node);
+    return new Reads(world.layout(), region, direct ? askerIn(region) : asker(node), world.loop());
+  }
+
+  /** Asks each owner over a connection of its own, from far away, as the Java client does. */
+  private Asker askerIn(int region) {
+    Cluster cluster = world.layout().cluster();
+    Loop loop = world.loop();
+    return (owner, query, wait, reply) -> {
+      long oneWay = cluster.regions().roundTrip(region, cluster.region(owner)) / 2;
+      Cancellable[] step = new Cancellable[1];
+      Consumer<Answer> back = answer -> step[0] = loop.schedule(oneWay, () -> reply.accept(answer));
+      step[0] = loop.schedule(oneWay, () -> step[0] = asker(owner).ask(owner, query, wait, back));
+      return () -> step[0].cancel();
+    };
+  }
+
   /** Asks owners through one node. Every answer is checked, even one that nobody waits for. */
   public Asker asker(int via) {
     return (owner, query, wait, reply) -> {
@@ -145,7 +167,7 @@ public final class Fleet {
 
   /** Holds all the receipts and answers against the logs. */
   public void reckon() {
-    Oracle oracle = new Oracle(world.layout().settings(), ledger.events());
+    Oracle oracle = new Oracle(world.layout(), ledger.events());
     receipts.compareWithLogs(oracle);
     answers.compareWith(oracle);
     for (Counter alarm : List.of(Counter.DIGEST_MISMATCHES, Counter.MALFORMED_MESSAGES)) {

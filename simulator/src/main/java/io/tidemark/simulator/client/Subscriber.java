@@ -26,20 +26,20 @@ public final class Subscriber implements Subscription.Listener {
   private final Map<Integer, List<ResultBlock>> finals = new HashMap<>();
   private final NavigableMap<Long, Long> completeAt = new TreeMap<>();
   private Subscription subscription;
-  private int via;
+  private Reads reads;
   private long from;
 
-  public Subscriber(Fleet fleet, Interest interest, long from, int via) {
+  public Subscriber(Fleet fleet, Interest interest, long from, Reads reads) {
     this.fleet = fleet;
     this.world = fleet.world();
     this.interest = interest;
     this.from = world.layout().settings().windowOf(from);
-    subscribe(via, Position.at(this.from));
+    subscribe(reads, Position.at(this.from));
   }
 
-  public void moveTo(int node) {
+  public void moveTo(Reads other) {
     subscription.cancel();
-    subscribe(node, subscription.position());
+    subscribe(other, subscription.position());
   }
 
   /** All windows before this have been delivered. */
@@ -93,14 +93,12 @@ public final class Subscriber implements Subscription.Listener {
     if (why instanceof Answer.Removed removed) {
       close();
       from = Math.max(removed.oldestWindow(), completeBefore());
-      subscribe(via, Position.at(from));
+      subscribe(reads, Position.at(from));
     }
   }
 
-  private void subscribe(int node, Position position) {
-    via = node;
-    Layout layout = world.layout();
-    Reads reads = new Reads(layout, layout.cluster().region(via), fleet.asker(via), world.loop());
-    subscription = new Subscription(reads, interest, position, this);
+  private void subscribe(Reads through, Position position) {
+ reads = through;
+ subscription = new Subscription(reads, interest, position, this);
   }
 }

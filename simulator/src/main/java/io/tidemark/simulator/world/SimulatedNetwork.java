@@ -30,6 +30,7 @@ public final class SimulatedNetwork {
   private final Int2LongOpenHashMap[] lastArrivals;
 
   private final List<Filter> cuts = new ArrayList<>();
+  private long countedSince;
   private Weather weather = Weather.CALM;
 
   SimulatedNetwork(World world, SplittableRandom random) {
@@ -88,12 +89,13 @@ public final class SimulatedNetwork {
   }
 
   public void resetTraffic() {
+ countedSince = world.now();
     Arrays.setAll(traffic, node -> new Traffic());
   }
 
-  /** How many other nodes this one has ever written to. */
+  /** How many other nodes this one has written to, since the traffic was last reset. */
   public int peers(int node) {
-    return lastArrivals[node].size();
+    return (int) lastArrivals[node].values().longStream().filter(at -> at >= countedSince).count();
   }
 
   void send(int from, int to, byte[] message, int payloadBytes) {
