@@ -84,7 +84,10 @@ final class CalmRun {
             share -> {
               KeyFilter keys = new KeyFilter(share, shares, List.of());
               return new Subscriber(
-                  fleet, new Interest(Stage.TOTALS_FINAL, keys, false), from, fleet.reads(share, true));
+                  fleet,
+                  new Interest(Stage.TOTALS_FINAL, keys, false),
+                  from,
+                  fleet.reads(share, true));
             })
         .toList();
   }

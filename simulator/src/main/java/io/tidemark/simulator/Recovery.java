@@ -129,7 +129,7 @@ final class Recovery {
   /** A few counted events, spread over the run, that are final on every owner. */
   private List<Event> settledEvents(long end) {
     long reach = 2 * layout.settings().maxUncertainty() + layout.settings().within();
-    Oracle oracle = new Oracle(layout, fleet.ledger().events());
+    Oracle oracle = new Oracle(layout.settings(), fleet.ledger().events());
     List<Event> settled =
         fleet.ledger().events().stream()
             .filter(event -> event.stamp().latest() + reach < end)

@@ -3,6 +3,7 @@ package io.tidemark.simulator;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.query.Interest;
+import io.tidemark.query.Reads;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
 import io.tidemark.simulator.check.Fleet;
@@ -22,7 +23,6 @@ import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.tidemark.query.Reads;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -114,7 +114,8 @@ final class Trial {
         IntStream.range(0, fleet.size()).filter(n -> cluster.region(n) != region).toArray();
     long start = settings.windowOf(world.now());
     Interest totals = new Interest(Stage.TOTALS_FINAL, KeyFilter.ALL, false);
-    Subscriber witness = new Subscriber(fleet, totals, start, fleet.reads(dice.pick(spared), false));
+    Subscriber witness =
+        new Subscriber(fleet, totals, start, fleet.reads(dice.pick(spared), false));
     subscribers.add(witness);
     new Schedule(world, nemesis, dice.split())
         .singly(scenario.faults(), region, scenario.duration());
@@ -148,8 +149,8 @@ final class Trial {
   }
 
   private Reads anyReads() {
- return fleet.reads(anyNode(), dice.oneIn(4));
-}
+    return fleet.reads(anyNode(), dice.oneIn(4));
+  }
 
   private int anyNode() {
     return dice.below(fleet.size());

@@ -1,8 +1,8 @@
 package io.tidemark.simulator;
 
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.io.File;
+import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -25,6 +25,7 @@ import javax.tools.ToolProvider;
  * <pre>
  * # What the bug is.
  * breaks: RIGHT_ANSWERS|NOT_EARLY
+ * needs: CRASH (optional: seeds without one of these faults are skipped, to save time)
  * file: engine owner/Shard.java
  * - a line to find, without its indent
  * + what takes its place
@@ -45,7 +46,15 @@ record Plant(String name, List<String> lines) {
 
   /** The promises that it may be caught breaking. */
   List<String> breaks() {
-    return List.of(values(lines, "breaks: ").get(0).split("\\|"));
+    return choices("breaks: ");
+  }
+
+  List<String> needs() {
+    return choices("needs: ");
+  }
+
+  private List<String> choices(String prefix) {
+    return values(lines, prefix).stream().flatMap(line -> Stream.of(line.split("\\|"))).toList();
   }
 
   /** The classes of the patched system. */

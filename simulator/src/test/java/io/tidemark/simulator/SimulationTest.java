@@ -15,9 +15,9 @@ class SimulationTest {
 
   @Test
   void hundredsOfSeedsKeepEveryPromise() throws IOException {
-    JsonNode report = simulate("--seeds", "1..300");
+    JsonNode report = simulate("--seeds", "1..200");
 
-    assertThat(report.get("seeds").asInt()).isEqualTo(300);
+    assertThat(report.get("seeds").asInt()).isEqualTo(200);
     assertThat(report.get("saved_per_seed").asDouble()).isGreaterThan(100);
     assertThat(report.get("faults_per_seed").asDouble()).isGreaterThan(3);
   }

@@ -13,11 +13,15 @@ import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
 import io.tidemark.simulator.world.World;
+import io.tidemark.time.Micros;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Every answer that a client got. They are judged at the end of the run, against the whole of the
@@ -32,6 +36,7 @@ public final class AnswerBook {
   private final List<Heard> heard = new ArrayList<>();
   private final Map<String, Long> digests = new HashMap<>();
   private final Map<Long, List<Pair>> pairsByDigest = new HashMap<>();
+  private final Map<Integer, NavigableMap<Long, List<String>>> keysByWindow = new HashMap<>();
   private Oracle oracle;
   private long heardAt;
 
@@ -66,6 +71,7 @@ public final class AnswerBook {
 
   public void compareWith(Oracle oracle) {
     this.oracle = oracle;
+    oracle.keysByWindow(Micros.BEGINNING, Micros.NEVER).forEach(this::sortByPartition);
     for (Heard one : heard) {
       heardAt = one.time;
       try {
@@ -76,6 +82,16 @@ public final class AnswerBook {
         throw violation;
       }
     }
+  }
+
+  private void sortByPartition(long window, Set<String> keys) {
+    for (String key : keys) {
+      keysOf(layout.partitionOf(key)).computeIfAbsent(window, unused -> new ArrayList<>()).add(key);
+    }
+  }
+
+  private NavigableMap<Long, List<String>> keysOf(int partition) {
+    return keysByWindow.computeIfAbsent(partition, unused -> new TreeMap<>());
   }
 
   private void note(Object what, Runnable check) {
@@ -131,8 +147,8 @@ public final class AnswerBook {
       block.toList().stream().map(r -> r.window() + " " + r.key()).sorted().forEach(got::add);
     }
     List<String> expected = new ArrayList<>();
-    oracle
-        .keysByWindow(query.partition(), query.from(), end)
+    keysOf(query.partition())
+        .subMap(query.from(), Math.max(query.from(), end))
         .forEach(
             (window, keys) ->
                 keys.stream()

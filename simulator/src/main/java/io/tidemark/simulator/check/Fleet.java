@@ -1,5 +1,6 @@
 package io.tidemark.simulator.check;
 
+import io.tidemark.cluster.Cluster;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipts;
@@ -10,17 +11,16 @@ import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.node.Node;
-import io.tidemark.query.Reads;
-import io.tidemark.cluster.Cluster;
-import io.tidemark.time.Loop;
 import io.tidemark.node.Service;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Asker;
+import io.tidemark.query.Reads;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.Program;
 import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -167,7 +167,7 @@ public final class Fleet {
 
   /** Holds all the receipts and answers against the logs. */
   public void reckon() {
-    Oracle oracle = new Oracle(world.layout(), ledger.events());
+    Oracle oracle = new Oracle(world.layout().settings(), ledger.events());
     receipts.compareWithLogs(oracle);
     answers.compareWith(oracle);
     for (Counter alarm : List.of(Counter.DIGEST_MISMATCHES, Counter.MALFORMED_MESSAGES)) {

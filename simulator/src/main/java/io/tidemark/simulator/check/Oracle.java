@@ -1,7 +1,6 @@
 package io.tidemark.simulator.check;
 
 import io.tidemark.cluster.Settings;
-import io.tidemark.cluster.Layout;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.result.Grade;
@@ -42,16 +41,14 @@ public final class Oracle {
 
   private record Cell(String key, long window) {}
 
-  private final Layout layout;
   private final Settings settings;
   private final Map<String, List<Event>> counted = new HashMap<>();
   private final Map<Cell, Integer> copiesFiled = new HashMap<>();
-  private final Map<Integer, NavigableMap<Long, Set<String>>> keysByWindow = new HashMap<>();
+  private final NavigableMap<Long, Set<String>> keysByWindow = new TreeMap<>();
   private final Map<Cell, List<Pair>> pairs = new HashMap<>();
 
-  public Oracle(Layout layout, List<Event> saved) {
- this.layout = layout;
-    this.settings = layout.settings();
+  public Oracle(Settings settings, List<Event> saved) {
+    this.settings = settings;
     Map<Identity, Long> lastSeen = new HashMap<>();
     for (Event copy : saved.stream().sorted(COPY_ORDER).toList()) {
       copiesFiled.merge(new Cell(copy.key(), filedIn(copy)), 1, Integer::sum);
@@ -67,7 +64,7 @@ public final class Oracle {
     counted.computeIfAbsent(event.key(), key -> new ArrayList<>()).add(event);
     long window = settings.windowOf(event.stamp().earliest());
     for (; window <= event.stamp().latest(); window += settings.window()) {
-      keysOf(layout.partitionOf(event.key())).computeIfAbsent(window, unused -> new TreeSet<>()).add(event.key());
+      keysByWindow.computeIfAbsent(window, unused -> new TreeSet<>()).add(event.key());
     }
   }
 
@@ -83,12 +80,8 @@ public final class Oracle {
   }
 
   /** For each window in the range that a counted event touches, the keys of all that do. */
-  public Map<Long, Set<String>> keysByWindow(int partition, long from, long end) {
-    return keysOf(partition).subMap(from, Math.max(from, end));
-  }
-
-  private NavigableMap<Long, Set<String>> keysOf(int partition) {
-    return keysByWindow.computeIfAbsent(partition, unused -> new TreeMap<>());
+  public Map<Long, Set<String>> keysByWindow(long from, long end) {
+    return keysByWindow.subMap(from, Math.max(from, end));
   }
 
   /** Copies, whether they count or not: the most that a provisional result can have seen. */

@@ -1,6 +1,5 @@
 package io.tidemark.simulator.client;
 
-import io.tidemark.cluster.Layout;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Position;
@@ -98,7 +97,7 @@ public final class Subscriber implements Subscription.Listener {
   }
 
   private void subscribe(Reads through, Position position) {
- reads = through;
- subscription = new Subscription(reads, interest, position, this);
+    reads = through;
+    subscription = new Subscription(reads, interest, position, this);
   }
 }

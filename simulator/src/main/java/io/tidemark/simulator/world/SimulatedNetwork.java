@@ -89,7 +89,7 @@ public final class SimulatedNetwork {
   }
 
   public void resetTraffic() {
- countedSince = world.now();
+    countedSince = world.now();
     Arrays.setAll(traffic, node -> new Traffic());
   }
 
