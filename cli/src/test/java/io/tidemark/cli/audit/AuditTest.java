@@ -191,6 +191,19 @@ class AuditTest {
   }
 
   @Test
+  void catchesALogThatWasCutShort() throws Exception {
+    Path log = folders.get(0).resolve("lanes/0000000001.log");
+    Files.write(log, Arrays.copyOf(Files.readAllBytes(log), (int) Files.size(log) / 2));
+    assertOnlyDamage("virginia-0", "missing from byte");
+  }
+
+  @Test
+  void catchesADeletedLog() throws Exception {
+    Files.delete(folders.get(0).resolve("lanes/0000000001.log"));
+    assertOnlyDamage("virginia-0", "missing from byte 0");
+  }
+
+  @Test
   void catchesAFlippedByteInALog() throws Exception {
     flipByteOf(TARGET.id(), folders.get(2).resolve("lanes"));
     assertOnlyDamage("london-0", "damaged");

@@ -53,9 +53,13 @@ final class Forger {
     for (String name : real.list("lanes")) {
       real.delete("lanes/" + name);
     }
-    SimulatedDisk forged = world.machine(original.node()).disk();
-    for (String path : forged.paths()) {
-      try (Disk.File file = forged.open(path)) {
+    export(world.machine(original.node()).disk(), folder);
+  }
+
+  static void export(SimulatedDisk disk, Path folder) throws IOException {
+    for (String path : disk.paths()) {
+      Files.createDirectories(folder.resolve(path).getParent());
+      try (Disk.File file = disk.open(path)) {
         byte[] bytes = new byte[(int) file.size()];
         file.read(0, bytes, 0, bytes.length);
         Files.write(folder.resolve(path), bytes);

@@ -42,6 +42,7 @@ public final class JournalReader {
 
   private JournalReader(Disk disk, SavedCluster saved) throws IOException {
     this.saved = saved;
+    SyncedMark synced = SyncedMark.read(disk);
     Replay replay = new Replay(disk, new Layout(saved.cluster()).lanesHeldBy(saved.node()));
     lanes = replay.lanes();
     cold = new ColdReader(disk);
@@ -54,7 +55,7 @@ public final class JournalReader {
         note(Folder.path(number, Folder.SUMMARY) + " is damaged");
       }
     }
-    if (replay.tailScan().damaged()) {
+    if (replay.tailScan().damaged() || synced.isBeyond(replay.tail(), replay.tailScan().end())) {
       note(
           Folder.segment(replay.tail())
               + " is damaged or missing from byte "

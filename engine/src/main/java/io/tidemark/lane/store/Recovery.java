@@ -16,6 +16,7 @@ final class Recovery {
 
   static void run(Host host, Replay replay) throws IOException {
     Disk disk = host.disk();
+    SyncedMark.forget(disk);
     if (replay.tailScan().damaged()) {
       setAside(host, replay);
     }

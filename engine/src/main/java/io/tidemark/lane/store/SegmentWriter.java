@@ -9,11 +9,13 @@ import java.util.List;
 final class SegmentWriter {
   private static final int BUFFER_BYTES = 1 << 20;
   private static final int SMALL_BATCH_BYTES = 16 << 10;
+  private static final int MARK_BYTES = 4 << 10;
   private static final byte[] ZEROS = new byte[256 << 10];
 
   private final Disk disk;
   private final Writer buffer = new Writer();
   private Disk.File file;
+  private Disk.File markFile;
   private long size;
 
   SegmentWriter(Disk disk) {
@@ -43,6 +45,10 @@ final class SegmentWriter {
       }
     }
     file.sync();
+    if (first.offset() / MARK_BYTES != last.end() / MARK_BYTES) {
+      markFile = markFile == null ? disk.open(SyncedMark.PATH) : markFile;
+      new SyncedMark(last.segment(), last.end()).writeTo(markFile);
+    }
     if (closes) {
       file.close();
       file = null;

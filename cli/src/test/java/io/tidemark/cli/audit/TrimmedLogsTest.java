@@ -1,0 +1,70 @@
+package io.tidemark.cli.audit;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.node.Node;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.World;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+/** Audits a simulated run that is long enough for logs to roll, and for {@code keep} to remove some. */
+class TrimmedLogsTest {
+  @TempDir Path folder;
+  private int sent;
+
+  @BeforeEach
+  void runForTwoMinutes() throws IOException {
+    World world = new World(1, Cluster.standard(3, Settings.of(Map.of("horizon", "3s", "keep", "20s"))));
+    world.boot(host -> {
+      Node node = Node.open(host, 16 << 10);
+      host.loop().every(100 * Micros.MILLI, () -> submit(node));
+      return node::receive;
+    });
+    world.runFor(120 * Micros.SECOND);
+    for (Machine machine : world.machines()) {
+      Forger.export(machine.disk(), folder.resolve("node-" + machine.node()));
+    }
+  }
+
+  @Test
+  void whatRemainsMatches() throws IOException {
+    Report report = audit();
+    assertThat(report.findings()).isEmpty();
+    assertThat(report.copies()).isBetween(1L, sent / 2L);
+    assertThat(report.finalsCompared()).isGreaterThan(3 * 15);
+    assertThat(report.notes()).anyMatch(note -> note.contains("keep"));
+  }
+
+  @Test
+  void aMissingSegmentIsNotMistakenForARemovedOne() throws IOException {
+    try (Stream<Path> files = Files.list(folder.resolve("node-1/lanes"))) {
+      Files.delete(files.filter(file -> file.toString().endsWith(".log")).sorted().findFirst().orElseThrow());
+    }
+    assertThat(audit().findings()).allMatch(finding -> finding.node().equals("us-west-0")).anyMatch(finding -> finding.detail().contains("is missing"));
+  }
+
+  /** Each id comes again and again, so its first copy is soon removed and its repeats are not. */
+  private void submit(Node node) {
+    EventWriter events = new EventWriter(64);
+    events.add(Event.authorization("again-" + sent % 7, "m1", 100));
+    events.add(Event.authorization("once-" + sent, "m1", sent));
+    sent += events.count();
+    node.submit(events.array(), 0, events.size(), receipts -> {});
+  }
+
+  private Report audit() throws IOException {
+    return new Audit(DataFolders.find(List.of(folder))).run();
+  }
+}

@@ -1,0 +1,61 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.cluster.Keys;
+import io.tidemark.host.Disk;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * A place up to which the journal was once synced. It is kept in a file of its own, so that an audit
+ * can tell a log that was cut short from one that merely lags. It is never synced itself: a mark that
+ * is old, torn or absent only says less.
+ *
+ * <pre>
+ * segment:int64  offset:int64  check:int64
+ * </pre>
+ */
+record SyncedMark(long segment, long offset) {
+  private static final String FILE = "synced";
+  static final String PATH = Folder.NAME + "/" + FILE;
+
+  private static final SyncedMark NONE = new SyncedMark(0, 0);
+  private static final int BYTES = 24;
+
+  static SyncedMark read(Disk disk) throws IOException {
+    if (!disk.list(Folder.NAME).contains(FILE)) {
+      return NONE;
+    }
+    byte[] bytes = new byte[BYTES];
+    try (Disk.File file = disk.open(PATH)) {
+      file.read(0, bytes, 0, BYTES);
+    } catch (EOFException e) {
+      return NONE;
+    }
+    Reader in = new Reader(bytes);
+    SyncedMark mark = new SyncedMark(in.int64(), in.int64());
+    return Arrays.equals(bytes, mark.toBytes()) ? mark : NONE;
+  }
+
+  /** For a journal that is about to go on from an earlier place. */
+  static void forget(Disk disk) throws IOException {
+    if (disk.list(Folder.NAME).contains(FILE)) {
+      disk.delete(PATH);
+    }
+  }
+
+  void writeTo(Disk.File file) throws IOException {
+    file.write(0, toBytes(), 0, BYTES);
+  }
+
+  boolean isBeyond(long otherSegment, long otherOffset) {
+    return segment != otherSegment ? segment > otherSegment : offset > otherOffset;
+  }
+
+  private byte[] toBytes() {
+    Writer out = new Writer(BYTES).int64(segment).int64(offset);
+    return out.int64(Keys.hash(out.array(), 0, out.size())).toBytes();
+  }
+}
