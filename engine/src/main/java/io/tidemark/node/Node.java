@@ -52,6 +52,11 @@ public final class Node implements Service {
     return new Node(host, Journal.open(host));
   }
 
+  /** With small segments, a short run rolls and removes them. */
+  public static Node open(Host host, long segmentBytes) throws IOException {
+    return new Node(host, Journal.open(host, segmentBytes));
+  }
+
   /** As {@link #open}, on a store that is already open. */
   public Node(Host host, LaneStore store) throws IOException {
     this.host = host;

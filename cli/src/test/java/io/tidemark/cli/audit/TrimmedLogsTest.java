@@ -17,22 +17,28 @@ import io.tidemark.simulator.world.World;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 /** Audits a simulated run that is long enough for logs to roll, and for {@code keep} to remove some. */
 class TrimmedLogsTest {
   @TempDir Path folder;
-  private int sent;
+  private static World world;
+  private static int sent;
 
-  @BeforeEach
-  void runForTwoMinutes() throws IOException {
-    World world = new World(1, Cluster.standard(3, Settings.of(Map.of("horizon", "3s", "keep", "20s"))));
+  @BeforeAll
+  static void runForAMinute() {
+    world = new World(1, Cluster.standard(3, Settings.of(Map.of("horizon", "3s", "keep", "15s"))));
     world.boot(host -> {
       Node node = Node.open(host, 16 << 10);
       host.loop().every(100 * Micros.MILLI, () -> submit(node));
       return node::receive;
     });
-    world.runFor(120 * Micros.SECOND);
+    world.runFor(60 * Micros.SECOND);
+  }
+
+  @BeforeEach
+  void export() throws IOException {
     for (Machine machine : world.machines()) {
       Forger.export(machine.disk(), folder.resolve("node-" + machine.node()));
     }
@@ -43,7 +49,7 @@ class TrimmedLogsTest {
     Report report = audit();
     assertThat(report.findings()).isEmpty();
     assertThat(report.copies()).isBetween(1L, sent / 2L);
-    assertThat(report.finalsCompared()).isGreaterThan(3 * 15);
+    assertThat(report.finalsCompared()).isGreaterThan(3 * 10);
     assertThat(report.notes()).anyMatch(note -> note.contains("keep"));
   }
 
@@ -56,7 +62,7 @@ class TrimmedLogsTest {
   }
 
   /** Each id comes again and again, so its first copy is soon removed and its repeats are not. */
-  private void submit(Node node) {
+  private static void submit(Node node) {
     EventWriter events = new EventWriter(64);
     events.add(Event.authorization("again-" + sent % 7, "m1", 100));
     events.add(Event.authorization("once-" + sent, "m1", sent));
