@@ -1,26 +1,29 @@
 package io.tidemark.cli.audit;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.node.Node;
-import io.tidemark.time.Micros;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.World;
+import io.tidemark.time.Micros;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-/** Audits a simulated run that is long enough for logs to roll, and for {@code keep} to remove some. */
+
+/**
+ * Audits a simulated run that is long enough for logs to roll, and for {@code keep} to remove some.
+ */
 class TrimmedLogsTest {
   @TempDir Path folder;
   private static World world;
@@ -29,11 +32,12 @@ class TrimmedLogsTest {
   @BeforeAll
   static void runForAMinute() {
     world = new World(1, Cluster.standard(3, Settings.of(Map.of("horizon", "3s", "keep", "15s"))));
-    world.boot(host -> {
-      Node node = Node.open(host, 16 << 10);
-      host.loop().every(100 * Micros.MILLI, () -> submit(node));
-      return node::receive;
-    });
+    world.boot(
+        host -> {
+          Node node = Node.open(host, 16 << 10);
+          host.loop().every(100 * Micros.MILLI, () -> submit(node));
+          return node::receive;
+        });
     world.runFor(60 * Micros.SECOND);
   }
 
@@ -56,9 +60,16 @@ class TrimmedLogsTest {
   @Test
   void aMissingSegmentIsNotMistakenForARemovedOne() throws IOException {
     try (Stream<Path> files = Files.list(folder.resolve("node-1/lanes"))) {
-      Files.delete(files.filter(file -> file.toString().endsWith(".log")).sorted().findFirst().orElseThrow());
+      Files.delete(
+          files
+              .filter(file -> file.toString().endsWith(".log"))
+              .sorted()
+              .findFirst()
+              .orElseThrow());
     }
-    assertThat(audit().findings()).allMatch(finding -> finding.node().equals("us-west-0")).anyMatch(finding -> finding.detail().contains("is missing"));
+    assertThat(audit().findings())
+        .allMatch(finding -> finding.node().equals("us-west-0"))
+        .anyMatch(finding -> finding.detail().contains("is missing"));
   }
 
   /** Each id comes again and again, so its first copy is soon removed and its repeats are not. */
