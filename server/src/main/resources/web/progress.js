@@ -28,6 +28,6 @@ export function showStatus(status) {
 
 function waitingNote(names, stalled) {
   if (names.length === 0) return "No node is holding finals back.";
-  if (!stalled) return "The oldest frontier. Some node is always last.";
+  if (!stalled) return "Its frontier is a little behind the others.";
   return `Look for a hold, or a lane without a quorum, at ${some(names, 12)}.`;
 }
