@@ -67,6 +67,17 @@ class ConnectionTest {
   }
 
   @Test
+  void aClientThatHasFinishedTalkingStillGetsItsReplies() throws IOException {
+    try (Socket socket = node.connect()) {
+      write(socket, "GET /v1/status HTTP/1.1\r\n\r\n".repeat(2));
+      socket.shutdownOutput();
+
+      String replies = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      assertThat(statuses(replies)).containsExactly(200, 200);
+    }
+  }
+
+  @Test
   void whatIsNotHttpGetsAProblem() throws IOException {
     assertThat(node.raw("hello there\r\n\r\n")).startsWith("HTTP/1.1 400").contains("malformed");
   }

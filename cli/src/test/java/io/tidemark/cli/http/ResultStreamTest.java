@@ -18,6 +18,8 @@ class ResultStreamTest {
   /** Every key touches two windows. */
   private static final int FINALS = 2 * Story.KEYS.size();
 
+  private static final int MORE_THAN_BUFFERS_HOLD = 40_000;
+
   private final String path =
       "/v1/results?from=0"
           + Story.KEYS.stream()
@@ -69,6 +71,35 @@ class ResultStreamTest {
       node.call("DELETE", "/v1/holds/stages", "");
       assertThat(seen.next()).isEqualTo("[final, final] 1 pair, an id");
     }
+  }
+
+  @Test
+  void aStuckSubscriberHoldsUpNobodyAndMissesNothing() {
+    Http node = Clusters.node(1);
+    String everything = "/v1/results?from=" + (Clusters.now() - Micros.SECOND);
+    ArrayNode events = Http.JSON.createArrayNode();
+    for (int i = 0; i < MORE_THAN_BUFFERS_HOLD; i++) {
+      events.addObject().put("id", "s").put("key", "stuck-" + i).put("kind", "signal");
+    }
+
+    try (Stream<SentEvent> stuck = node.events(everything)) {
+      Story.save(node, events);
+      try (Stream<SentEvent> lively = Clusters.node(1).events(everything)) {
+        List<String> seen = keysWithSignals(lively);
+
+        assertThat(seen).hasSize(events.size()).doesNotHaveDuplicates();
+        assertThat(keysWithSignals(stuck)).isEqualTo(seen);
+      }
+    }
+  }
+
+  private static List<String> keysWithSignals(Stream<SentEvent> events) {
+    return events
+        .filter(event -> event.data().at("/totals/signals").asInt() > 0)
+        .map(event -> event.data().get("key").asText())
+        .filter(key -> key.startsWith("stuck-"))
+        .limit(MORE_THAN_BUFFERS_HOLD)
+        .toList();
   }
 
   @Test

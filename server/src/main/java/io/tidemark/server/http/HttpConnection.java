@@ -4,6 +4,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -18,6 +20,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +48,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private HttpRequest request;
   private Router.Admitted admitted;
   private Problem rejection;
+  private boolean inputEnded;
 
   HttpConnection(Router router) {
     this.router = router;
@@ -53,6 +57,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     this.context = context;
+    context.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
   }
 
   @Override
@@ -76,6 +81,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent && state == State.RECEIVING) {
       hangUp(new Problem(408, "timeout", "The body stopped arriving. Nothing was saved."));
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      // The client has gone, or has only finished talking, as netcat does. We can't tell which.
+      inputEnded = true;
+      closeSoon();
+      proceed();
     }
   }
 
@@ -94,13 +104,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         ReferenceCountUtil.release(part);
       }
     }
-    context.channel().config().setAutoRead(waiting.isEmpty());
+    if (inputEnded && state != State.REPLYING) {
+      closeWhenFlushed();
+    } else {
+      context.channel().config().setAutoRead(waiting.isEmpty());
+    }
   }
 
   private void take(HttpObject part) {
     if (state == State.LINGERING) {
       if (part instanceof LastHttpContent) {
-        context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        closeWhenFlushed();
       }
     } else if (part.decoderResult().isFailure()) {
       String why = part.decoderResult().cause().getMessage();
@@ -174,7 +188,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 socket.shutdownOutput();
               }
             });
-    context.executor().schedule(() -> context.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+    closeSoon();
+  }
+
+  private void closeWhenFlushed() {
+    context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private void closeSoon() {
+    Future<?> timer =
+        context.executor().schedule(() -> context.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+    context.channel().closeFuture().addListener(closed -> timer.cancel(false));
   }
 
   private void endCall() {

@@ -10,6 +10,10 @@ final class Upload {
   static final int MAX_BYTES = 32 << 20;
 
   private static final long BUDGET = Math.max(MAX_BYTES, Runtime.getRuntime().maxMemory() / 16);
+
+  /** Bodies up to this size get a second budget, so that slow, huge ones can't shut them out. */
+  private static final int USUAL_BYTES = 1 << 20;
+
   private static final AtomicLong HELD = new AtomicLong();
 
   private final int limit;
@@ -26,11 +30,12 @@ final class Upload {
     int more = content.readableBytes();
     requireWithinLimit((long) length + more);
     charged += more;
-    if (HELD.addAndGet(more) > BUDGET && more > 0) {
+    long budget = charged <= USUAL_BYTES ? 2 * BUDGET : BUDGET;
+    if (HELD.addAndGet(more) > budget && more > 0) {
       throw Problem.refused(
           Refusal.OVERLOADED,
           "This node already holds %d MiB of requests. Nothing was saved; try another node."
-              .formatted(BUDGET >> 20));
+              .formatted(budget >> 20));
     }
     if (length + more > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.min(limit, Math.max(length + more, 2 * length)));
