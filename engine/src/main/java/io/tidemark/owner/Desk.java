@@ -40,7 +40,7 @@ final class Desk {
     int self = station.host.self();
     windows = new WindowAnswers(this, ledger, self);
     changes = new ChangeAnswers(this, ledger, station.loop, self, incarnation);
-    keys = new KeyAnswers(this, ledger, station.loop, self);
+    keys = new KeyAnswers(this, ledger, self);
     events = new EventAnswers(this, ledger);
   }
 

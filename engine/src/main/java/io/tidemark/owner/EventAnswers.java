@@ -135,8 +135,7 @@ final class EventAnswers {
     long window = stamp.window(settings.window());
     boolean signal = event.kind() == Kind.SIGNAL;
     long finalAt = 1 + (signal ? stamp.earliest() : stamp.latest() + settings.within());
-    boolean isFinal =
-        frontier >= finalAt || window < ledger.finalBefore && frontier > stamp.earliest();
+    boolean isFinal = frontier >= finalAt;
     if (desk.rejects(question, window) || !isFinal && desk.putOffUntil(question, finalAt)) {
       return;
     }
@@ -152,7 +151,10 @@ final class EventAnswers {
             new Answer.Found(
                 event,
                 isFinal,
-                new KeyJoin(settings, archive, event.key()).of(event, scope).pairs().counts()));
+                new KeyJoin(settings, archive, event.key())
+                    .of(event, scope.pages(archive))
+                    .pairs()
+                    .counts()));
   }
 
   void list(Question question, Query.Events query) {

@@ -32,15 +32,13 @@ final class Housekeeper {
   /** {@code usage} is that of all the node's shards. */
   void tidy(Usage usage) {
     long budget = station.host.memoryBudget();
-    boolean pressed = usage.hasTooManyWindows(budget);
-    releaseBefore(
-        Math.min(
-            ledger.storedBefore,
-            pressed ? Micros.NEVER : ledger.settings.windowOf(ledger.frontier - LINGER_MICROS)));
+    boolean mayLinger = usage.ids() + usage.windows() <= budget * 0.9;
+    long lingersFrom = ledger.settings.windowOf(ledger.frontier - LINGER_MICROS);
+    releaseBefore(Math.min(ledger.storedBefore, mayLinger ? lingersFrom : Micros.NEVER));
     if (ledger.storedBefore > Micros.BEGINNING) {
       ledger.expireBefore(ledger.storedBefore - ledger.reach.remembered());
     }
-    if (pressed && !spillingPages && station.loop.now() >= retryAt) {
+    if (usage.hasTooManyWindows(budget) && !spillingPages && station.loop.now() >= retryAt) {
       spillPages();
     }
     if (usage.hasTooManyIds(budget) && !spillingIds && station.loop.now() >= retryAt) {

@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
-import java.util.BitSet;
 
 /**
  * Finds the copies that may have an identity, in one 64-bit slot for each: a fingerprint and a
@@ -15,68 +14,65 @@ import java.util.BitSet;
  */
 final class IdTable {
   private static final int TABLES = 512;
+  private static final int SLOTS_PER_CACHE_LINE = 8;
+  private static final int LEAST_TO_SPILL = 64;
+  private static final double FULL = 0.75;
   private static final long EMPTY = 0;
   private static final long REMOVED = 1;
 
   private final Pages pages;
-  private final LongBuffer[] tables = new LongBuffer[TABLES];
+  private final Slots slots = new Slots(TABLES);
   private final int[] room = new int[TABLES];
-  private final BitSet spilled = new BitSet();
   private long[] survivors = new long[0];
-  private long slots;
-  private long heapSlots;
   private int nextToTend;
 
   IdTable(Pages pages) {
     this.pages = pages;
   }
 
-  /** Reads an identity's place, so that the cache misses of a whole batch overlap. */
-  long touch(long identity) {
-    LongBuffer table = tables[tableOf(identity)];
-    if (table == null) {
-      return 0;
+  /** Reads the places of a batch of identities, so that their cache misses overlap. */
+  long touch(long[] identities, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      int table = tableOf(identities[i]);
+      int home = home(table, identities[i] >>> 32);
+      sum +=
+          slots.get(table, home)
+              + slots.get(table, Math.min(home + SLOTS_PER_CACHE_LINE, slots.size(table) - 1));
     }
-    int home = home(fingerprint(identity), table.capacity());
-    return table.get(home) + table.get(Math.min(home + 7, table.capacity() - 1));
+    return sum;
   }
 
   /** Remembers a copy, and adds to {@code matches} the locators of those that came before it. */
   void add(long identity, int locator, IntArrayList matches) {
-    int number = tableOf(identity);
-    if (room[number] == 0) {
-      rebuild(number, null);
+    int table = tableOf(identity);
+    if (room[table] == 0) {
+      rebuild(table, null);
     }
-    room[number]--;
-    long fingerprint = fingerprint(identity);
-    LongBuffer table = tables[number];
-    table.put(probe(table, fingerprint, matches), slot(fingerprint, locator));
+    room[table]--;
+    slots.set(table, probe(table, fingerprint(identity), matches), slot(identity, locator));
   }
 
   IntArrayList find(long identity) {
     IntArrayList matches = new IntArrayList();
-    LongBuffer table = tables[tableOf(identity)];
-    if (table != null) {
-      probe(table, fingerprint(identity), matches);
-    }
+    probe(tableOf(identity), fingerprint(identity), matches);
     return matches;
   }
 
   void remove(long identity, int locator) {
-    LongBuffer table = tables[tableOf(identity)];
-    long slot = slot(fingerprint(identity), locator);
-    int at = home(fingerprint(identity), table.capacity());
-    while (table.get(at) != slot) {
-      at = (at + 1) % table.capacity();
+    int table = tableOf(identity);
+    int at = home(table, fingerprint(identity));
+    while (slots.get(table, at) != slot(identity, locator)) {
+      at = after(table, at);
     }
-    table.put(at, REMOVED);
+    slots.set(table, at, REMOVED);
   }
 
-  private int probe(LongBuffer table, long fingerprint, IntArrayList matches) {
-    int capacity = table.capacity();
-    int at = home(fingerprint, capacity);
-    for (long slot; (slot = table.get(at)) != EMPTY; at = at + 1 == capacity ? 0 : at + 1) {
-      if (slot >>> 32 == fingerprint && pages.isLive((int) slot)) {
+  /** Returns the first empty place. */
+  private int probe(int table, long fingerprint, IntArrayList matches) {
+    int at = home(table, fingerprint);
+    for (long slot; (slot = slots.get(table, at)) != EMPTY; at = after(table, at)) {
+      if (slot >>> 32 == fingerprint && pages.liveBit((int) slot) == 1) {
         matches.add((int) slot);
       }
     }
@@ -85,11 +81,9 @@ final class IdTable {
 
   /** Gives back the room of ids that expired while few new ones came. Call it now and then. */
   void shrink() {
-    for (int i = 0; i < 16 && slots > 4 * pages.mostCopies() + 16 * TABLES; i++) {
+    for (int i = 0; i < 16 && slots.total() > 4 * pages.mostCopies() + 32 * TABLES; i++) {
       nextToTend = (nextToTend + 1) % TABLES;
-      if (tables[nextToTend] != null) {
-        rebuild(nextToTend, null);
-      }
+      rebuild(nextToTend, null);
     }
   }
 
@@ -97,9 +91,7 @@ final class IdTable {
   int nextToSpill() {
     for (int i = 0; i < TABLES; i++) {
       nextToTend = (nextToTend + 1) % TABLES;
-      if (!spilled.get(nextToTend)
-          && tables[nextToTend] != null
-          && tables[nextToTend].capacity() >= 64) {
+      if (slots.isOnHeap(nextToTend) && slots.size(nextToTend) >= LEAST_TO_SPILL) {
         return nextToTend;
       }
     }
@@ -107,68 +99,51 @@ final class IdTable {
   }
 
   /** Room to grow, since a table that outgrows its place comes back to the heap. */
-  int spillBytes(int number) {
-    return 2 * Long.BYTES * tables[number].capacity();
+  int spillBytes(int table) {
+    return 2 * Long.BYTES * slots.size(table);
   }
 
-  void spill(int number, ByteBuffer place) {
-    rebuild(number, place.order(ByteOrder.nativeOrder()).asLongBuffer());
+  void spill(int table, ByteBuffer place) {
+    rebuild(table, place.order(ByteOrder.nativeOrder()).asLongBuffer());
   }
 
-  private void rebuild(int number, LongBuffer offered) {
-    LongBuffer old = tables[number];
-    int count = old == null ? 0 : collectSurvivors(old);
-    int wanted = 8 + (int) (count * (1.7 + 0.4 * number / TABLES));
-    LongBuffer table;
+  private void rebuild(int table, LongBuffer offered) {
+    int count = collectSurvivors(table);
+    int wanted = 8 + (int) (count * (1.8 + 0.4 * table / TABLES));
     if (offered != null && offered.capacity() >= wanted) {
-      table = install(number, offered, true);
-    } else if (old != null && old.capacity() >= wanted * 0.9 && old.capacity() <= wanted * 3L) {
-      table = old;
-      for (int at = 0; at < old.capacity(); at++) {
-        old.put(at, EMPTY);
-      }
+      slots.renewOnDisk(table, offered);
+    } else if (slots.size(table) >= wanted * 0.9 && slots.size(table) <= wanted * 3L) {
+      slots.clear(table);
     } else {
-      table = install(number, LongBuffer.allocate(wanted), false);
+      slots.renewOnHeap(table, wanted);
     }
-    refill(table, count);
-    room[number] = (int) (table.capacity() * 0.8) - count;
+    for (int i = 0; i < count; i++) {
+      int at = home(table, survivors[i] >>> 32);
+      while (slots.get(table, at) != EMPTY) {
+        at = after(table, at);
+      }
+      slots.set(table, at, survivors[i]);
+    }
+    room[table] = (int) (slots.size(table) * FULL) - count;
   }
 
-  private int collectSurvivors(LongBuffer table) {
-    if (survivors.length < table.capacity() || survivors.length > 8L * table.capacity()) {
-      survivors = new long[table.capacity() * 3 / 2];
+  private int collectSurvivors(int table) {
+    int size = slots.size(table);
+    if (survivors.length < size || survivors.length > 8L * size) {
+      survivors = new long[size + size / 2];
     }
     int count = 0;
-    for (int at = 0; at < table.capacity(); at++) {
-      long slot = table.get(at);
+    for (int at = 0; at < size; at++) {
+      // Live and expired slots come in no pattern, so this does without a branch.
+      long slot = slots.get(table, at);
       survivors[count] = slot;
-      count += slot >>> 32 != 0 & pages.isLive((int) slot) ? 1 : 0;
+      count += (int) (-(slot >>> 32) >>> 63) & pages.liveBit((int) slot);
     }
     return count;
   }
 
-  private void refill(LongBuffer table, int count) {
-    int capacity = table.capacity();
-    for (int i = 0; i < count; i++) {
-      int at = home(survivors[i] >>> 32, capacity);
-      while (table.get(at) != EMPTY) {
-        at = at + 1 == capacity ? 0 : at + 1;
-      }
-      table.put(at, survivors[i]);
-    }
-  }
-
-  private LongBuffer install(int number, LongBuffer table, boolean onDisk) {
-    int before = tables[number] == null ? 0 : tables[number].capacity();
-    slots += table.capacity() - before;
-    heapSlots += (onDisk ? 0 : table.capacity()) - (spilled.get(number) ? 0 : before);
-    spilled.set(number, onDisk);
-    tables[number] = table;
-    return table;
-  }
-
   long heapBytes() {
-    return heapSlots * Long.BYTES;
+    return slots.totalOnHeap() * Long.BYTES;
   }
 
   private static int tableOf(long identity) {
@@ -179,11 +154,15 @@ final class IdTable {
     return Math.max(1, identity >>> 32);
   }
 
-  private static long slot(long fingerprint, int locator) {
-    return fingerprint << 32 | locator & 0xFFFFFFFFL;
+  private static long slot(long identity, int locator) {
+    return fingerprint(identity) << 32 | locator & 0xFFFFFFFFL;
   }
 
-  private static int home(long fingerprint, int capacity) {
-    return (int) (fingerprint * capacity >>> 32);
+  private int home(int table, long fingerprint) {
+    return (int) (fingerprint * slots.size(table) >>> 32);
+  }
+
+  private int after(int table, int at) {
+    return at + 1 == slots.size(table) ? 0 : at + 1;
   }
 }

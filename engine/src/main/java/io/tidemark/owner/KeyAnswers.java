@@ -12,40 +12,28 @@ import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
-import io.tidemark.time.Cancellable;
-import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Answers for one key in one window, which may be final before the rest of the window is. */
 final class KeyAnswers {
   private static final int MOST_PAIRS = 100_000;
-  private static final int CACHED_LISTS = 2;
-  private static final long CACHE_MICROS = 10 * Micros.SECOND;
 
-  private record Listing(String key, long window, String authorization) {}
+  /** A page is first looked for among the authorizations of this part of a window. */
+  private static final int FIRST_TRY_DIVISOR = 64;
 
   private record Listed(KeyJoin.Joined joined, List<PairList.Entry> entries) {}
 
   private final Desk desk;
   private final Ledger ledger;
   private final Settings settings;
-  private final Loop loop;
   private final int self;
 
-  /** Final lists that are being paged through. Only jobs of the query line look inside them. */
-  private final Map<Listing, KeyJoin.Joined> cache = new LinkedHashMap<>();
-
-  private Cancellable cacheExpiry = Cancellable.NOTHING;
-
-  KeyAnswers(Desk desk, Ledger ledger, Loop loop, int self) {
+  KeyAnswers(Desk desk, Ledger ledger, int self) {
     this.desk = desk;
     this.ledger = ledger;
     this.settings = ledger.settings;
-    this.loop = loop;
     this.self = self;
   }
 
@@ -85,7 +73,8 @@ final class KeyAnswers {
         question,
         Jobs.Line.QUERY,
         archive ->
-            new KeyJoin(settings, archive, query.key()).ofWindow(query.window(), null, scope),
+            new KeyJoin(settings, archive, query.key())
+                .ofWindow(query.window(), null, scope.pages(archive)),
         joined -> {
           long finalAt = Math.max(end, pairsFinalAt(joined));
           if (frontier >= finalAt || !desk.putOffUntil(question, finalAt)) {
@@ -122,34 +111,52 @@ final class KeyAnswers {
   }
 
   private void list(Question question, Query.Pairs query, PairList.Entry after) {
-    Listing listing = new Listing(query.key(), query.window(), query.authorization());
-    KeyJoin.Joined cached = cache.get(listing);
     Scope scope = ledger.scopeOf(query.window());
     long frontier = ledger.frontier;
-    boolean windowIsFinal = query.window() < ledger.finalBefore;
+    boolean windowIsFinal = ledger.hasAllThatDecides(query.window());
+    // In between, only all of a key's authorizations together show whether its list is final.
+    boolean partWillDo =
+        query.authorization() == null
+            && (windowIsFinal || frontier < query.window() + settings.window());
     int limit = Math.max(1, Math.min(query.limit(), MOST_PAIRS));
     desk.compute(
         question,
         Jobs.Line.QUERY,
         archive -> {
+          List<PageView> pages = scope.pages(archive);
+          if (partWillDo) {
+            return listPart(archive, pages, query, after, limit + 1);
+          }
           KeyJoin.Joined joined =
-              cached != null
-                  ? cached
-                  : new KeyJoin(settings, archive, query.key())
-                      .ofWindow(query.window(), query.authorization(), scope);
+              new KeyJoin(settings, archive, query.key())
+                  .ofWindow(query.window(), query.authorization(), pages);
           return new Listed(joined, joined.pairs().page(query.grade(), after, limit + 1));
         },
         listed -> {
           long finalAt = listFinalAt(query, listed.joined());
-          // After a restart the frontier is back at the end of the last final window.
           boolean isFinal = windowIsFinal || frontier >= finalAt;
-          if (isFinal && listed.entries().size() > limit) {
-            remember(listing, listed.joined());
-          }
           if (isFinal || !desk.putOffUntil(question, finalAt)) {
             question.answer(page(query, isFinal, listed.entries(), limit));
           }
         });
+  }
+
+  /** A hot key fills a page from a sliver of its window, and then the rest need not be read. */
+  private Listed listPart(
+      Archive archive, List<PageView> pages, Query.Pairs query, PairList.Entry after, int limit)
+      throws DamagedException {
+    long from = after == null ? Micros.BEGINNING : after.authorization().earliest();
+    long to = Math.max(from, query.window()) + settings.window() / FIRST_TRY_DIVISOR;
+    KeyJoin.Joined joined =
+        new KeyJoin(settings, archive, query.key()).ofPart(query.window(), from, to, pages);
+    List<PairList.Entry> entries = joined.pairs().page(query.grade(), after, limit);
+    if (entries.size() < limit) {
+      joined =
+          new KeyJoin(settings, archive, query.key())
+              .ofPart(query.window(), to + 1, Micros.NEVER, pages);
+      entries.addAll(joined.pairs().page(query.grade(), null, limit - entries.size()));
+    }
+    return new Listed(joined, entries);
   }
 
   private long pairsFinalAt(KeyJoin.Joined joined) {
@@ -177,15 +184,5 @@ final class KeyAnswers {
         entries.size() > limit
             ? PairCursor.encode(query.key(), query.window(), entries.get(limit - 1))
             : null);
-  }
-
-  private void remember(Listing listing, KeyJoin.Joined joined) {
-    cache.remove(listing);
-    cache.put(listing, joined);
-    if (cache.size() > CACHED_LISTS) {
-      cache.remove(cache.keySet().iterator().next());
-    }
-    cacheExpiry.cancel();
-    cacheExpiry = loop.schedule(CACHE_MICROS, cache::clear);
   }
 }

@@ -18,6 +18,8 @@ final class KeyJoin {
    */
   record Joined(PairList pairs, long lastLatest) {}
 
+  private record Choice(long window, byte[] id, long from, long to) {}
+
   private final Settings settings;
   private final Archive archive;
   private final byte[] key;
@@ -37,40 +39,62 @@ final class KeyJoin {
   }
 
   /** Joins the authorizations that are filed in a window: all, or only those with this id. */
-  Joined ofWindow(long window, String onlyId, Scope scope) throws DamagedException {
+  Joined ofWindow(long window, String onlyId, List<PageView> pages) throws DamagedException {
     byte[] id = onlyId == null ? null : onlyId.getBytes(StandardCharsets.UTF_8);
-    List<PageView> neighbours = new ArrayList<>();
-    for (PageView view : scope.pages(archive)) {
-      if (view.overlaps(window, window + settings.window() - 1)) {
-        addAll(view, window, id);
-      } else {
-        neighbours.add(view);
-      }
-    }
-    return withSignalsOf(neighbours);
+    return of(new Choice(window, id, Micros.BEGINNING, Micros.NEVER), pages);
   }
 
-  Joined of(Event authorization, Scope scope) throws DamagedException {
+  /** Joins only those of a window's authorizations whose {@code earliest} is in a closed range. */
+  Joined ofPart(long window, long from, long to, List<PageView> pages) throws DamagedException {
+    return of(new Choice(window, null, from, to), pages);
+  }
+
+  private Joined of(Choice choice, List<PageView> pages) throws DamagedException {
+    List<PageView> signalsLeft = new ArrayList<>();
+    for (PageView view : pages) {
+      boolean mayHoldChosen =
+          view.overlaps(choice.window(), choice.window() + settings.window() - 1)
+              && view.overlaps(choice.from(), choice.to());
+      // Most signals of such a page are needed too, unless only one authorization is.
+      boolean withSignals = mayHoldChosen && choice.id() == null;
+      if (mayHoldChosen) {
+        addChosen(view, choice, withSignals);
+      }
+      if (!withSignals) {
+        signalsLeft.add(view);
+      }
+    }
+    return withSignalsOf(signalsLeft);
+  }
+
+  Joined of(Event authorization, List<PageView> pages) throws DamagedException {
     EventWriter writer = new EventWriter(64);
     writer.add(authorization);
     addAuthorization(Page.forReading(1).decode(writer.toBytes()), 0);
-    return withSignalsOf(scope.pages(archive));
+    return withSignalsOf(pages);
   }
 
-  private void addAll(PageView view, long window, byte[] id) throws DamagedException {
+  private void addChosen(PageView view, Choice choice, boolean withSignals)
+      throws DamagedException {
     Page page = archive.load(view);
     for (int i = 0; i < view.count(); i++) {
       if (page.hasKey(i, keyHash, key) && view.marks().counts(i)) {
-        long sinceStart = page.midpoint(i) - window;
-        if (page.signal(i) == 1) {
-          add(signals, page, i);
-        } else if (sinceStart >= 0
-            && sinceStart < settings.window()
-            && (id == null || page.hasId(i, id))) {
+        if (page.signal(i) == 0 && isChosen(page, i, choice)) {
           addAuthorization(page, i);
+        } else if (page.signal(i) == 1 && withSignals) {
+          add(signals, page, i);
         }
       }
     }
+  }
+
+  private boolean isChosen(Page page, int i, Choice choice) {
+    long sinceStart = page.midpoint(i) - choice.window();
+    return sinceStart >= 0
+        && sinceStart < settings.window()
+        && page.earliest[i] >= choice.from()
+        && page.earliest[i] <= choice.to()
+        && (choice.id() == null || page.hasId(i, choice.id()));
   }
 
   private Joined withSignalsOf(List<PageView> views) throws DamagedException {

@@ -58,6 +58,16 @@ final class Ledger {
     return Math.max(finalBefore, settings.windowOf(frontier));
   }
 
+  /**
+   * Whether every copy that bears on a window's pairs is here. That it is final is not enough: a
+   * restart keeps its finals, but may lose the next window's signals until they are fed again.
+   */
+  boolean hasAllThatDecides(long start) {
+    Window window = windows.get(start);
+    return window != null && window.finals != null
+        || frontier > start + settings.window() + reach.neighbours();
+  }
+
   /** The window that holds a time that is not yet final, made if need be. */
   Window openAt(long time) {
     if (!recent.holds(time)) {
@@ -132,9 +142,13 @@ final class Ledger {
     return row;
   }
 
-  /** Reads where a key will probably be looked up, as {@link IdTable#touch} does. */
-  long touch(long keyHash) {
-    return recent.totals == null ? 0 : recent.totals.keys().touch((int) keyHash);
+  /** The window that was last added to, and so is likely to be next. */
+  Window recent() {
+    return recent;
+  }
+
+  Window lessRecent() {
+    return lessRecent;
   }
 
   void finish(Window window, ResultBlock finals) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * Takes copies into a ledger so that each event counts once.
@@ -20,25 +21,29 @@ import java.util.Objects;
  * disk.
  */
 final class Once {
-  private static final int BATCH = 64;
 
   /** A copy that must still be held against one that may share its id, but is not in memory. */
   private record Doubt(Copy copy, PageSlot slot, int index) {}
 
+  /** Reads copies from the disk, away from the loop. */
+  interface Shelf {
+    void fetch(Jobs.Reading<Event[]> reading, Consumer<Event[]> done);
+  }
+
   private final Ledger ledger;
-  private final Jobs jobs;
+  private final Shelf shelf;
   private final Counters counters;
   private final Runnable onSettled;
-  private final long[] keyHashes = new long[BATCH];
-  private final long[] identities = new long[BATCH + 1];
+  private final Lookahead lookahead;
   private final IntArrayList matches = new IntArrayList();
   private List<Doubt> waiting = new ArrayList<>();
   private long waitingFrom = Micros.NEVER;
   private long readingFrom = Micros.NEVER;
 
-  Once(Ledger ledger, Jobs jobs, Counters counters, Runnable onSettled) {
+  Once(Ledger ledger, Shelf shelf, Counters counters, Runnable onSettled) {
     this.ledger = ledger;
-    this.jobs = jobs;
+    this.lookahead = new Lookahead(ledger);
+    this.shelf = shelf;
     this.counters = counters;
     this.onSettled = onSettled;
   }
@@ -48,30 +53,15 @@ final class Once {
     ledger.version++;
     EventCursor ahead = new EventCursor(bytes, offset, length);
     EventCursor event = new EventCursor(bytes, offset, length);
-    for (int count; (count = prepare(ahead)) > 0; ) {
+    for (int count; (count = lookahead.prepare(ahead)) > 0; ) {
       for (int i = 0; i < count; i++) {
         event.next();
         if (event.earliest() >= from) {
-          take(event, keyHashes[i], identities[i]);
+          take(event, lookahead.keyHashes[i], lookahead.identities[i]);
         }
       }
     }
     readDoubts();
-  }
-
-  private int prepare(EventCursor ahead) {
-    int count = 0;
-    for (; count < BATCH && ahead.next(); count++) {
-      keyHashes[count] = Page.keyHash(ahead);
-      identities[count] = Page.identity(ahead);
-    }
-    long touched = 0;
-    for (int i = 0; i < count; i++) {
-      touched += ledger.ids.touch(identities[i]) + ledger.touch(keyHashes[i]);
-    }
-    // Stored only so that the compiler keeps the reads.
-    identities[BATCH] = touched;
-    return count;
   }
 
   private void take(EventCursor event, long keyHash, long identity) {
@@ -166,10 +156,7 @@ final class Once {
     readingFrom = waitingFrom;
     waiting = new ArrayList<>();
     waitingFrom = Micros.NEVER;
-    jobs.read(
-        Jobs.Line.CONFIRM,
-        archive -> read(archive, doubts, views),
-        events -> settle(doubts, events));
+    shelf.fetch(archive -> read(archive, doubts, views), events -> settle(doubts, events));
   }
 
   private static Event[] read(Archive archive, List<Doubt> doubts, List<PageView> views)

@@ -48,9 +48,9 @@ final class Pages {
     return firstNumber << Page.INDEX_BITS;
   }
 
-  /** Whether a locator is of a page that has not expired. */
-  boolean isLive(int locator) {
-    return locator - firstLocator() >>> Page.INDEX_BITS < live.size();
+  /** 1 if a locator is of a page that has not expired, else 0. */
+  int liveBit(int locator) {
+    return (locator - firstLocator() >>> Page.INDEX_BITS) - live.size() >>> 31;
   }
 
   /** Takes a page out of memory. Jobs may still be reading it, so it can't be used again yet. */

@@ -78,9 +78,13 @@ final class Shard {
   private void open(Ledger opened, long from) {
     ledger = opened;
     fedBefore = from;
+    Counters counters = sealer == null ? new Counters() : station.host.counters();
     once =
         new Once(
-            ledger, jobs, sealer == null ? new Counters() : station.host.counters(), this::advance);
+            ledger,
+            (reading, done) -> jobs.read(Jobs.Line.CONFIRM, reading, done),
+            counters,
+            this::advance);
     desk = new Desk(station, ledger, jobs, incarnation, this::damaged);
     report();
     listener.opened(station.partition, from);

@@ -34,6 +34,10 @@ final class Window {
     this.end = end;
   }
 
+  boolean isTouchedBy(long earliest, long latest) {
+    return earliest < end & latest >= start;
+  }
+
   boolean holds(long time) {
     return time >= start && time < end;
   }

@@ -1,11 +1,24 @@
 package io.tidemark.window;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** Numbers byte strings from 0, in the order they are first seen. The caller brings the hash. */
+/**
+ * Numbers byte strings from 0, in the order they are first seen. The caller brings the hash.
+ *
+ * <p>Each name's length and first 15 bytes are also kept as two words, so that for nearly all names
+ * a match costs one cache miss and no loop.
+ */
 public final class Names {
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int HEAD_BYTES = 15;
+
   private long[] slots = new long[8];
-  private int[] offsets = new int[8];
+  private long[] heads = new long[8];
+  private int[] offsets = new int[5];
   private byte[] bytes = new byte[64];
   private int size;
 
@@ -14,7 +27,7 @@ public final class Names {
     return (int) slots[slotOf(hash, name, offset, length)] - 1;
   }
 
-  /** The name's number, which is {@link #size} so far if it is new. */
+  /** The name's number, which is {@link #size} so far if it is new. At most 255 bytes. */
   public int intern(int hash, byte[] name, int offset, int length) {
     int slot = slotOf(hash, name, offset, length);
     if (slots[slot] != 0) {
@@ -28,9 +41,16 @@ public final class Names {
     return size - 1;
   }
 
-  /** Reads the place of a hash, so that it is in the processor's cache when it is needed. */
-  public long touch(int hash) {
-    return slots[hash & slots.length - 1];
+  /** The number that a name with this hash most likely has; 0 if there is no hint. */
+  int guess(int hash) {
+    int mask = slots.length - 1;
+    long first = slots[hash & mask];
+    long second = slots[hash + 1 & mask];
+    return Math.max(0, (int) ((int) (first >> 32) == hash ? first : second) - 1);
+  }
+
+  long head(int number) {
+    return heads[2 * number];
   }
 
   private int slotOf(int hash, byte[] name, int offset, int length) {
@@ -44,8 +64,33 @@ public final class Names {
   }
 
   private boolean is(int number, byte[] name, int offset, int length) {
-    return Arrays.equals(
-        bytes, offsets[number], offsets[number + 1], name, offset, offset + length);
+    long difference =
+        heads[2 * number] ^ firstWord(name, offset, length)
+            | heads[2 * number + 1] ^ secondWord(name, offset, length);
+    return difference == 0
+        && (length <= HEAD_BYTES
+            || Arrays.equals(
+                bytes, offsets[number], offsets[number + 1], name, offset, offset + length));
+  }
+
+  private static long firstWord(byte[] name, int offset, int length) {
+    return word(name, offset, Math.min(length, 7)) << 8 | length;
+  }
+
+  private static long secondWord(byte[] name, int offset, int length) {
+    return word(name, offset + 7, Math.max(0, Math.min(length - 7, 8)));
+  }
+
+  private static long word(byte[] bytes, int offset, int length) {
+    if (offset + Long.BYTES <= bytes.length) {
+      // Two shifts, since one of 64 would shift by nothing.
+      return (long) LONG.get(bytes, offset) & ~(-1L << 4 * length << 4 * length);
+    }
+    long word = 0;
+    for (int i = 0; i < length; i++) {
+      word |= (bytes[offset + i] & 0xFFL) << 8 * i;
+    }
+    return word;
   }
 
   private void append(byte[] name, int offset, int length) {
@@ -53,10 +98,13 @@ public final class Names {
     if (end + length > bytes.length) {
       bytes = Arrays.copyOf(bytes, 2 * (end + length));
     }
-    if (size + 2 > offsets.length) {
-      offsets = Arrays.copyOf(offsets, 2 * offsets.length);
+    if (size + 1 == offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * size + 2);
+      heads = Arrays.copyOf(heads, 2 * offsets.length);
     }
     System.arraycopy(name, offset, bytes, end, length);
+    heads[2 * size] = firstWord(name, offset, length);
+    heads[2 * size + 1] = secondWord(name, offset, length);
     offsets[++size] = end + length;
   }
 
@@ -92,7 +140,7 @@ public final class Names {
   }
 
   long memoryBytes() {
-    return 8L * slots.length + 4L * offsets.length + bytes.length;
+    return 8L * (slots.length + heads.length) + 4L * offsets.length + bytes.length;
   }
 
   public void clear() {
@@ -103,6 +151,7 @@ public final class Names {
   Names copy() {
     Names copy = new Names();
     copy.slots = slots.clone();
+    copy.heads = Arrays.copyOf(heads, 2 * size);
     copy.offsets = Arrays.copyOf(offsets, size + 1);
     copy.bytes = Arrays.copyOf(bytes, offsets[size]);
     copy.size = size;

@@ -74,6 +74,23 @@ public final class WindowTotals {
     cells[at + VERSION] = version;
   }
 
+  /**
+   * Reads where a batch of keys probably lie, so that their cache misses overlap.
+   *
+   * @param guesses scratch space
+   */
+  public long touch(long[] keyHashes, int count, int[] guesses) {
+    for (int i = 0; i < count; i++) {
+      guesses[i] = keys.guess((int) keyHashes[i]);
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum +=
+          keys.head(guesses[i]) + cells[guesses[i] * WIDTH] + cells[guesses[i] * WIDTH + VERSION];
+    }
+    return sum;
+  }
+
   public Totals of(String key) {
     byte[] name = key.getBytes(StandardCharsets.UTF_8);
     int at = keys.find((int) Keys.hash(key), name, 0, name.length) * WIDTH;

@@ -4,8 +4,6 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.host.Counters;
-import io.tidemark.join.PairList;
-import io.tidemark.result.Grade;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
@@ -13,6 +11,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import io.tidemark.window.WindowTotals;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -30,7 +29,7 @@ final class OwnerBenchmark {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final Ledger ledger = new Ledger(Settings.DEFAULTS, 0);
-  private final Once once = new Once(ledger, null, new Counters(), () -> {});
+  private final Once once = new Once(ledger, (reading, done) -> {}, new Counters(), () -> {});
   private final WindowJoin join = new WindowJoin(Settings.DEFAULTS);
   private final int rate;
   private final int eventsPerStamp;
@@ -63,10 +62,10 @@ final class OwnerBenchmark {
               .mapToObj(this::delivery)
               .toList();
       for (byte[] run : deliveries) {
-        long start = System.nanoTime();
+        long start = cpuNanos();
         once.take(run, 0, run.length, Micros.BEGINNING);
-        nanos[0] += System.nanoTime() - start;
-        nanos[3] = Math.max(nanos[3], System.nanoTime() - start);
+        nanos[0] += cpuNanos() - start;
+        nanos[3] = Math.max(nanos[3], cpuNanos() - start);
       }
       if (second > 0) {
         finish(ledger.windows.get((second - 1) * Micros.SECOND), nanos);
@@ -82,13 +81,12 @@ final class OwnerBenchmark {
         Arrays.fill(nanos, 0);
       }
     }
-    listPairs((SECONDS - 2) * Micros.SECOND);
   }
 
   private void finish(Window window, long[] nanos) throws IOException {
-    long start = System.nanoTime();
+    long start = cpuNanos();
     window.totals.encode(KeyFilter.ALL, WindowTotals.PairWriter.NONE);
-    long encoded = System.nanoTime();
+    long encoded = cpuNanos();
     try (Archive none = new Archive(null, Settings.DEFAULTS, 0)) {
       byte[] bytes =
           window.totals.encode(
@@ -97,7 +95,7 @@ final class OwnerBenchmark {
     }
     Digests.of(window.finals);
     nanos[1] += encoded - start;
-    nanos[2] += System.nanoTime() - encoded;
+    nanos[2] += cpuNanos() - encoded;
     Window old = ledger.windows.get(window.start - 3 * Micros.SECOND);
     if (old != null) {
       old.finals = null;
@@ -106,20 +104,8 @@ final class OwnerBenchmark {
     ledger.expireBefore(window.start - ledger.reach.remembered());
   }
 
-  private void listPairs(long window) throws IOException {
-    for (int round = 0; round < 5; round++) {
-      long start = System.nanoTime();
-      try (Archive none = new Archive(null, Settings.DEFAULTS, 0)) {
-        PairList pairs =
-            new KeyJoin(Settings.DEFAULTS, none, "m1")
-                .ofWindow(window, null, ledger.scopeOf(window))
-                .pairs();
-        pairs.page(Grade.POSSIBLE, null, 1000);
-        System.out.printf(
-            "a page of the busiest key's %d pairs: %.1f ms%n",
-            pairs.counts().possible(), (System.nanoTime() - start) / 1e6);
-      }
-    }
+  private static long cpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   private byte[] delivery(int number) {
@@ -132,7 +118,7 @@ final class OwnerBenchmark {
         long bound = bounds[random.nextInt(LANES)];
         stamp = new Stamp(now - bound, now + bound);
       }
-      // Zipf's law with exponent 1, over one partition's eighth of a million merchants.
+      // Zipf's law with exponent 1, over about one partition's share of the merchants.
       String key =
           "m"
               + (random.nextDouble() < hotShare

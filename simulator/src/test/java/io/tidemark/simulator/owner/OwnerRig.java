@@ -63,7 +63,7 @@ final class OwnerRig implements Clock {
     this(1, Settings.DEFAULTS, 64 << 20, events);
   }
 
-  /** Waits for an exact feed that is open. */
+  /** The exact shards' feed, once it is open. */
   Feed feed() {
     assertThat(world.runUntil(() -> !feeds.isEmpty(), Micros.SECOND)).isTrue();
     return feeds.get(0);

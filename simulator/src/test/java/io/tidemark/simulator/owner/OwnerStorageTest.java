@@ -3,11 +3,13 @@ package io.tidemark.simulator.owner;
 import static io.tidemark.simulator.owner.Stories.KEY;
 import static io.tidemark.simulator.owner.Stories.authorization;
 import static io.tidemark.simulator.owner.Stories.ms;
+import static io.tidemark.simulator.owner.Stories.signal;
 import static io.tidemark.simulator.owner.Stories.steady;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
 import io.tidemark.host.Disk;
 import io.tidemark.owner.ArchiveReader;
 import io.tidemark.query.Answer;
@@ -35,6 +37,26 @@ class OwnerStorageTest {
     assertThat(rig.feed().from).isEqualTo(ms(59_000));
     rig.settle(ms(62_000));
     assertThat(rig.finals(ms(62_000))).extracting(Result::window).containsExactly(ms(0));
+  }
+
+  @Test
+  void aStoredWindowsPairsAreNotListedAsFinalUntilItsNeighbourHasBeenFedAgain() {
+    OwnerRig rig = new OwnerRig(List.of(authorization("a", 5, 995, 995), signal("s", 1002, 1002)));
+    rig.settle(ms(1500));
+    rig.machine.kill();
+    rig.machine.start();
+    rig.caughtUp = false;
+    assertThat(rig.feed().from).isLessThanOrEqualTo(ms(1000));
+
+    int partition = rig.partitionOf(KEY);
+    rig.ask(
+        new Query.Pairs(partition, KEY, ms(0), Grade.POSSIBLE, null, null, 10),
+        Answer.Unavailable.class);
+    rig.ask(
+        new Query.FindEvent(partition, KEY, Kind.AUTHORIZATION, "a", null),
+        Answer.Unavailable.class);
+    rig.settle(ms(1500));
+    assertThat(rig.pairs(KEY, ms(0), Grade.POSSIBLE, null)).hasSize(1);
   }
 
   @Test
