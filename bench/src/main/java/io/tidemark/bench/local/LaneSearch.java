@@ -29,6 +29,7 @@ final class LaneSearch {
   private final int lane;
   private final LongSet doubtful = new LongOpenHashSet();
   private final Draw draw;
+  private Copy previous;
 
   private LaneSearch(Observations seen, int lane, List<Doubt> doubts) {
     this.seen = seen;
@@ -89,12 +90,24 @@ final class LaneSearch {
       for (Sections sections = entries.entry().sections(); sections.next(); ) {
         for (EventCursor event = sections.events(); event.next(); ) {
           long serial = draw.serialOf(event);
-          if (doubtful.contains(serial) && seen.confirms(serial, event.toEvent())) {
-            int stamper = draw.at(serial).ownStamp() == null ? lane : Copy.NO_NODE;
-            seen.ledger().savedSingle(serial, new Copy(event.earliest(), event.latest(), stamper));
+          if (doubtful.contains(serial)) {
+            enter(serial, event);
           }
         }
       }
+    }
+  }
+
+  /** After an overload there may be millions, so those with one stamp share one object. */
+  private void enter(long serial, EventCursor event) {
+    if (seen.confirms(serial, event.toEvent())) {
+      Copy copy =
+          new Copy(
+              event.earliest(),
+              event.latest(),
+              draw.at(serial).ownStamp() == null ? lane : Copy.NO_NODE);
+      previous = copy.equals(previous) ? previous : copy;
+      seen.ledger().savedSingle(serial, previous);
     }
   }
 }
