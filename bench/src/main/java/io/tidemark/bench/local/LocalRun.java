@@ -19,6 +19,7 @@ import io.tidemark.bench.workload.Workload;
 import io.tidemark.cli.local.LocalCluster;
 import io.tidemark.cli.local.LocalSpec;
 import io.tidemark.cli.operate.Progress;
+import io.tidemark.cluster.Settings;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
@@ -55,6 +56,7 @@ public final class LocalRun {
   private final Workload workload;
   private final Options options;
   private final PrintWriter log;
+  private final Settings settings;
   private final List<ClockSpec> clocks;
   private final Collection<Doubt> doubts = new ConcurrentLinkedQueue<>();
   private Path dir;
@@ -65,6 +67,7 @@ public final class LocalRun {
     this.workload = workload;
     this.options = options;
     this.log = log;
+    settings = Settings.of(options.settings);
     clocks = workload.clocks().draw(workload.nodes(), workload.seed());
   }
 
@@ -118,8 +121,7 @@ public final class LocalRun {
       throws IOException, InterruptedException {
     long start = ((Wall.now() + Micros.SECOND / 2) / Micros.SECOND + 1) * Micros.SECOND;
     Observations seen =
-        Observations.empty(
-            new Traffic(new Plan(workload, local.cluster().settings(), start, options.linger, 0)));
+        Observations.empty(new Traffic(new Plan(workload, settings, start, options.linger, 0)));
     try (FinalsFile finals =
         new FinalsFile(dir.resolve("received-finals"), seen.traffic().busiestKeys())) {
       Usage usage = load(sites, seen, finals);

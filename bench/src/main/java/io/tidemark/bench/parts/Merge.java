@@ -20,7 +20,7 @@ public final class Merge {
   private Merge() {}
 
   public static Outcome of(List<Path> paths) {
-    List<PartFile> files = paths.parallelStream().map(PartFile::read).toList();
+    List<PartFile> files = paths.stream().map(PartFile::read).toList();
     List<PartFile.Summary> parts = files.stream().map(PartFile::summary).toList();
     requireOneWholeRun(parts);
     Observations seen = Observations.empty(new Traffic(parts.get(0).plan()));

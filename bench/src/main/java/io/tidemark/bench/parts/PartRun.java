@@ -31,7 +31,8 @@ public final class PartRun {
     // A file that can't be written should stop the run before it starts.
     Files.write(out, new byte[0]);
     Site site = Site.connect(part, access);
-    if (Wall.now() > plan.start()) {
+    // A part that is a little late catches up, and its lateness is in the report.
+    if (Wall.now() > plan.start() + plan.settings().horizon() / 3) {
       site.close();
       throw new SetupException(
           "--start-at was %.1f s ago. Give all parts a time at which each has connected."
