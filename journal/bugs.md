@@ -7,3 +7,7 @@
 | When every link was 800 ms slower than configured, no lane ever had a leader again: limits grew only with elections, and nobody was in touch enough to hold one | `FencedLanesTest`'s overload story | elections allow for the delay that a majority shows |
 | A leader that had stepped down because it heard nobody could be chosen again, for its long log | `FencedLanesTest`'s one-way story | it abstains for a while |
 | With one header damaged in a segment and another in its summary, entries stayed unreadable until a restart | random lane faults, seed 129 | each file mends the other |
+| Looking up an old event while finals were stuck made the preview search an archive that it does not have, and the node halted | the simulation, 3 of its first 700 seeds | a preview searches no archive |
+| Just after a restart, an owner called a list of pairs final because its window was stored, though the signals just after that window had not been fed again | the simulation, 2 of 1,500 seeds | a list is final only once all that decides it is there |
+| A copy whose twin had been spilled to disk counted twice in provisional results until the twin had been read | the simulation, 2 of 1,500 seeds | a copy in doubt is withheld until it is settled |
+| A lane began while one holder's full disk had never recorded anything; when one other disk was then lost, two looked blank and the lane stopped for good | the simulation, 1 of 1,500 seeds | a lane's first leader waits until no holder is blank |

@@ -33,6 +33,10 @@ record Copy(Event event, PageSlot slot, int index) {
     return event.stamp().earliest();
   }
 
+  int locator() {
+    return slot.locator(index);
+  }
+
   boolean counts() {
     return slot.marks.counts(index);
   }

@@ -34,6 +34,10 @@ final class Marks {
     words[copy >> 5] |= 1L << 2 * copy + mark;
   }
 
+  void clear(int copy, int mark) {
+    words[copy >> 5] &= ~(1L << 2 * copy + mark);
+  }
+
   boolean has(int copy, int mark) {
     return (words[copy >> 5] >>> 2 * copy + mark & 1) != 0;
   }

@@ -6,6 +6,8 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -36,6 +38,10 @@ final class Once {
   private final Runnable onSettled;
   private final Lookahead lookahead;
   private final IntArrayList matches = new IntArrayList();
+
+  /** Copies in doubt. They are marked as dropped meanwhile, or provisional results would double. */
+  private final IntSet withheld = new IntOpenHashSet();
+
   private List<Doubt> waiting = new ArrayList<>();
   private long waitingFrom = Micros.NEVER;
   private long readingFrom = Micros.NEVER;
@@ -87,10 +93,14 @@ final class Once {
     others.forEach(other -> settle(copy, other));
     for (int locator : matches) {
       PageSlot there = ledger.pages.find(locator);
-      boolean matters = copy.counts() || there.window >= slot.window;
+      boolean matters = mayCount(copy) || there.window >= slot.window;
       if (there.page == null && there.window >= ledger.expiredBefore && matters) {
         waiting.add(new Doubt(copy, there, PageSlot.indexOf(locator)));
         waitingFrom = Math.min(waitingFrom, copy.earliest());
+        if (copy.counts()) {
+          withheld.add(copy.locator());
+          setCounted(copy, false);
+        }
       }
     }
     others.add(copy);
@@ -113,15 +123,29 @@ final class Once {
   private void settle(Copy newer, Copy older) {
     Copy second = Copy.ORDER.compare(older.event(), newer.event()) <= 0 ? newer : older;
     if (Math.abs(newer.earliest() - older.earliest()) <= ledger.reach.repeats()
-        && second.counts()) {
-      second.slot().marks.set(second.index(), Marks.DROPPED);
-      ledger.recount(second.event(), -1);
+        && mayCount(second)) {
+      if (!withheld.remove(second.locator())) {
+        setCounted(second, false);
+      }
       counters.add(Counter.REPEATED_COPIES, 1);
       if (newer.event().amount() != older.event().amount()
           || !Objects.equals(newer.event().device(), older.event().device())) {
         counters.add(Counter.CONFLICTING_COPIES, 1);
       }
     }
+  }
+
+  private boolean mayCount(Copy copy) {
+    return copy.counts() || withheld.contains(copy.locator());
+  }
+
+  private void setCounted(Copy copy, boolean counts) {
+    if (counts) {
+      copy.slot().marks.clear(copy.index(), Marks.DROPPED);
+    } else {
+      copy.slot().marks.set(copy.index(), Marks.DROPPED);
+    }
+    ledger.recount(copy.event(), counts ? 1 : -1);
   }
 
   /**
@@ -133,7 +157,7 @@ final class Once {
     Copy kept = copies.get(0);
     for (int i = 1; i < copies.size() - 1; i++) {
       Copy middle = copies.get(i);
-      if (!middle.counts()
+      if (!mayCount(middle)
           && copies.get(i + 1).earliest() - kept.earliest() <= ledger.reach.repeats()) {
         ledger.ids.remove(identity, middle.slot().locator(middle.index()));
         // A job may be storing the marks of a closed window.
@@ -179,6 +203,11 @@ final class Once {
       Doubt doubt = doubts.get(i);
       if (events[i] != null && Copy.sameIdentity(events[i], doubt.copy().event())) {
         settle(doubt.copy(), new Copy(events[i], doubt.slot(), doubt.index()));
+      }
+    }
+    for (Doubt doubt : doubts) {
+      if (withheld.remove(doubt.copy().locator())) {
+        setCounted(doubt.copy(), true);
       }
     }
     readingFrom = Micros.NEVER;

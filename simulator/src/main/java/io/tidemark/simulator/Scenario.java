@@ -63,7 +63,7 @@ record Scenario(
         Cluster.standard(size, settings(dice, tolerable)),
         tolerable ? dice.pick(List.of(WRONG_CLOCKS, OUTAGES)) : someFaults(dice),
         tolerable,
-        dice.between(6, size > 6 ? 12 : 20) * Micros.SECOND,
+        (dice.oneIn(40) ? 70 : dice.between(6, size > 6 ? 12 : 20)) * Micros.SECOND,
         dice.oneIn(4) ? dice.roughly(1 << 10, 1 << 20) : AMPLE,
         dice.oneIn(3) ? AMPLE : dice.roughly(1 << 10, 1 << 16),
         (int) dice.roughly(2, 100),

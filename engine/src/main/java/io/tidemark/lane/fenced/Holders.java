@@ -111,7 +111,9 @@ final class Holders {
             .filter(
                 report -> report != null && report.term() == own.term() && report.backs(own.end()))
             .count();
-    return own.backs(own.end()) && others + 1 >= majority;
+    // A holder that missed a lane's birth would later pass for a lost disk, and use up the slack.
+    boolean premature = own.end().number() == 0 && count(report -> report.is(Report.BLANK)) > 0;
+    return own.backs(own.end()) && others + 1 >= majority && !premature;
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.tidemark.simulator.check;
 
-import java.util.BitSet;
+import java.util.Map;
+import java.util.HashMap;
 
 /** What the faults have done that a promise's own wording makes allowance for. */
 public final class Excuses {
@@ -11,16 +12,22 @@ public final class Excuses {
     MAJORITY
   }
 
-  private final BitSet damaged = new BitSet();
+  private final Map<Integer, Object> damage = new HashMap<>();
   private Liars liars = Liars.NONE;
 
   /** Whether the node's disk has lost synced data, and has not yet got all of it back. */
   public boolean isDamaged(int node) {
-    return damaged.get(node);
+    return damage.containsKey(node);
   }
 
-  public void setDamaged(int node, boolean isDamaged) {
-    damaged.set(node, isDamaged);
+  public void damaged(int node) {
+    damage.put(node, new Object());
+  }
+
+  /** What to run once the damage so far is mended. It does nothing if more has been done since. */
+  Runnable mending(int node) {
+    Object soFar = damage.get(node);
+    return () -> damage.remove(node, soFar);
   }
 
   public Liars liars() {

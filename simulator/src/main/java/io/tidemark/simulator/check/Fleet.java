@@ -46,7 +46,7 @@ public final class Fleet {
     receipts = new ReceiptBook(world, ledger, excuses);
     answers = new AnswerBook(world, ledger);
     nodes = new Node[world.machines().size()];
-    world.onHalt(Fleet::requireCause);
+    world.onHalt(this::requireCause);
   }
 
   /** Short segments let a short run roll over to new ones, and remove old ones. */
@@ -182,7 +182,7 @@ public final class Fleet {
     nodes[self] = new Node(host, Journal.open(host, segmentBytes));
     ledger.watch(host, nodes[self].lanes());
     if (excuses.isDamaged(self)) {
-      whenWhole(self, () -> excuses.setDamaged(self, false));
+      whenWhole(self, excuses.mending(self));
     }
     return nodes[self]::receive;
   }
@@ -191,9 +191,10 @@ public final class Fleet {
     return value -> world.loop().schedule(CLIENT_DELAY, () -> client.accept(value));
   }
 
-  private static void requireCause(int node, String reason, Throwable cause) {
+  /** A disk that fails is a cause, and so is damage that a read has come upon. */
+  private void requireCause(int node, String reason, Throwable cause) {
     for (Throwable link = cause; link != null; link = link.getCause()) {
-      if (link instanceof SimulatedDisk.Failure) {
+      if (link instanceof SimulatedDisk.Failure || link instanceof IOException && excuses.isDamaged(node)) {
         return;
       }
     }

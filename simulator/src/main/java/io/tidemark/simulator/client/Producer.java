@@ -15,6 +15,9 @@ import java.util.stream.Stream;
 public final class Producer {
   private static final int MOST_ATTEMPTS = 3;
 
+ /** A burst fills whole pages of an owner, but is dear to check by brute force. */
+ private static final int BATCHES_PER_BURST = 2_000;
+
   private final Fleet fleet;
   private final Loop loop;
   private final Merchants merchants;
@@ -61,7 +64,7 @@ public final class Producer {
                   case 6 -> merchants.invalid();
                   default -> merchants.plain();
                 })
-        .limit(dice.roughly(1, 12))
+        .limit(dice.oneIn(BATCHES_PER_BURST) ? dice.roughly(100, 2_000) : dice.roughly(1, 12))
         .toList();
   }
 

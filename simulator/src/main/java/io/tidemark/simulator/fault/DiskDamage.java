@@ -42,20 +42,27 @@ final class DiskDamage {
   }
 
   Runnable corrupt(int node) {
-    return damage(
-        node,
-        disk -> {
-          for (int i = dice.pick(1, 1, 2, 10); i > 0 && !disk.paths().isEmpty(); i--) {
-            String path = dice.pick(disk.paths());
-            long size = disk.size(path);
-            if (size > 0) {
-              long position =
-                  dice.oneIn(4) ? size - dice.roughly(1, size) : dice.between(0, size - 1);
-              LOG.info("Corrupting byte {} of {} in {}", position, size, path);
-              disk.corrupt(path, position);
-            }
-          }
-        });
+    return damage(node, this::flipBytes);
+  }
+
+  /** Under a running node, whose caches may hide it. So it counts as damaged until a restart. */
+  void rot(int node) {
+    if (mayDamage(node)) {
+      excuses.damaged(node);
+      flipBytes(world.machine(node).disk());
+    }
+  }
+
+  private void flipBytes(SimulatedDisk disk) {
+    for (int i = dice.pick(1, 1, 2, 10); i > 0 && !disk.paths().isEmpty(); i--) {
+      String path = dice.pick(disk.paths());
+      long size = disk.size(path);
+      if (size > 0) {
+        long position = dice.oneIn(4) ? size - dice.roughly(1, size) : dice.between(0, size - 1);
+        LOG.info("Corrupting byte {} of {} in {}", position, size, path);
+        disk.corrupt(path, position);
+      }
+    }
   }
 
   private Runnable damage(int node, Consumer<SimulatedDisk> harm) {
@@ -64,7 +71,7 @@ final class DiskDamage {
       return () -> {};
     }
     Runnable restart = power.stop(Machine::crash, node);
-    excuses.setDamaged(node, true);
+    excuses.damaged(node);
     harm.accept(world.machine(node).disk());
     return restart;
   }

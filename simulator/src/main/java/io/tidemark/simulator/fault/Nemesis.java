@@ -100,6 +100,7 @@ public final class Nemesis {
       case WIPED_DISK -> damage.wipe(node);
       case OLD_DISK -> damage.rollBack(node);
       case CORRUPT_DISK -> damage.corrupt(node);
+      case ROTTING_DISK -> apply(() -> damage.rot(node), () -> {});
       case NODE_CLOCK -> lies.tell(node);
       case REGION_CLOCKS -> lies.tell(region);
       case ALL_CLOCKS -> lies.tell(everyone);

@@ -23,8 +23,8 @@ public final class Schedule {
   public void chaos(List<Fault> faults, long duration) {
     int size = world.machines().size();
     int[] focus = world.layout().holders(dice.below(size));
-    long meanGap = dice.roughly(300 * Micros.MILLI, 2 * Micros.SECOND);
-    long longest = dice.roughly(2 * Micros.SECOND, 12 * Micros.SECOND);
+    long meanGap = dice.roughly(duration / 40, duration / 6);
+    long longest = dice.roughly(duration / 6, duration);
     long at = dice.between(0, 2 * Micros.SECOND);
     while (at < duration) {
       Fault fault = dice.pick(faults);
