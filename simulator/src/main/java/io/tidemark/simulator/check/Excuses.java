@@ -1,7 +1,7 @@
 package io.tidemark.simulator.check;
 
-import java.util.Map;
 import java.util.HashMap;
+import java.util.Map;
 
 /** What the faults have done that a promise's own wording makes allowance for. */
 public final class Excuses {

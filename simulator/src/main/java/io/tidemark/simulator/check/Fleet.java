@@ -194,7 +194,8 @@ public final class Fleet {
   /** A disk that fails is a cause, and so is damage that a read has come upon. */
   private void requireCause(int node, String reason, Throwable cause) {
     for (Throwable link = cause; link != null; link = link.getCause()) {
-      if (link instanceof SimulatedDisk.Failure || link instanceof IOException && excuses.isDamaged(node)) {
+      if (link instanceof SimulatedDisk.Failure
+          || link instanceof IOException && excuses.isDamaged(node)) {
         return;
       }
     }

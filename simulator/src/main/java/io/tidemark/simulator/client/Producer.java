@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 public final class Producer {
   private static final int MOST_ATTEMPTS = 3;
 
- /** A burst fills whole pages of an owner, but is dear to check by brute force. */
- private static final int BATCHES_PER_BURST = 2_000;
+  /** A burst fills whole pages of an owner, but is dear to check by brute force. */
+  private static final int BATCHES_PER_BURST = 2_000;
 
   private final Fleet fleet;
   private final Loop loop;
