@@ -15,11 +15,10 @@ final class Footprint {
   private final Growth cpu = new Growth();
   private final List<Double> rssMbByMinute = new ArrayList<>();
   private double peakRssMb;
-  private boolean known;
 
   synchronized void read(
       long process, double cpuSeconds, double rssBytes, double peakRssBytes, int minute) {
-    known = true;
+
     cpu.read(process, cpuSeconds);
     peakRssMb = Math.max(peakRssMb, peakRssBytes / MEGABYTE);
     while (rssMbByMinute.size() <= minute) {
@@ -57,11 +56,11 @@ final class Footprint {
   }
 
   synchronized double cpuSeconds() {
-    return known ? cpu.total() : Double.NaN;
+    return cpu.total();
   }
 
   synchronized double peakRssMb() {
-    return known ? peakRssMb : Double.NaN;
+    return peakRssMb;
   }
 
   synchronized List<Double> rssMbByMinute() {

@@ -106,7 +106,7 @@ public final class Meter {
             .info()
             .totalCpuDuration()
             .map(time -> time.toNanos() / 1e9)
-            .orElse(Double.NaN));
+            .orElse(0.0));
     read(nodes).join();
   }
 

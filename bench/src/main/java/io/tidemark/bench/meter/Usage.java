@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * What the nodes and the generator used in the measured period. NaN stands for not known.
+ * What the nodes and the generator used in the measured period. CPU and memory are 0 if not known.
  *
  * @param stageMs the longest that any node reported for each stage on the way to a final
  * @param rssMbByMinute of the largest node process, from the start of the run
@@ -35,9 +35,12 @@ public record Usage(
         Math.max(connections, other.connections),
         generatorCpuSeconds + other.generatorCpuSeconds,
         stages,
-        IntStream.range(0, Math.min(rssMbByMinute.size(), other.rssMbByMinute.size()))
-            .mapToObj(
-                minute -> Math.max(rssMbByMinute.get(minute), other.rssMbByMinute.get(minute)))
+        IntStream.range(0, Math.max(rssMbByMinute.size(), other.rssMbByMinute.size()))
+            .mapToObj(minute -> Math.max(rssMb(minute), other.rssMb(minute)))
             .toList());
+  }
+
+  public double rssMb(int minute) {
+    return minute < rssMbByMinute.size() ? rssMbByMinute.get(minute) : 0;
   }
 }

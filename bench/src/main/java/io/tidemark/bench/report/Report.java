@@ -149,9 +149,9 @@ public final class Report {
 
   private void usage(Usage usage) {
     double nodeSeconds = workload.nodes() * plan.measuredSeconds();
-    out.put("cpu_s_per_million", round(usage.cpuSeconds() / tally.saved * 1e6, 3));
-    out.put("cpu_cores", round(usage.cpuSeconds() / plan.measuredSeconds(), 2));
-    out.put("peak_rss_mb", round(usage.peakRssMb(), 0));
+    out.put("cpu_s_per_million", round(known(usage.cpuSeconds()) / tally.saved * 1e6, 3));
+    out.put("cpu_cores", round(known(usage.cpuSeconds()) / plan.measuredSeconds(), 2));
+    out.put("peak_rss_mb", round(known(usage.peakRssMb()), 0));
     out.put("messages_per_node_s", round(usage.messages() / nodeSeconds, 1));
     out.put("connections_per_node", round(usage.connections(), 0));
     out.put("gossip_bytes_per_node_s", round(usage.gossipBytes() / nodeSeconds, 0));
@@ -182,11 +182,7 @@ public final class Report {
           .put("minute", minute)
           .put("totals_p50_ms", times.p50())
           .put("totals_max_ms", times.max())
-          .put(
-              "rss_mb",
-              minute < usage.rssMbByMinute().size()
-                  ? round(usage.rssMbByMinute().get(minute), 0)
-                  : null);
+          .put("rss_mb", round(known(usage.rssMb(minute)), 0));
     }
   }
 
@@ -227,6 +223,10 @@ public final class Report {
 
   private static void put(ObjectNode into, String name, Latency latency) {
     into.set(name, JSON.valueToTree(latency));
+  }
+
+  private static double known(double reading) {
+    return reading == 0 ? Double.NaN : reading;
   }
 
   /** Null for what is not known. */
