@@ -10,7 +10,8 @@ public enum Topic {
   GOSSIP,
   QUERY,
   DIGEST,
-  SURVEY;
+  SURVEY,
+  RUMOUR;
 
   public Writer message() {
     return message(64);
