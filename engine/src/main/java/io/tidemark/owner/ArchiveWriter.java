@@ -7,6 +7,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.Writer;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,9 +21,13 @@ final class ArchiveWriter implements Closeable {
 
   private static final long SYNC_MICROS = 10 * Micros.SECOND;
 
+  /** Left for the lanes, which can't wait as an archive can. */
+  private static final long RESERVE_BYTES = 64 << 20;
+
   /** A seal that was written, and where its window's pages now lie. */
   record Written(List<Extent> pages, long syncedBefore) {}
 
+  private final Disk disk;
   private final Segments segments;
   private final int partition;
   private final Reach reach;
@@ -33,6 +38,7 @@ final class ArchiveWriter implements Closeable {
   private long clearedBefore = Micros.BEGINNING;
 
   ArchiveWriter(Disk disk, Settings settings, int partition) {
+    this.disk = disk;
     this.segments = new Segments(disk, settings, partition);
     this.partition = partition;
     this.reach = new Reach(settings);
@@ -66,6 +72,16 @@ final class ArchiveWriter implements Closeable {
   List<Extent> spill(List<PageView> pages) {
     try {
       return write(pages);
+    } catch (IOException full) {
+      return null;
+    }
+  }
+
+  /** Memory that is backed by the disk, or null if there is no room. */
+  ByteBuffer scratch(int bytes) {
+    try {
+      requireRoom();
+      return disk.spill(bytes);
     } catch (IOException full) {
       return null;
     }
@@ -120,6 +136,7 @@ final class ArchiveWriter implements Closeable {
   }
 
   private List<Extent> write(List<PageView> pages) throws IOException {
+    requireRoom();
     List<Extent> extents = new ArrayList<>();
     for (PageView view : pages) {
       extents.add(
@@ -138,6 +155,12 @@ final class ArchiveWriter implements Closeable {
     }
     unsyncedBytes += length;
     return new Extent(position, length, Extent.checksum(bytes, 0, length));
+  }
+
+  private void requireRoom() throws IOException {
+    if (disk.freeBytes() < RESERVE_BYTES) {
+      throw new IOException("Less than " + RESERVE_BYTES + " bytes of the disk are free.");
+    }
   }
 
   private void sync() throws IOException {

@@ -1,8 +1,6 @@
 package io.tidemark.owner;
 
 import io.tidemark.time.Micros;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -101,7 +99,7 @@ final class Housekeeper {
     spillingIds = true;
     jobs.run(
         Jobs.Line.WRITE,
-        () -> placeOnDisk(bytes),
+        () -> writer.scratch(bytes),
         place -> {
           spillingIds = false;
           if (place == null) {
@@ -113,14 +111,6 @@ final class Housekeeper {
             spillIds(excess - bytes);
           }
         });
-  }
-
-  private ByteBuffer placeOnDisk(int bytes) {
-    try {
-      return station.host.disk().spill(bytes);
-    } catch (IOException full) {
-      return null;
-    }
   }
 
   private void retryLater() {

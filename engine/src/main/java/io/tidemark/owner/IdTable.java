@@ -17,16 +17,19 @@ final class IdTable {
   private static final int SLOTS_PER_CACHE_LINE = 8;
   private static final int LEAST_TO_SPILL = 64;
   private static final double FULL = 0.75;
+  private static final double MOST_GROWTH = 3;
   private static final long EMPTY = 0;
   private static final long REMOVED = 1;
 
   private final Pages pages;
+  private final Reach reach;
   private final Slots slots = new Slots(TABLES);
   private final int[] room = new int[TABLES];
   private long[] survivors = new long[0];
   private int nextToTend;
 
-  IdTable(Pages pages) {
+  IdTable(Pages pages, Reach reach) {
+    this.reach = reach;
     this.pages = pages;
   }
 
@@ -81,7 +84,7 @@ final class IdTable {
 
   /** Gives back the room of ids that expired while few new ones came. Call it now and then. */
   void shrink() {
-    for (int i = 0; i < 16 && slots.total() > 4 * pages.mostCopies() + 32 * TABLES; i++) {
+    for (int i = 0; i < 16 && slots.total() > 8 * pages.mostCopies() + 32 * TABLES; i++) {
       nextToTend = (nextToTend + 1) % TABLES;
       rebuild(nextToTend, null);
     }
@@ -109,7 +112,8 @@ final class IdTable {
 
   private void rebuild(int table, LongBuffer offered) {
     int count = collectSurvivors(table);
-    int wanted = 8 + (int) (count * (1.8 + 0.4 * table / TABLES));
+    double growth = offered == null && slots.isOnHeap(table) ? expectedGrowth() : 1;
+    int wanted = 8 + (int) (count * growth * (1.8 + 0.4 * table / TABLES));
     if (offered != null && offered.capacity() >= wanted) {
       slots.renewOnDisk(table, offered);
     } else if (slots.size(table) >= wanted * 0.9 && slots.size(table) <= wanted * 3L) {
@@ -125,6 +129,16 @@ final class IdTable {
       slots.set(table, at, survivors[i]);
     }
     room[table] = (int) (slots.size(table) * FULL) - count;
+  }
+
+  /**
+   * Until two horizons have passed no id expires. Growing in a few large steps towards the size
+   * that the rate so far implies leaves far less garbage than many small ones.
+   */
+  private double expectedGrowth() {
+    double growth =
+        (double) reach.remembered() / (Math.max(0, pages.spanMicros()) + reach.window());
+    return Math.max(1, Math.min(growth, MOST_GROWTH));
   }
 
   private int collectSurvivors(int table) {

@@ -21,7 +21,7 @@ final class Ledger {
   final Reach reach;
   final int partition;
   final Pages pages = new Pages();
-  final IdTable ids = new IdTable(pages);
+  final IdTable ids;
 
   /** Only those that some event touches. */
   final TreeMap<Long, Window> windows = new TreeMap<>();
@@ -52,6 +52,7 @@ final class Ledger {
     this.settings = settings;
     this.reach = new Reach(settings);
     this.partition = partition;
+    this.ids = new IdTable(pages, reach);
   }
 
   long totalsFinalBefore() {

@@ -18,11 +18,11 @@ import java.util.function.Consumer;
  * Takes copies into a ledger so that each event counts once.
  *
  * <p>A copy is dropped if any other precedes it by two horizons or less. That is a rule about two
- * copies at a time, and more copies can only drop more. So a copy counts as soon as it comes, and
- * is then held against each one that came before it, in any order, now or after a read from the
- * disk.
+ * copies at a time, and more copies can only drop more. So each copy is held against each one that
+ * came before it, in any order, now or after a read from the disk.
  */
 final class Once {
+  private static final int FEW_COPIES = 4;
 
   /** A copy that must still be held against one that may share its id, but is not in memory. */
   private record Doubt(Copy copy, PageSlot slot, int index) {}
@@ -75,10 +75,35 @@ final class Once {
     ledger.ids.add(identity, slot.locator(slot.count), matches);
     if (matches.isEmpty()) {
       ledger.add(slot, event, keyHash, identity);
+      return;
+    }
+    if (isPlainResend(event)) {
+      slot.marks.set(slot.count, Marks.DROPPED);
+      slot.append(event, keyHash, identity, -1);
+      counters.add(Counter.REPEATED_COPIES, 1);
     } else {
       takeSuspect(event, keyHash, identity, slot);
-      matches.clear();
     }
+    matches.clear();
+  }
+
+  /**
+   * Whether it follows a few copies in memory that differ from it only in their stamps. After a
+   * failure nearly every event is like that, just when there is no time to spare.
+   */
+  private boolean isPlainResend(EventCursor event) {
+    for (int i = 0; i < matches.size(); i++) {
+      PageSlot there = ledger.pages.find(matches.getInt(i));
+      int index = PageSlot.indexOf(matches.getInt(i));
+      if (there.page == null || index >= there.count || !there.page.hasContent(index, event)) {
+        return false;
+      }
+      long gap = event.earliest() - there.page.earliest[index];
+      if (gap <= 0 || gap > ledger.reach.repeats()) {
+        return false;
+      }
+    }
+    return matches.size() <= FEW_COPIES;
   }
 
   private void takeSuspect(EventCursor event, long keyHash, long identity, PageSlot slot) {

@@ -138,6 +138,21 @@ final class Page {
     return keyHashes[i] == hash && holds(keyOffset(i), keyLength(i), key);
   }
 
+  /** Whether all but the stamp is the same. */
+  boolean hasContent(int i, EventCursor event) {
+    int body = bodies[i] >>> 1;
+    int length = event.bodyLength();
+    return (signal(i) == 1) == event.isSignal()
+        && hasDevice[i] == event.hasDevice()
+        && Arrays.equals(
+            bytes,
+            body,
+            body + length,
+            event.array(),
+            event.bodyOffset(),
+            event.bodyOffset() + length);
+  }
+
   boolean hasId(int i, byte[] id) {
     return holds(idOffset(i), idLength(i), id);
   }

@@ -83,6 +83,11 @@ final class Pages {
     firstNumber += expired;
   }
 
+  /** How much time lies between the first and the last of the pages that have not expired. */
+  long spanMicros() {
+    return live.isEmpty() ? 0 : live.get(live.size() - 1).window - live.get(0).window;
+  }
+
   /** At least the number of copies that have not expired. */
   long mostCopies() {
     return (long) live.size() * Page.MOST_EVENTS;

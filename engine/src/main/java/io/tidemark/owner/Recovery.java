@@ -2,6 +2,7 @@ package io.tidemark.owner;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,12 +79,13 @@ final class Recovery {
   }
 
   private void spillIds(IdTable ids) {
-    try {
-      for (int table; ids.heapBytes() > idBudget && (table = ids.nextToSpill()) >= 0; ) {
-        ids.spill(table, station.host.disk().spill(ids.spillBytes(table)));
+    while (ids.heapBytes() > idBudget) {
+      int table = ids.nextToSpill();
+      ByteBuffer place = table < 0 ? null : writer.scratch(ids.spillBytes(table));
+      if (place == null) {
+        return;
       }
-    } catch (IOException full) {
-      LOG.warn("Ids stay in memory, over the budget: {}. Free some disk space.", full.toString());
+      ids.spill(table, place);
     }
   }
 }
