@@ -11,3 +11,4 @@
 | Just after a restart, an owner called a list of pairs final because its window was stored, though the signals just after that window had not been fed again | the simulation, 2 of 1,500 seeds | a list is final only once all that decides it is there |
 | A copy whose twin had been spilled to disk counted twice in provisional results until the twin had been read | the simulation, 2 of 1,500 seeds | a copy in doubt is withheld until it is settled |
 | A lane began while one holder's full disk had never recorded anything; when one other disk was then lost, two looked blank and the lane stopped for good | the simulation, 1 of 1,500 seeds | a lane's first leader waits until no holder is blank |
+| On an overloaded machine leaders stepped down for lag that all holders shared, some within 100 ms of their election | `bench` on `hot-merchant.json`, on a starved machine | a lagging leader steps down only if a majority without it is prompt, and never at once |

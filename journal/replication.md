@@ -41,6 +41,8 @@ state, repeated every 150 ms, so no request is ever retried and any message may 
   entry commits those that it inherited.
 - **Going home.** A stand-in that has seen the home keep up for 500 ms fences itself at the home's
   next term.
+- **Stepping down.** A leader stops if it hears no majority for 600 ms, lags that much while the
+  others don't, or commits nothing for 3 s.
 - **Time** counts only while a node's own timers run, and limits double when elections are frequent.
 - **Every start is distrusted** (`Admission`, `Peer`): a holder hears from all the others first, and
   backs no log below their best until it has caught up.

@@ -40,6 +40,7 @@ final class FencedLane implements Lane {
   private long abstainUntil;
   private Report announced;
   private boolean settleDue;
+  private boolean prompt;
   private long warnAt;
 
   FencedLane(Host host, LaneStore store, AwakeClock clock, int id, long salvageAt) {
@@ -137,7 +138,9 @@ final class FencedLane implements Lane {
   }
 
   void tick() {
-    patience.tick(holders::delay);
+    long delay = holders.delay();
+    patience.tick(delay);
+    prompt = delay < patience.contact() / 2;
     if (leader != null && leader.isFailing()) {
       LOG.warn("Lane {} can't commit from here. This node stops leading it.", name());
       // Its log is the longest, so it would be chosen again.
@@ -272,6 +275,7 @@ final class FencedLane implements Lane {
         (admission.votes() && clock.now() >= abstainUntil ? Report.VOTES : 0)
             | (fenced && isAdrift() ? Report.ADRIFT : 0)
             | (fenced && replica.hasGap() ? Report.GAP : 0)
+            | (prompt ? Report.PROMPT : 0)
             | (saved.blank() ? Report.BLANK : 0)
             | (store.diskFull() ? Report.DISK_FULL : 0)
             | (admission.salvaged() ? Report.SALVAGED : 0);

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** One term of leading: appends, counts acknowledgements, and knows when to stop. */
 final class Leader {
@@ -19,6 +20,7 @@ final class Leader {
   private final List<Pipe> pipes = new ArrayList<>();
   private final Deque<Pending> pending = new ArrayDeque<>();
   private final long inherited;
+  private final long since;
   private long homeWellSince;
 
   Leader(Replica replica, Holders holders, AwakeClock clock, Patience patience) {
@@ -28,7 +30,8 @@ final class Leader {
     this.patience = patience;
     holders.peers.forEach(peer -> pipes.add(new Pipe(peer, replica.log, clock)));
     inherited = replica.log.last();
-    homeWellSince = clock.now();
+    since = clock.now();
+    homeWellSince = since;
   }
 
   void append(Entry entry, Consumer<Boolean> done) {
@@ -61,11 +64,18 @@ final class Leader {
     }
   }
 
-  /** Whether it is out of touch with a majority, or has long been unable to commit. */
+  /**
+   * Whether it hears no majority, has long been unable to commit, or lags while others don't. If
+   * all lag, the cause is load, and an election would only add to it.
+   */
   boolean isFailing() {
-    long inTouch = holders.peers.stream().filter(peer -> peer.inTouch(patience.contact())).count();
-    return inTouch + 1 < holders.majority
-        || (!pending.isEmpty() && clock.now() - pending.peek().since() > patience.commit());
+    long limit = patience.contact();
+    boolean deaf = !withMajority(peer -> peer.silence() < peer.roundTrip + limit);
+    boolean lags =
+        !withMajority(peer -> peer.inTouch(limit))
+            && holders.count(report -> report.is(Report.PROMPT)) >= holders.majority;
+    boolean stuck = !pending.isEmpty() && clock.now() - pending.peek().since() > patience.commit();
+    return clock.now() - since > limit && (deaf || lags || stuck);
   }
 
   /** For a stand-in, at every tick: whether the home has kept up long enough to lead again. */
@@ -89,5 +99,9 @@ final class Leader {
     while (!pending.isEmpty()) {
       pending.poll().done().accept(false);
     }
+  }
+
+  private boolean withMajority(Predicate<Peer> test) {
+    return holders.peers.stream().filter(test).count() + 1 >= holders.majority;
   }
 }

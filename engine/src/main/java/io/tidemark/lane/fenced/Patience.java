@@ -1,7 +1,6 @@
 package io.tidemark.lane.fenced;
 
 import io.tidemark.time.Micros;
-import java.util.function.LongSupplier;
 
 /** A lane's time limits. They stretch while elections are frequent, and shrink again in peace. */
 final class Patience {
@@ -23,8 +22,8 @@ final class Patience {
   }
 
   /** {@code delay} is how slow the links are. Limits don't shrink to less than that. */
-  void tick(LongSupplier delay) {
-    if (elections > FREE_ELECTIONS && delay.getAsLong() > silence() / 2) {
+  void tick(long delay) {
+    if (elections > FREE_ELECTIONS && delay > silence() / 2) {
       changedAt = clock.now();
     } else if (elections > 0 && clock.now() - changedAt > FORGET_ONE_AFTER) {
       elections--;
@@ -44,7 +43,7 @@ final class Patience {
 
   /** How long a leader waits for an entry to be committed. */
   long commit() {
-    return stretched(2_000);
+    return stretched(3_000);
   }
 
   /** How far a home node may lag, beyond its round trip, and still count as well. */

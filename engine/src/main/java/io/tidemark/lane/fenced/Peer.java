@@ -34,6 +34,7 @@ final class Peer {
   private long sessionStart;
   private long theirStamp;
   private long echoed = Micros.BEGINNING;
+  private long answeredAt = Micros.BEGINNING;
   private long delay;
   private boolean newest;
   private Report report;
@@ -82,6 +83,7 @@ final class Peer {
     if (echoedBoot != ownBoot || echo < sessionStart) {
       return unknown ? Arrival.RESTARTED : Arrival.STALE;
     }
+    answeredAt = echo > echoed ? clock.now() : answeredAt;
     echoed = Math.max(echoed, echo);
     delay = Math.max(0, clock.now() - echoed - roundTrip);
     return Arrival.CURRENT;
@@ -125,6 +127,11 @@ final class Peer {
   /** How much longer than the round trip the latest answer took. */
   long delay() {
     return delay;
+  }
+
+  /** How long ago it last showed that it had received something new. */
+  long silence() {
+    return clock.now() - answeredAt;
   }
 
   long sinceOwnReport() {

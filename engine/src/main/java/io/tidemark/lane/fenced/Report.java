@@ -31,6 +31,12 @@ record Report(
   /** An operator has marked its copy as the one to go on from. */
   static final int SALVAGED = 32;
 
+  /** A majority answers it without much delay. */
+  static final int PROMPT = 64;
+
+  /** Flags that can wait for the next report that is sent anyway. */
+  private static final int QUIET = GAP | PROMPT;
+
   static Report read(Reader in) {
     return new Report(
         Position.natural(in),
@@ -60,6 +66,6 @@ record Report(
 
   /** Whether it differs in something that every holder should hear at once. */
   boolean isNewsAfter(Report earlier) {
-    return earlier == null || term != earlier.term || (flags | GAP) != (earlier.flags | GAP);
+    return earlier == null || term != earlier.term || (flags | QUIET) != (earlier.flags | QUIET);
   }
 }

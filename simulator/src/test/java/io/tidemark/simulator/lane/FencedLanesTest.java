@@ -95,6 +95,19 @@ class FencedLanesTest {
   }
 
   @Test
+  void aLeaderThatComesToLagStepsDown() {
+    slowDownByDegrees(0);
+    assertThat(rig.lane(0, 0).leads()).isFalse();
+  }
+
+  @Test
+  void whenAllComeToLagNobodyStepsDown() {
+    slowDownByDegrees(0, 1, 2);
+    assertThat(takeovers()).isEqualTo(3);
+    assertThat(rig.atRest()).isTrue();
+  }
+
+  @Test
   void limitsStretchUntilAnOverloadedClusterGetsOn() {
     for (Machine machine : world.machines()) {
       machine.setLateness(300 * MILLI);
@@ -205,6 +218,16 @@ class FencedLanesTest {
   @Test
   void oneSeedGivesOneTrace() throws IOException {
     assertThat(new Torment(started(7, 3)).run()).isEqualTo(new Torment(started(7, 3)).run());
+  }
+
+  /** Up to a second, in steps that are too small to be taken for silence. */
+  private void slowDownByDegrees(int... nodes) {
+    for (long delay = 0; delay <= SECOND; delay += 50 * MILLI) {
+      for (int node : nodes) {
+        world.network().slow(node, delay);
+      }
+      world.runFor(200 * MILLI);
+    }
   }
 
   private void wipeAndStart(int node) {
