@@ -40,6 +40,10 @@ public final class JvmFlags {
     long heap = heapMib(nodes, processes);
     flags.add("-Xmx" + heap + "m");
     flags.addAll(processes > CROWD ? frugal() : fast(heap, processes));
+    if (processes > CROWD || processes >= 3 * Runtime.getRuntime().availableProcessors()) {
+      // So many optimising compilers would keep the cores from the nodes for minutes.
+      flags.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1"));
+    }
     String extra = System.getenv().getOrDefault("TIDEMARK_JAVA_OPTS", "").strip();
     if (!extra.isEmpty()) {
       if (extra.matches(".*-XX:\\+Use\\w+GC\\b.*")) {
@@ -63,9 +67,7 @@ public final class JvmFlags {
     return List.of(
         "-XX:+UseSerialGC",
         "-Xms32m",
-        "-Xss512k",
-        "-XX:TieredStopAtLevel=1",
-        "-XX:CICompilerCount=1");
+        "-Xss512k");
   }
 
   private static List<String> fast(long heap, int processes) {
