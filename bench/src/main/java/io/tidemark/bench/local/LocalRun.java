@@ -100,8 +100,9 @@ public final class LocalRun {
     log.printf("Starting %d nodes in %s%n", workload.nodes(), dir);
     long started = Wall.now();
     time = new SimulatedTime(clocks, started);
+    var progress = new Progress(log, workload.nodes(), System.nanoTime());
     local = LocalCluster.start(spec);
-    local.awaitReady(new Progress(log, workload.nodes()));
+    local.awaitReady(progress);
     return (Wall.now() - started) / 1e6;
   }
 

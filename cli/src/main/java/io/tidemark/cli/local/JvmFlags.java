@@ -64,10 +64,7 @@ public final class JvmFlags {
   }
 
   private static List<String> frugal() {
-    return List.of(
-        "-XX:+UseSerialGC",
-        "-Xms32m",
-        "-Xss512k");
+    return List.of("-XX:+UseSerialGC", "-Xms32m", "-Xss512k");
   }
 
   private static List<String> fast(long heap, int processes) {

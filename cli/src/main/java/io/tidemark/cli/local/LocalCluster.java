@@ -15,9 +15,11 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,7 +34,7 @@ public final class LocalCluster implements AutoCloseable {
   private final ClusterFile file;
   private final NodesFile nodesFile;
   private final Processes processes;
-  private final Thread stopAtExit = new Thread(this::killAll);
+  private final Thread stopAtExit;
   private NodeCalls calls;
 
   private LocalCluster(Path dir, ClusterFile file, Processes processes) {
@@ -40,6 +42,7 @@ public final class LocalCluster implements AutoCloseable {
     this.file = file;
     this.processes = processes;
     nodesFile = new NodesFile(dir);
+    stopAtExit = new Thread(processes::killAll);
   }
 
   /** Starts the folder's cluster, or restarts it, without waiting for it to be ready. */
@@ -50,7 +53,7 @@ public final class LocalCluster implements AutoCloseable {
     new NodesFile(dir)
         .update(
             before -> {
-              processes.kill(before.stream().map(Row::pid).toList());
+              processes.killAll();
               ClusterFile file = plan.file();
               file.write(dir.resolve(ClusterFile.NAME));
               new CutFile(dir).delete();
@@ -61,10 +64,7 @@ public final class LocalCluster implements AutoCloseable {
                       regroup
                           ? plan.processes()
                           : before.stream().mapToInt(Row::process).toArray());
-              for (int process : rows.stream().map(Row::process).distinct().toList()) {
-                rows = launch(processes, rows, process);
-              }
-              return rows;
+              return launch(processes, rows, row -> true);
             });
     var local = new LocalCluster(dir, ClusterFile.read(dir.resolve(ClusterFile.NAME)), processes);
     if (!spec.detached) {
@@ -178,7 +178,7 @@ public final class LocalCluster implements AutoCloseable {
         rows ->
             rows.get(node).pid() != before
                 ? rows
-                : launch(processes, rows, rows.get(node).process()));
+                : launch(processes, rows, row -> row.process() == rows.get(node).process()));
     return true;
   }
 
@@ -198,7 +198,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Ends every node, and leaves the data. */
   public void stop() {
-    killAll();
+    processes.killAll();
     release();
   }
 
@@ -236,10 +236,6 @@ public final class LocalCluster implements AutoCloseable {
     return nodes.stream().filter(node -> !processes.alive(rows.get(node).pid())).findFirst();
   }
 
-  private void killAll() {
-    processes.kill(pids());
-  }
-
   private List<Row> rows() {
     List<Row> rows = nodesFile.read();
     if (rows.size() != cluster().size()) {
@@ -253,12 +249,17 @@ public final class LocalCluster implements AutoCloseable {
     return IntStream.range(0, cluster().size()).boxed().toList();
   }
 
-  private static List<Row> launch(Processes processes, List<Row> rows, int process)
-      throws IOException {
-    long pid =
-        processes.start(
-            names(rows, process), (int) rows.stream().map(Row::process).distinct().count());
-    return rows.stream().map(row -> row.process() == process ? row.withPid(pid) : row).toList();
+  /** Starts the chosen rows' processes side by side, and returns all rows with the new pids. */
+  private static List<Row> launch(Processes processes, List<Row> rows, Predicate<Row> chosen) {
+    int count = (int) rows.stream().map(Row::process).distinct().count();
+    Map<Integer, Long> pids =
+        rows.stream().filter(chosen).map(Row::process).distinct().toList().parallelStream()
+            .collect(
+                Collectors.toMap(
+                    process -> process, process -> processes.start(names(rows, process), count)));
+    return rows.stream()
+        .map(row -> row.withPid(pids.getOrDefault(row.process(), row.pid())))
+        .toList();
   }
 
   private static List<String> names(List<Row> rows, int process) {

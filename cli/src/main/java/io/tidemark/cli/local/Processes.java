@@ -39,7 +39,25 @@ final class Processes {
   }
 
   /** Starts a process for these nodes, and returns its pid. */
-  long start(List<String> names, int processes) throws IOException {
+  long start(List<String> names, int processes) {
+    Path log = log(names.get(0));
+    try {
+      Files.createDirectories(log.getParent());
+      Process child =
+          new ProcessBuilder(command(names, processes))
+              .directory(log.getParent().toFile())
+              .redirectInput(detached ? Redirect.from(new File("/dev/null")) : Redirect.PIPE)
+              .redirectOutput(Redirect.appendTo(log.toFile()))
+              .redirectErrorStream(true)
+              .start();
+      children.put(child.pid(), child);
+      return child.pid();
+    } catch (IOException e) {
+      throw new SetupException("Can't start a process for " + names.get(0) + ": " + e, e);
+    }
+  }
+
+  private List<String> command(List<String> names, int processes) {
     List<String> command = new ArrayList<>();
     if (Files.isExecutable(SETSID)) {
       // A session of its own keeps the terminal's signals away from it.
@@ -56,17 +74,7 @@ final class Processes {
             NodeProcess.class.getName(),
             dir.resolve(ClusterFile.NAME).toString()));
     command.addAll(names);
-    Path log = log(names.get(0));
-    Files.createDirectories(log.getParent());
-    Process child =
-        new ProcessBuilder(command)
-            .directory(log.getParent().toFile())
-            .redirectInput(detached ? Redirect.from(new File("/dev/null")) : Redirect.PIPE)
-            .redirectOutput(Redirect.appendTo(log.toFile()))
-            .redirectErrorStream(true)
-            .start();
-    children.put(child.pid(), child);
-    return child.pid();
+    return command;
   }
 
   /** A process logs under the name of its first node. */
@@ -83,7 +91,7 @@ final class Processes {
     return pid > 0
         && ProcessHandle.of(pid)
             .flatMap(handle -> handle.info().commandLine())
-            .filter(line -> line.contains(mark))
+            .filter(line -> line.contains("/java " + mark))
             .isPresent();
   }
 
@@ -91,7 +99,15 @@ final class Processes {
     return status(pid).contains("State:\tT");
   }
 
-  /** SIGKILL, which ends paused processes too. Nodes have no other way to stop, and need none. */
+  /** Also finds those that {@code nodes.json} lacks, because their {@code up} was interrupted. */
+  void killAll() {
+    kill(
+        Stream.concat(
+                children.keySet().stream(), ProcessHandle.allProcesses().map(ProcessHandle::pid))
+            .toList());
+  }
+
+  /** SIGKILL, which ends paused processes too. It spares any pid that is not ours. */
   void kill(Collection<Long> pids) {
     List<Long> ours = pids.stream().distinct().filter(this::alive).toList();
     ours.forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));

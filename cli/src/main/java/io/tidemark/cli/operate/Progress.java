@@ -14,11 +14,12 @@ public final class Progress implements IntConsumer {
 
   private final PrintWriter out;
   private final int total;
-  private final long started = System.nanoTime();
+  private final long started;
   private final boolean terminal = stderrIsTerminal();
   private double lastLine;
 
-  public Progress(PrintWriter out, int total) {
+  public Progress(PrintWriter out, int total, long startedNanos) {
+    started = startedNanos;
     this.out = out;
     this.total = total;
   }

@@ -61,9 +61,10 @@ public final class UpCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     PrintWriter err = command.commandLine().getErr();
+    long started = System.nanoTime();
     LocalCluster local = LocalCluster.start(spec());
     try {
-      local.awaitReady(new Progress(err, local.cluster().size()));
+      local.awaitReady(new Progress(err, local.cluster().size(), started));
     } catch (SetupException e) {
       local.stop();
       throw e;
