@@ -52,6 +52,10 @@ final class LiveView implements Subscription.Listener {
   }
 
   private void show(Result result, String status, String note) {
+    if (result.totals().count() + result.totals().signals() == 0) {
+      // The first stamps touch the window before the load began, but are not filed in it.
+      return;
+    }
     if (rows++ % ROWS_PER_HEADING == 0) {
       screen.accept(rows == 1 ? "" : "\n" + reminder);
       screen.accept(

@@ -62,7 +62,7 @@ final class Mischief {
 
   private String kill(int node) {
     local.kill(node);
-    return "Killed %s. Finals go on while its lane has two of its three copies."
+    return "Killed %s. If any lane loses two of its three copies, finals wait until you heal."
         .formatted(cluster.name(node));
   }
 
