@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.tidemark.server.binary.BinaryApi;
 import io.tidemark.server.http.HttpApi;
 import io.tidemark.server.runtime.NodeContext;
@@ -24,6 +26,7 @@ final class FrontDoor extends ChannelInboundHandlerAdapter {
   private final Threads threads;
   private final List<ByteBuf> early = new ArrayList<>();
   private Cancellable deadline = Cancellable.NOTHING;
+  private boolean inputEnded;
 
   FrontDoor(NodeContext node, Threads threads) {
     this.node = node;
@@ -56,6 +59,11 @@ final class FrontDoor extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    inputEnded |= event instanceof ChannelInputShutdownEvent;
+  }
+
+  @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     deadline.cancel();
     early.forEach(ByteBuf::release);
@@ -68,7 +76,8 @@ final class FrontDoor extends ChannelInboundHandlerAdapter {
 
   private void moveToHttp(ChannelHandlerContext context) {
     Channel channel = context.channel();
-    channel.config().setAutoRead(false);
+    // A client may finish talking at any moment from now on, and still want its replies.
+    channel.config().setAutoRead(false).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     // Netty tells the pipeline in a task of its own; the move must come after it.
     channel
         .deregister()
@@ -96,6 +105,9 @@ final class FrontDoor extends ChannelInboundHandlerAdapter {
     early.clear();
     waiting.forEach(context::fireChannelRead);
     context.fireChannelReadComplete();
+    if (inputEnded) {
+      context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    }
     if (!context.isRemoved()) {
       context.pipeline().remove(this);
     }
