@@ -14,4 +14,4 @@
 | On an overloaded machine leaders stepped down for lag that all holders shared, some within 100 ms of their election | `bench` on `hot-merchant.json`, on a starved machine | a lagging leader steps down only if a majority without it is prompt, and never at once |
 | `node` exited with 1, not 78, when it refused to start before opening a port, so systemd would restart it for ever | `DeploymentTest` | Every refusal goes through `NodeProcess.halt` |
 | A client that sent something other than HTTP got its 400, but saw no end of the reply for 10 s | `ConnectionTest`'s running time | the node ends its output at once, and only then lingers |
-| A client that ended its output right after its request sometimes got no reply: the end arrived while the connection was moving to its HTTP thread | `ConnectionTest`, in one run of two | half-closing is allowed from the first byte, and passed on after the move |
+| A client that ended its output right after its request sometimes got no reply: the end arrived while the connection was moving to its HTTP thread | `ConnectionTest`, in one run of two; then 3,000 such connections, which showed that the first fix was not enough | half-closing is allowed from the first byte, and nothing asks to read afterwards |

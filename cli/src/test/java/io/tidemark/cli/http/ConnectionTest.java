@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 
 @OnCluster
@@ -66,7 +67,7 @@ class ConnectionTest {
     assertThat(node.post("/v1/events", " ".repeat(31 << 20) + "[]").status()).isEqualTo(200);
   }
 
-  @Test
+  @RepeatedTest(20)
   void aClientThatHasFinishedTalkingStillGetsItsReplies() throws IOException {
     try (Socket socket = node.connect()) {
       write(socket, "GET /v1/status HTTP/1.1\r\n\r\n".repeat(2));

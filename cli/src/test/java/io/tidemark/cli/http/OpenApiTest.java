@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.time.Micros;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -21,10 +22,8 @@ class OpenApiTest {
         description.check(
             operation, 200, node.call("HEAD", path, "").header("Content-Type"), List.of(result));
       } else {
-        var response =
-            node.call(operation.method(), path + "?sent=" + Story.window(), bodyOf(operation));
+        var response = callUntilAvailable(operation, path + "?sent=" + Story.window());
         assertThat(response.status()).as("%s: %s", path, response.body()).isLessThan(300);
-        check(operation, response);
       }
     }
   }
@@ -38,6 +37,18 @@ class OpenApiTest {
         check(operation, response);
       }
     }
+  }
+
+  /** On a starved machine a node may rightly say 503 for a while. That too must be as described. */
+  private Http.Response callUntilAvailable(Description.Operation operation, String path) {
+    List<Http.Response> responses = new ArrayList<>();
+    Clusters.await(
+        () -> {
+          responses.add(0, node.call(operation.method(), path, bodyOf(operation)));
+          check(operation, responses.get(0));
+          return responses.get(0).status() != 503;
+        });
+    return responses.get(0);
   }
 
   private void check(Description.Operation operation, Http.Response response) {

@@ -1,9 +1,9 @@
 package io.tidemark.server.http;
 
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * Takes one connection's requests one at a time, so that replies keep their order. While a request
  * waits behind another, nothing more is read: a client that does not listen only stalls itself.
  */
-final class HttpConnection extends ChannelInboundHandlerAdapter {
+final class HttpConnection extends ChannelDuplexHandler {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final int LINGER_SECONDS = 10;
 
@@ -56,6 +56,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     this.context = context;
+  }
+
+  /** Netty's epoll transport closes a socket that is asked to read after its input has ended. */
+  @Override
+  public void read(ChannelHandlerContext context) {
+    if (!(context.channel() instanceof DuplexChannel socket && socket.isInputShutdown())) {
+      context.read();
+    }
   }
 
   @Override

@@ -93,8 +93,8 @@ final class FrontDoor extends ChannelInboundHandlerAdapter {
                                 .addListener(
                                     arrived -> {
                                       if (arrived.isSuccess()) {
-                                        channel.config().setAutoRead(true);
                                         HttpApi.install(context.pipeline(), node);
+                                        channel.config().setAutoRead(true);
                                         stepAside(context);
                                       }
                                     })));
