@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
 final class Recovery {
   private static final long PATIENCE = 30 * Micros.SECOND;
   private static final long STEP = 100 * Micros.MILLI;
+  private static final long TRY_AGAIN = 2 * Micros.SECOND;
   private static final int SEARCHES = 5;
 
   private final Fleet fleet;
@@ -82,13 +83,11 @@ final class Recovery {
 
   private void save(int node, String key, Runnable done) {
     List<Event> fresh = List.of(Event.signal("last-" + world.now(), key));
-    Cancellable again = world.loop().schedule(Micros.SECOND, () -> save(node, key, done));
     fleet.submit(
         node,
         fresh,
         receipts -> {
           if (receipts.get(0) instanceof Receipt.Saved) {
-            again.cancel();
             done.run();
           }
         });
@@ -143,8 +142,13 @@ final class Recovery {
 
   private <T> void awaitAll(String goal, List<T> subjects, BiConsumer<T, Runnable> attempt) {
     Set<T> left = new LinkedHashSet<>(subjects);
-    subjects.forEach(subject -> attempt.accept(subject, () -> left.remove(subject)));
+    Runnable tryAll =
+        () -> List.copyOf(left).forEach(one -> attempt.accept(one, () -> left.remove(one)));
+    // An attempt dies with its process, if that halts on damage that it has only now come upon.
+    Cancellable again = world.loop().every(TRY_AGAIN, tryAll);
+    tryAll.run();
     await("each of these " + goal, () -> left);
+    again.cancel();
   }
 
   private void await(String goal, Supplier<Collection<?>> missing) {

@@ -63,15 +63,22 @@ public final class Journal implements LaneStore {
     appender = new Appender(host, replay, limits, upkeep, this::afterBatch);
     cache = new EntryCache(Math.min(MAX_CACHE_BYTES, host.memoryBudget() / 8));
     repair = new Repair(host, upkeep, this::log, indexes);
+    Scrub scrub = new Scrub(host, upkeep, appender, repair, () -> firstSegment, replay.missing());
     var shared =
-        new JournalLog.Shared(appender, cache, upkeep, new ColdReader(host.disk()), repair::want);
+        new JournalLog.Shared(
+            appender,
+            cache,
+            upkeep,
+            new ColdReader(host.disk()),
+            repair::want,
+            scrub::checkSummary);
     indexes.forEach((lane, index) -> logs.put(lane, new JournalLog(lane, index, shared)));
     for (int lane : logs.keySet()) {
       dropWhatCannotBeRepaired(lane);
     }
     noteFreeBytes(host.disk().freeBytes());
     host.loop().every(TEND_PERIOD, this::tend);
-    new Scrub(host, upkeep, appender, repair, () -> firstSegment, replay.missing()).beginPass();
+    scrub.beginPass();
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** One lane's view of the journal. Every change is a record, applied just as a replay would. */
 final class JournalLog implements LaneLog {
@@ -14,7 +15,8 @@ final class JournalLog implements LaneLog {
       EntryCache cache,
       Worker reading,
       ColdReader cold,
-      Consumer<Header> onDamage) {}
+      Consumer<Header> onDamage,
+      LongConsumer onHeadersLost) {}
 
   private final int lane;
   private final LaneIndex index;
@@ -145,6 +147,7 @@ final class JournalLog implements LaneLog {
   }
 
   private void readFromDisk(long after, long upTo, int maxBytes, Consumer<List<Entry>> done) {
+    long segment = index.floor(after + 1).segment();
     shared
         .reading()
         .submit(
@@ -152,6 +155,8 @@ final class JournalLog implements LaneLog {
             found -> {
               if (found.damaged() != null) {
                 shared.onDamage().accept(found.damaged());
+              } else if (found.entries().isEmpty()) {
+                shared.onHeadersLost().accept(segment);
               }
               done.accept(found.entries());
             });

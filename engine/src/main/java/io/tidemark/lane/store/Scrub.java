@@ -59,6 +59,13 @@ final class Scrub {
     appender.sync(() -> check(newest, 0));
   }
 
+  /** For a segment in which a read found nothing. Its turn in a slow pass may be hours away. */
+  void checkSummary(long number) {
+    if (number >= firstSegment.getAsLong() && number < appender.segment() - 1) {
+      upkeep.submit(() -> headersOf(number), headers -> {});
+    }
+  }
+
   private void nextSegment() {
     long number = urgent.isEmpty() ? nextSegment-- : urgent.poll();
     if (number >= firstSegment.getAsLong()) {

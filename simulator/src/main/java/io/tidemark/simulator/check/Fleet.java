@@ -26,9 +26,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The production nodes on a world's machines, each watched from the moment that it starts. */
 public final class Fleet {
+  private static final Logger LOG = LoggerFactory.getLogger(Fleet.class);
   private static final long CLIENT_DELAY = Micros.MILLI;
   private static final long LOOK_AGAIN = 250 * Micros.MILLI;
 
@@ -193,6 +196,7 @@ public final class Fleet {
 
   /** A disk that fails is a cause, and so is damage that a read has come upon. */
   private void requireCause(int node, String reason, Throwable cause) {
+    LOG.info("Node {} halts: {}", node, reason);
     for (Throwable link = cause; link != null; link = link.getCause()) {
       if (link instanceof SimulatedDisk.Failure
           || link instanceof IOException && excuses.isDamaged(node)) {

@@ -10,7 +10,6 @@ import io.tidemark.result.Pair;
 import io.tidemark.result.Stage;
 import io.tidemark.simulator.check.Fleet;
 import io.tidemark.simulator.fault.Dice;
-import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,15 +18,13 @@ import java.util.function.Consumer;
 /** Puts every kind of query to any owner, through any node, about windows open and closed. */
 public final class Inquirer {
   private final Fleet fleet;
-  private final World world;
   private final Layout layout;
   private final Merchants merchants;
   private final Dice dice;
 
   public Inquirer(Fleet fleet, Merchants merchants, Dice dice) {
     this.fleet = fleet;
-    this.world = fleet.world();
-    this.layout = world.layout();
+    this.layout = fleet.world().layout();
     this.merchants = merchants;
     this.dice = dice;
   }
@@ -66,9 +63,7 @@ public final class Inquirer {
     ask(
         query,
         answer -> {
-          if (answer instanceof Answer.Unavailable) {
-            world.loop().schedule(100 * Micros.MILLI, () -> findSettled(event, done));
-          } else {
+          if (!(answer instanceof Answer.Unavailable)) {
             fleet.answers().searched(query, answer);
             done.run();
           }
