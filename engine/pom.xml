@@ -23,11 +23,5 @@
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>
-    <dependency>
-      <groupId>io.microraft</groupId>
-      <artifactId>microraft</artifactId>
-      <!-- Pinned: lane.raft reaches into this version's internals. -->
-      <version>0.9</version>
-    </dependency>
   </dependencies>
 </project>

@@ -15,7 +15,6 @@ import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
 import io.tidemark.lane.fenced.FencedLanes;
-import io.tidemark.lane.raft.RaftLanes;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LaneStore;
 import io.tidemark.owner.Owner;
@@ -66,10 +65,7 @@ public final class Node implements Service {
     Progress progress = new Progress(host.layout());
     clock = new CheckedClock(host, seats);
     gossip = new Gossip(host, seats, clock, progress);
-    lanes =
-        "fenced".equals(System.getProperty("tidemark.lanes"))
-            ? new FencedLanes(host, store)
-            : new RaftLanes(host, store);
+    lanes = new FencedLanes(host, store);
     routes = new Routes(host, clock, lanes, progress);
     ingest = new Ingest(host, clock, lanes, routes::ownersStrained);
     rumours =

@@ -14,7 +14,7 @@ import io.tidemark.gossip.Progress;
 import io.tidemark.host.Topic;
 import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.Lanes;
-import io.tidemark.lane.raft.RaftLanes;
+import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.route.FeedSink;
 import io.tidemark.route.Feeds;
@@ -50,7 +50,7 @@ final class RouteRig {
           Progress progress = new Progress(host.layout());
           CheckedClock clock = new CheckedClock(host, seats);
           Gossip gossip = new Gossip(host, seats, clock, progress);
-          Lanes lanes = new RaftLanes(host, Journal.open(host));
+          Lanes lanes = new FencedLanes(host, Journal.open(host));
           Routes routes = new Routes(host, clock, lanes, progress);
           ingests[host.self()] = new Ingest(host, clock, lanes, routes::ownersStrained);
           Sink sink = new Sink(host.self());
