@@ -8,6 +8,8 @@ import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
 import io.tidemark.time.Alarm;
 import io.tidemark.time.Micros;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -26,8 +28,10 @@ final class LaneWriter {
   private static final int FULL_ENTRY_BYTES = 1 << 20;
   private static final long MOST_UNCONFIRMED_BYTES = 32 << 20;
 
-  /** How often to look for a takeover, once the lane has gone quiet. */
-  private static final long WATCH_PERIOD = 20 * Micros.MILLI;
+  /** Producers resend after 500 ms, so a longer queue would only be filled with repeats. */
+  private static final long LONGEST_QUEUE = 300 * Micros.MILLI;
+
+  private record Unconfirmed(long appendedAt, int bytes) {}
 
   private final Host host;
   private final Lane lane;
@@ -35,8 +39,8 @@ final class LaneWriter {
   private final LongSupplier wantedFrontier;
   private final long busyPeriod;
   private final Alarm alarm;
+  private final Deque<Unconfirmed> unconfirmed = new ArrayDeque<>();
   private long appendedAt = Micros.BEGINNING;
-  private long committedAt = Micros.BEGINNING;
   private long unconfirmedBytes;
 
   LaneWriter(Host host, Lane lane, Draft draft, LongSupplier wantedFrontier) {
@@ -48,12 +52,14 @@ final class LaneWriter {
     this.busyPeriod = Math.max(4_000, Math.min(10_000, 125L * host.layout().cluster().size()));
     this.alarm = new Alarm(host.loop(), this::run);
     lane.onLead(() -> alarm.ringBy(host.loop().now()));
-    lane.onCommit(() -> committedAt = host.loop().now());
     alarm.ringBy(host.loop().now());
   }
 
+  /** A slow disk or link with little waiting for it is no overload. */
   boolean isBackedUp() {
-    return unconfirmedBytes > MOST_UNCONFIRMED_BYTES;
+    return unconfirmedBytes > MOST_UNCONFIRMED_BYTES
+        || unconfirmedBytes > MOST_UNCONFIRMED_BYTES / 4 / host.layout().cluster().size()
+            && host.loop().now() - unconfirmed.getFirst().appendedAt() > LONGEST_QUEUE;
   }
 
   /** To be called when the draft has grown. */
@@ -72,8 +78,6 @@ final class LaneWriter {
       draft.clear().forEach(waiting -> waiting.submission().finish(NOT_LEADING));
     }
     if (!lane.leads()) {
-      alarm.ringBy(
-          now + (now - committedAt > 2 * Lane.IDLE_PERIOD ? WATCH_PERIOD : Lane.IDLE_PERIOD));
       return;
     }
     long wanted = wantedFrontier.getAsLong();
@@ -88,12 +92,12 @@ final class LaneWriter {
   private void append(long frontier) {
     Entry entry = draft.toEntry(frontier, lane.reach());
     List<Draft.Waiting> waiting = draft.clear();
-    int size = entry.bytes().length;
-    unconfirmedBytes += size;
+    unconfirmed.add(new Unconfirmed(host.loop().now(), entry.bytes().length));
+    unconfirmedBytes += entry.bytes().length;
     lane.append(
         entry,
         committed -> {
-          unconfirmedBytes -= size;
+          unconfirmedBytes -= unconfirmed.remove().bytes();
           waiting.forEach(one -> one.submission().finish(committed ? one.saved() : UNKNOWN));
         });
   }
