@@ -39,12 +39,13 @@ stretch between our sending and its receipt, which needs no model.
 
 ## Measured
 
-All on a 32-core machine that had two to three times as many busy threads as cores.
+All on a 32-core machine that was crowded with other work, at a load average of 60 to 190.
 
 - Making and encoding an event took 134 to 199 ns of CPU at 6 nodes, and 309 ns at 400, for
   `steady.json` scaled to 10 million a second.
 - `failures.json` at 24 nodes and 100,000 a second left 15,101 copies in doubt. Looking them up and
   checking 15.7 million events in 2.5 million results took 12 s.
+- Working out 55 million events' finals took 86 CPU seconds, a third of it in the kernel.
 - The ledger of five minutes at 400 nodes, 15 million batches, took 27 MB in the parts' files. Those
   stamps were made up, with a millisecond of random delay.
 - With the clocks of `steady.json` at 24 nodes, 14% of events straddled an edge, and 5.4% were
@@ -52,7 +53,7 @@ All on a 32-core machine that had two to three times as many busy threads as cor
 
 ## What went wrong
 
-- We took doubts to be rare. An overloaded cluster left 27 million, and the check took 38 s. It was
-  still exact, but its memory grows with them.
+- We took doubts to be rare. Two overloaded runs left 27 and 23 million, and their checks took 38
+  and 128 s. They were still exact, but time and memory grow with the doubts.
 - ZGC keeps the generator's pauses out of the times, but with a large heap it warned on stdout,
   where only the JSON line belongs. The launcher now moves the JVM's own log.

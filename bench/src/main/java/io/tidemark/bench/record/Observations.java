@@ -49,7 +49,9 @@ public record Observations(
     Event sent = new Draw(traffic).at(serial).toEvent();
     Stamp stamp = Objects.requireNonNullElse(sent.stamp(), found.stamp());
     boolean same = sent.withStamp(stamp).equals(found.withSent(sent.sent()));
-    verdict.add(Failure.WRONG, same ? 0 : 1, () -> sent + " was saved as " + found);
+    if (!same) {
+      verdict.add(Failure.WRONG, 1, () -> sent + " was saved as " + found);
+    }
     return same;
   }
 
