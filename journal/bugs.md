@@ -16,3 +16,4 @@
 | A client that sent something other than HTTP got its 400, but saw no end of the reply for 10 s | `ConnectionTest`'s running time | the node ends its output at once, and only then lingers |
 | A client that ended its output right after its request sometimes got no reply: the end arrived while the connection was moving to its HTTP thread | `ConnectionTest`, in one run of two; then 3,000 such connections, which showed that the first fix was not enough | half-closing is allowed from the first byte, and nothing asks to read afterwards |
 | When one header rotted in both a segment and its summary under a running node, reads of that segment came back empty, and told nobody, until the slow scrub got there | the simulation, 2 of 3,000 seeds | such a read has the segment checked at once |
+| A query overtook events that had reached the owner but were still being gathered for its shard, and missed them in a provisional result | `OwnerStorageTest`'s stall story | a query first passes those events on |

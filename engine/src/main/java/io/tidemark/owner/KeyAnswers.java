@@ -148,12 +148,13 @@ final class KeyAnswers {
     long from = after == null ? Micros.BEGINNING : after.authorization().earliest();
     long to = Math.max(from, query.window()) + settings.window() / FIRST_TRY_DIVISOR;
     KeyJoin.Joined joined =
-        new KeyJoin(settings, archive, query.key()).ofPart(query.window(), from, to, pages);
+        new KeyJoin(settings, archive, query.key())
+            .ofPart(query.window(), from, to, query.grade(), pages);
     List<PairList.Entry> entries = joined.pairs().page(query.grade(), after, limit);
     if (entries.size() < limit) {
       joined =
           new KeyJoin(settings, archive, query.key())
-              .ofPart(query.window(), to + 1, Micros.NEVER, pages);
+              .ofPart(query.window(), to + 1, Micros.NEVER, query.grade(), pages);
       entries.addAll(joined.pairs().page(query.grade(), null, limit - entries.size()));
     }
     return new Listed(joined, entries);

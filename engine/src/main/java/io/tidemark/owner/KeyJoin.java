@@ -6,6 +6,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.join.PairList;
 import io.tidemark.join.Roster;
+import io.tidemark.result.Grade;
 import io.tidemark.time.Micros;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ final class KeyJoin {
    */
   record Joined(PairList pairs, long lastLatest) {}
 
-  private record Choice(long window, byte[] id, long from, long to) {}
+  private record Choice(long window, byte[] id, long from, long to, long widest) {}
 
   private final Settings settings;
   private final Archive archive;
@@ -41,12 +42,16 @@ final class KeyJoin {
   /** Joins the authorizations that are filed in a window: all, or only those with this id. */
   Joined ofWindow(long window, String onlyId, List<PageView> pages) throws DamagedException {
     byte[] id = onlyId == null ? null : onlyId.getBytes(StandardCharsets.UTF_8);
-    return of(new Choice(window, id, Micros.BEGINNING, Micros.NEVER), pages);
+    return of(new Choice(window, id, Micros.BEGINNING, Micros.NEVER, Micros.NEVER), pages);
   }
 
-  /** Joins only those of a window's authorizations whose {@code earliest} is in a closed range. */
-  Joined ofPart(long window, long from, long to, List<PageView> pages) throws DamagedException {
-    return of(new Choice(window, null, from, to), pages);
+  /**
+   * Joins only those whose {@code earliest} is in a closed range, and that could earn the grade.
+   */
+  Joined ofPart(long window, long from, long to, Grade grade, List<PageView> pages)
+      throws DamagedException {
+    long widest = grade == Grade.CERTAIN ? 2 * settings.within() : Micros.NEVER;
+    return of(new Choice(window, null, from, to, widest), pages);
   }
 
   private Joined of(Choice choice, List<PageView> pages) throws DamagedException {
@@ -78,7 +83,9 @@ final class KeyJoin {
       throws DamagedException {
     Page page = archive.load(view);
     for (int i = 0; i < view.count(); i++) {
-      if (page.hasKey(i, keyHash, key) && view.marks().counts(i)) {
+      if (page.latest[i] - page.earliest[i] <= choice.widest()
+          && page.hasKey(i, keyHash, key)
+          && view.marks().counts(i)) {
         if (page.signal(i) == 0 && isChosen(page, i, choice)) {
           addAuthorization(page, i);
         } else if (page.signal(i) == 1 && withSignals) {

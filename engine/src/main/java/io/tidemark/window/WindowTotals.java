@@ -91,9 +91,13 @@ public final class WindowTotals {
     return sum;
   }
 
-  public Totals of(String key) {
+  private int find(String key) {
     byte[] name = key.getBytes(StandardCharsets.UTF_8);
-    int at = keys.find((int) Keys.hash(key), name, 0, name.length) * WIDTH;
+    return keys.find((int) Keys.hash(name, 0, name.length), name, 0, name.length);
+  }
+
+  public Totals of(String key) {
+    int at = find(key) * WIDTH;
     return at < 0
         ? Totals.ZERO
         : new Totals(
@@ -122,24 +126,39 @@ public final class WindowTotals {
   }
 
   private byte[] encode(int column, long above, KeyFilter filter, PairWriter pairs) {
-    ResultWriter out = new ResultWriter(filter.isAll() && above == 0 ? 24 * keys.size() : 1024);
-    byte[] names = keys.array();
-    for (int row = 0, at = 0; row < keys.size(); row++, at += WIDTH) {
-      if (cells[at + column] > above
-          && filter.accepts(cells[at + KEY_HASH], names, keys.offset(row), keys.length(row))) {
-        out.totals(
-            names,
-            keys.offset(row),
-            keys.length(row),
-            cells[at + COUNT],
-            cells[at + SUM],
-            cells[at + LOW],
-            cells[at + HIGH],
-            cells[at + SIGNALS]);
-        pairs.write(row, out);
+    ResultWriter out =
+        new ResultWriter(
+            above == 0 && filter.shares() > 0 ? 24 * keys.size() / filter.shares() : 256);
+    if (filter.shares() == 0) {
+      filter.keys().stream()
+          .mapToInt(this::find)
+          .filter(row -> row >= 0 && cells[row * WIDTH + column] > above)
+          .distinct()
+          .forEach(row -> write(row, pairs, out));
+      return out.toBytes();
+    }
+    for (int row = 0; row < keys.size(); row++) {
+      if (cells[row * WIDTH + column] > above
+          && filter.accepts(
+              cells[row * WIDTH + KEY_HASH], keys.array(), keys.offset(row), keys.length(row))) {
+        write(row, pairs, out);
       }
     }
     return out.toBytes();
+  }
+
+  private void write(int row, PairWriter pairs, ResultWriter out) {
+    int at = row * WIDTH;
+    out.totals(
+        keys.array(),
+        keys.offset(row),
+        keys.length(row),
+        cells[at + COUNT],
+        cells[at + SUM],
+        cells[at + LOW],
+        cells[at + HIGH],
+        cells[at + SIGNALS]);
+    pairs.write(row, out);
   }
 
   public long start() {
