@@ -1,13 +1,18 @@
 package io.tidemark.bench;
 
 import io.tidemark.bench.parts.Merge;
+import io.tidemark.bench.report.Outcome;
 import io.tidemark.bench.report.Report;
+import io.tidemark.bench.report.WindowList;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -21,9 +26,19 @@ final class MergeCommand implements Callable<Integer> {
   @Parameters(arity = "1..*", paramLabel = "FILE", description = "The --out of every part.")
   private List<Path> files;
 
+  @Option(
+      names = "--windows",
+      paramLabel = "FILE",
+      description = "Also writes every window's time to final, as CSV.")
+  private Path windows;
+
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
+    Outcome outcome = Merge.of(files);
+    if (windows != null) {
+      Files.write(windows, WindowList.csv(outcome.seen()));
+    }
     return Report.print(
-        Merge.of(files), Map.of(), command.commandLine().getOut(), command.commandLine().getErr());
+        outcome, Map.of(), command.commandLine().getOut(), command.commandLine().getErr());
   }
 }
