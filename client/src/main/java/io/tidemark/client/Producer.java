@@ -11,6 +11,7 @@ final class Producer {
   private final long deadlineMicros;
   private final int maxBytes;
   private final Semaphore room;
+  private volatile boolean draining;
 
   Producer(SelectorLoop loop, Nodes nodes, ClientConfig config) {
     this.loop = loop;
@@ -28,7 +29,7 @@ final class Producer {
   }
 
   boolean tryReserve(int bytes) {
-    return room.tryAcquire(bytes);
+    return room.tryAcquire(bytes) && keep(bytes);
   }
 
   /** Waits for room, which every deadline makes. The loop itself can't wait, and may get false. */
@@ -37,6 +38,15 @@ final class Producer {
       return tryReserve(bytes);
     }
     room.acquireUninterruptibly(bytes);
+    return keep(bytes);
+  }
+
+  /** Asked only once the room is held: so either {@link #drain} waits for it, or this throws. */
+  private boolean keep(int bytes) {
+    if (draining) {
+      room.release(bytes);
+      throw new TidemarkException(TidemarkClient.CLOSED);
+    }
     return true;
   }
 
@@ -44,8 +54,9 @@ final class Producer {
     room.release(bytes);
   }
 
-  /** Waits until nothing is in flight. */
+  /** Takes nothing more, and waits until nothing is in flight. */
   void drain() {
+    draining = true;
     room.acquireUninterruptibly(maxBytes);
     room.release(maxBytes);
   }

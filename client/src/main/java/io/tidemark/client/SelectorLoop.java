@@ -129,7 +129,7 @@ final class SelectorLoop implements Loop {
     }
   }
 
-  private static void runSafely(Runnable task) {
+  static void runSafely(Runnable task) {
     try {
       if (task != null) {
         task.run();

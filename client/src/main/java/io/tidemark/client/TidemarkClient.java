@@ -39,7 +39,7 @@ import java.util.stream.Stream;
  * listeners: they must not block.
  */
 public final class TidemarkClient implements AutoCloseable {
-  private static final String CLOSED = "The client is closed.";
+  static final String CLOSED = "The client is closed.";
 
   private final SelectorLoop loop;
   private final Nodes nodes;
@@ -194,10 +194,14 @@ public final class TidemarkClient implements AutoCloseable {
         });
   }
 
-  /** Delivers each final from {@code from} on exactly once, whichever nodes fail meanwhile. */
+  /**
+   * Delivers each final from {@code from} on exactly once, whichever nodes fail meanwhile. What the
+   * listener throws is logged, and that final counts as delivered.
+   */
   public ResultStream subscribe(Interest interest, Position from, Subscription.Listener listener) {
     require(nodes.rights().mayRead(), "read");
-    return new ResultStream(loop, () -> new Subscription(reads, interest, from, listener));
+    return new ResultStream(
+        loop, () -> new Subscription(reads, interest, from, new GuardedListener(listener)));
   }
 
   /** Connects ahead to this region's nodes, and to the nearest owner of each partition. */

@@ -26,6 +26,7 @@ import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
 import io.tidemark.query.Subscription;
 import io.tidemark.result.Grade;
+import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Pair;
 import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
@@ -45,6 +46,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,6 +78,76 @@ class JavaClientTest {
   @AfterAll
   static void stop() {
     cluster.close();
+  }
+
+  @Test
+  void aListenerThatThrowsStillGetsTheLaterWindows() throws Exception {
+    try (TidemarkClient client = connect(cluster.token())) {
+      long window =
+          client
+              .layout()
+              .settings()
+              .windowOf(
+                  ((Receipt.Saved) client.send(Event.signal("s", "thrower")).get())
+                      .stamp()
+                      .midpoint());
+      CompletableFuture<Void> wentOn = new CompletableFuture<>();
+      client.subscribe(
+          Interest.ALL_FINALS.withKeys(KeyFilter.only(List.of("thrower"))),
+          Position.at(window),
+          new Subscription.Listener() {
+            @Override
+            public void onFinal(ResultBlock block, int owner) {
+              throw new IllegalStateException("A listener's own bug.");
+            }
+
+            @Override
+            public void onCompleteBefore(long next) {
+              if (next > window + 2 * Micros.SECOND) {
+                wentOn.complete(null);
+              }
+            }
+
+            @Override
+            public void onEnd(Answer why) {
+              wentOn.completeExceptionally(new AssertionError(why));
+            }
+          });
+      assertThat(wentOn).succeedsWithin(WAIT);
+    }
+  }
+
+  @Test
+  void everySendThatRacesCloseIsAnsweredOrTurnedDown() throws Exception {
+    for (int round = 0; round < 3; round++) {
+      TidemarkClient client =
+          TidemarkClient.connect(config(cluster.token()).maxBytesInFlight(1 << 11));
+      List<CompletableFuture<Receipt>> receipts = new CopyOnWriteArrayList<>();
+      // With so little room, most of the senders are waiting for some when the client closes.
+      List<Thread> senders =
+          Stream.generate(() -> new Thread(() -> sendUntilClosed(client, receipts)))
+              .limit(8)
+              .toList();
+      senders.forEach(Thread::start);
+      client.send(Event.signal("s", "racer")).get();
+      client.close();
+      for (Thread sender : senders) {
+        sender.join();
+      }
+      assertThat(CompletableFuture.allOf(receipts.toArray(CompletableFuture<?>[]::new)))
+          .succeedsWithin(WAIT);
+    }
+  }
+
+  private static void sendUntilClosed(
+      TidemarkClient client, List<CompletableFuture<Receipt>> receipts) {
+    assertThatThrownBy(
+            () -> {
+              while (true) {
+                receipts.add(client.send(Event.signal("s", "racer")));
+              }
+            })
+        .hasMessage("The client is closed.");
   }
 
   @Test
@@ -238,12 +310,15 @@ class JavaClientTest {
   }
 
   private static TidemarkClient connect(String token) throws IOException {
+    return TidemarkClient.connect(config(token));
+  }
+
+  private static ClientConfig config(String token) {
     String region = cluster.cluster().regions().names().get(cluster.cluster().region(VICTIM));
-    return TidemarkClient.connect(
-        new ClientConfig(cluster.addresses())
-            .region(region)
-            .token(token)
-            .tls(cluster.sslContext()));
+    return new ClientConfig(cluster.addresses())
+        .region(region)
+        .token(token)
+        .tls(cluster.sslContext());
   }
 
   private static String token(Right right) {

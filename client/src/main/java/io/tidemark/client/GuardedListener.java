@@ -1,0 +1,30 @@
+package io.tidemark.client;
+
+import io.tidemark.query.Answer;
+import io.tidemark.query.Subscription;
+import io.tidemark.result.ResultBlock;
+
+/**
+ * Keeps what a user's listener throws from unwinding the subscription before it has asked again.
+ */
+record GuardedListener(Subscription.Listener listener) implements Subscription.Listener {
+  @Override
+  public void onFinal(ResultBlock block, int owner) {
+    SelectorLoop.runSafely(() -> listener.onFinal(block, owner));
+  }
+
+  @Override
+  public void onProvisional(ResultBlock block, int owner) {
+    SelectorLoop.runSafely(() -> listener.onProvisional(block, owner));
+  }
+
+  @Override
+  public void onCompleteBefore(long window) {
+    SelectorLoop.runSafely(() -> listener.onCompleteBefore(window));
+  }
+
+  @Override
+  public void onEnd(Answer why) {
+    SelectorLoop.runSafely(() -> listener.onEnd(why));
+  }
+}

@@ -1,0 +1,152 @@
+package io.tidemark.fuzz;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.EventCursor;
+import io.tidemark.host.Disk;
+import io.tidemark.lane.Entry;
+import io.tidemark.lane.Sections;
+import io.tidemark.lane.store.JournalReader;
+import io.tidemark.lane.store.UnusableFolderException;
+import io.tidemark.owner.ArchiveReader;
+import io.tidemark.owner.DamagedException;
+import io.tidemark.simulator.world.SimulatedDisk;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Edits a real node's files. For three lengths of input in four, their checksums are then
+ * made right again, so that what lies behind them is read.
+ */
+final class DataFolder implements Target {
+  private static final int NODES = 3;
+private static final int MOST_DAMAGE = 20;
+  private static final long FIRST_RUN = 3_500 * Micros.MILLI;
+
+  private interface Use {
+    void of(DataFolder sound, Map<String, byte[]> edited) throws IOException;
+  }
+
+  private final List<Map<String, byte[]>> folders = new ArrayList<>();
+  private final List<String> paths;
+  private final int partition;
+  private final Use use;
+
+  private DataFolder(boolean journal, boolean archive, Use use) {
+    World world = new LiveCluster(NODES).boot(message -> message).world();
+    world.runFor(FIRST_RUN);
+    world.machines().forEach(machine -> folders.add(contents(machine.disk())));
+    partition = world.layout().partitionOf(Samples.KEY);
+    paths =
+        folders.get(NODES - 1).keySet().stream()
+            .filter(path -> journal && path.startsWith("lanes/") || archive && path.startsWith("finals/" + partition + "/"))
+            .toList();
+    this.use = use;
+  }
+
+  static Target journal() {
+    return new DataFolder(true, false, DataFolder::readJournal);
+  }
+
+  static Target archive() {
+    return new DataFolder(false, true, DataFolder::readArchive);
+  }
+
+  static Target restart() {
+    return new DataFolder(true, true, DataFolder::startOn);
+  }
+
+  @Override
+  public void read(byte[] input) throws IOException {
+    Map<String, byte[]> files = new TreeMap<>();
+    folders.get(NODES - 1).forEach((path, bytes) -> files.put(path, bytes.clone()));
+    for (Edit edit : Edit.parse(input)) {
+      files.compute(paths.get(edit.subject() % paths.size()), (path, bytes) -> edit.applyTo(bytes));
+    }
+    if (input.length % 4 != 1) {
+      Checksums.mend(files);
+    }
+    use.of(this, files);
+  }
+
+  @Override
+  public List<byte[]> seeds() {
+    List<byte[]> seeds = Edit.seeds(paths.size());
+    return IntStream.range(0, seeds.size()).filter(i -> i < 4 || i >= seeds.size() - 3).mapToObj(seeds::get).toList();
+  }
+
+  @Override
+  public long allowanceBytes() {
+    return 120 << 20;
+  }
+
+  private void readJournal(Map<String, byte[]> files) throws IOException {
+    try {
+      JournalReader journal = JournalReader.open(fill(new SimulatedDisk(0), files));
+      for (int lane : journal.lanes()) {
+        journal.seek(lane, Samples.WINDOW);
+        JournalReader.Cursor cursor = journal.entries(lane, 0);
+while (cursor.next() && journal.damage().size() < MOST_DAMAGE) { if (cursor.entry() != null) { readEntry(cursor.entry()); } }
+      }
+    } catch (UnusableFolderException | MalformedException declared) {
+      return;
+    }
+  }
+
+  private static void readEntry(Entry entry) {
+    entry.reach();
+    for (Sections sections = entry.sections(); sections.next(); ) {
+      for (EventCursor event = sections.events(); event.next(); ) {
+        event.toEvent();
+      }
+    }
+  }
+
+  private void readArchive(Map<String, byte[]> files) throws IOException {
+    try (var archive = new ArchiveReader(fill(new SimulatedDisk(0), files), Settings.DEFAULTS, partition)) {
+      archive.damage();
+      for (long window = archive.nextWindow(Micros.BEGINNING); window < archive.until(); window = archive.nextWindow(window + Settings.DEFAULTS.window())) {
+        archive.finals(window).toList();
+      }
+    } catch (DamagedException | MalformedException declared) {
+      return;
+    }
+  }
+
+  private void startOn(Map<String, byte[]> files) throws IOException {
+    LiveCluster cluster = new LiveCluster(NODES).mayHaltByName();
+    for (int node = 0; node < NODES; node++) {
+      fill(cluster.world().machine(node).disk(), node == NODES - 1 ? files : folders.get(node));
+    }
+    cluster.world().runFor(FIRST_RUN);
+    cluster.boot(message -> message).world().runFor(2 * Micros.SECOND);
+  }
+
+  static Map<String, byte[]> contents(SimulatedDisk disk) {
+    Map<String, byte[]> files = new TreeMap<>();
+    for (String path : disk.paths()) {
+      byte[] bytes = new byte[(int) disk.size(path)];
+      try {
+        disk.open(path).read(0, bytes, 0, bytes.length);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      files.put(path, bytes);
+    }
+    return files;
+  }
+
+  private static Disk fill(Disk disk, Map<String, byte[]> files) throws IOException {
+    for (Map.Entry<String, byte[]> file : files.entrySet()) {
+      disk.open(file.getKey()).write(0, file.getValue(), 0, file.getValue().length);
+    }
+    return disk;
+  }
+}

@@ -1,0 +1,53 @@
+package io.tidemark.fuzz;
+
+import io.tidemark.host.Topic;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Micros;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Edits the messages of every {@link Topic} on their way into live nodes, through a cold start, a
+ * crash, a takeover and a return.
+ */
+final class PeerMessages implements Target {
+  private static final int TOPICS = Topic.values().length;
+
+  @Override
+  public void read(byte[] input) {
+    List<Deque<Edit>> edits = Stream.<Deque<Edit>>generate(ArrayDeque::new).limit(TOPICS).toList();
+    Edit.parse(input).forEach(edit -> edits.get(edit.subject() % TOPICS).add(edit));
+    int[] passed = new int[TOPICS];
+    World world =
+        new LiveCluster(3)
+            .mayHaltByName()
+            .boot(
+                message -> {
+                  int topic = message[0];
+                  Edit next = edits.get(topic).peek();
+                  if (next == null || passed[topic]++ < next.skip()) {
+                    return message;
+                  }
+                  passed[topic] = 0;
+                  return edits.get(topic).remove().applyTo(message);
+                })
+            .world();
+    world.runFor(1_600 * Micros.MILLI);
+    world.machine(1).crash();
+    world.runFor(800 * Micros.MILLI);
+    world.machine(1).start();
+    world.runFor(Micros.SECOND);
+  }
+
+  @Override
+  public List<byte[]> seeds() {
+    return Edit.seeds(TOPICS);
+  }
+
+  @Override
+  public long allowanceBytes() {
+    return 256 << 20;
+  }
+}
