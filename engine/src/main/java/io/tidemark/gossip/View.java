@@ -3,6 +3,7 @@ package io.tidemark.gossip;
 import io.tidemark.clock.Seats;
 import io.tidemark.host.Host;
 import java.util.Arrays;
+import java.util.SplittableRandom;
 
 /**
  * The few random peers that a node gossips with: two for each seat, whatever the cluster's size.
@@ -23,8 +24,13 @@ final class View {
     peers = new int[seats.count() * PEERS_PER_SEAT];
     misses = new int[peers.length];
     Arrays.fill(peers, host.self());
+    // All of a region's nodes draw the same steps, each from its own rank. Free draws would leave
+    // some nodes known to twice as many as others, at a connection each.
+    int region = host.layout().cluster().region(host.self());
+    int rank = Arrays.binarySearch(host.layout().nodesIn(region), host.self());
+    SplittableRandom steps = new SplittableRandom(region);
     for (int place = 0; place < peers.length; place++) {
-      redraw(place);
+      draw(place, rank + steps.nextInt(1 << 30));
     }
   }
 
@@ -32,7 +38,7 @@ final class View {
   int next() {
     turn = (turn + 1) % peers.length;
     if (misses[turn]++ >= MISSES_TO_REPLACE) {
-      redraw(turn);
+      draw(turn, host.random().nextInt(1 << 30));
     }
     return peers[turn];
   }
@@ -45,9 +51,9 @@ final class View {
     }
   }
 
-  private void redraw(int place) {
+  private void draw(int place, int first) {
     int[] nodes = seats.nodes(place % seats.count());
-    int first = host.random().nextInt(nodes.length);
+
     misses[place] = 0;
     for (int i = 0; i < nodes.length; i++) {
       int node = nodes[(first + i) % nodes.length];
