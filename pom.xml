@@ -16,6 +16,7 @@
     <module>cli</module>
     <module>bench</module>
     <module>connect</module>
+    <module>fuzz</module>
   </modules>
 
   <properties>

@@ -5,6 +5,7 @@ import io.tidemark.host.Disk;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import java.io.Closeable;
 import java.io.IOException;
@@ -87,8 +88,12 @@ final class Archive implements Closeable {
 
   List<PageView> pages(Seal seal) throws DamagedException {
     List<PageView> pages = new ArrayList<>();
-    for (Reader in = new Reader(read(windowOf(seal), seal.pages())); in.remaining() > 0; ) {
-      pages.add(PageView.read(windowOf(seal), in));
+    try {
+      for (Reader in = new Reader(read(windowOf(seal), seal.pages())); in.remaining() > 0; ) {
+        pages.add(PageView.read(windowOf(seal), in));
+      }
+    } catch (MalformedException e) {
+      throw damaged(windowOf(seal), e.getMessage());
     }
     return pages;
   }
@@ -114,7 +119,11 @@ final class Archive implements Closeable {
     if (scratch == null || scratch.capacity() < view.count()) {
       scratch = Page.forReading(view.count());
     }
-    return scratch.decode(read(view.window(), view.extent()));
+    try {
+      return scratch.decode(read(view.window(), view.extent()));
+    } catch (MalformedException e) {
+      throw damaged(view.window(), e.getMessage());
+    }
   }
 
   /** Checks all that a seal refers to. */
@@ -130,7 +139,8 @@ final class Archive implements Closeable {
     long segment = segments.holding(window);
     try {
       // Opening a file that is gone would make it again.
-      if (extent.length() > 0
+      if (extent.isPossible()
+          && extent.length() > 0
           && segments.hasData(segment)
           && extent.end() <= segments.data(segment).size()) {
         bytes = new byte[extent.length()];

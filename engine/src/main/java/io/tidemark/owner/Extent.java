@@ -22,6 +22,11 @@ record Extent(long position, int length, int checksum) {
     out.int64(position).int32(length).int32(checksum);
   }
 
+  /** Whether it could lie in a file at all. If so, its end does not overflow. */
+  boolean isPossible() {
+    return position >= 0 && position < 1L << 60 && length >= 0;
+  }
+
   long end() {
     return position + length;
   }

@@ -29,6 +29,7 @@ final class Lookahead {
     int firsts = 0;
     int seconds = 0;
     for (; count < BATCH && event.next(); count++) {
+      event.requireSaved();
       long keyHash = Page.keyHash(event);
       keyHashes[count] = keyHash;
       identities[count] = Page.identity(event);

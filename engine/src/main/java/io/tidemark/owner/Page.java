@@ -6,6 +6,7 @@ import io.tidemark.event.EventCursor;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Kind;
 import io.tidemark.time.Stamp;
+import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -84,6 +85,10 @@ final class Page {
     bytes = archived;
     count = 0;
     for (EventCursor event = new EventCursor(archived); event.next(); ) {
+      event.requireSaved();
+      if (count == capacity()) {
+        throw new MalformedException("A page has more events than its list says.");
+      }
       index(event, keyHash(event), identity(event), event.bodyOffset());
     }
     return this;

@@ -1,5 +1,6 @@
 package io.tidemark.owner;
 
+import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 
@@ -32,6 +33,18 @@ record Seal(long from, long until, long oldest, long syncedBefore, Extent finals
     }
     Seal seal =
         new Seal(in.int64(), in.int64(), in.int64(), in.int64(), Extent.read(in), Extent.read(in));
-    return in.int32() == Extent.checksum(bytes, offset, BYTES - Integer.BYTES) ? seal : null;
+    return in.int32() == Extent.checksum(bytes, offset, BYTES - Integer.BYTES) && seal.isPossible()
+        ? seal
+        : null;
+  }
+
+  private boolean isPossible() {
+    return from < until
+        && Micros.isTime(from)
+        && Micros.isTime(until)
+        && Micros.isTime(oldest)
+        && Micros.isTime(syncedBefore)
+        && finals.isPossible()
+        && pages.isPossible();
   }
 }

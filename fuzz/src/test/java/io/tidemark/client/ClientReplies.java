@@ -4,36 +4,37 @@ import io.tidemark.binary.Directory;
 import io.tidemark.binary.Frame;
 import io.tidemark.binary.ReceiptCodec;
 import io.tidemark.binary.Welcome;
+import io.tidemark.fuzz.LoggedFailures;
+import io.tidemark.fuzz.Samples;
+import io.tidemark.fuzz.Target;
 import io.tidemark.query.AnswerCodec;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-
-import io.tidemark.fuzz.LoggedFailures;
-import io.tidemark.fuzz.Samples;
-import io.tidemark.fuzz.Target;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.logging.Logger;
 
 /** All that a node can send to the Java client, over a real socket. Every call must end. */
 public final class ClientReplies implements Target {
-  private static final List<Function<Reader, Object>> CALLS = List.of(Directory::read, ReceiptCodec::read, AnswerCodec::read);
+  private static final List<Function<Reader, Object>> CALLS =
+      List.of(Directory::read, ReceiptCodec::read, AnswerCodec::read);
   private static final Logger CLIENT_LOG = Logger.getLogger(TidemarkClient.class.getName());
 
   private final SelectorLoop loop;
   private final ServerSocket node;
 
   public ClientReplies() {
-    CLIENT_LOG.setFilter(line -> {
-      LoggedFailures.note(line.getThrown());
-      return false;
-    });
+    CLIENT_LOG.setFilter(
+        line -> {
+          LoggedFailures.note(line.getThrown());
+          return false;
+        });
     try {
       loop = SelectorLoop.start();
       node = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
@@ -60,9 +61,12 @@ public final class ClientReplies implements Target {
 
   private CompletableFuture<Void> call() {
     String address = "127.0.0.1:" + node.getLocalPort();
-    Connection connection = new Connection(loop, new ClientConfig(List.of(address)), address, 0, welcome -> true);
+    Connection connection =
+        new Connection(loop, new ClientConfig(List.of(address)), address, 0, welcome -> true);
     return CompletableFuture.allOf(
-        CALLS.stream().map(decoder -> connection.call(Frame.ASK, new Writer(), decoder)).toArray(CompletableFuture<?>[]::new));
+        CALLS.stream()
+            .map(decoder -> connection.call(Frame.ASK, new Writer(), decoder))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   @Override
@@ -71,10 +75,16 @@ public final class ClientReplies implements Target {
         .map(
             answer -> {
               Writer stream = new Writer();
-              Samples.frame(stream, Frame.WELCOME, Frame.CONNECTION, new Welcome(0, 7, true, true).write(new Writer()));
+              Samples.frame(
+                  stream,
+                  Frame.WELCOME,
+                  Frame.CONNECTION,
+                  new Welcome(0, 7, true, true).write(new Writer()));
               Samples.frame(stream, Frame.ANSWER, 3, AnswerCodec.write(new Writer(), answer));
-              Samples.frame(stream, Frame.RECEIPTS, 2, ReceiptCodec.write(new Writer(), Samples.receipts()));
-              return Samples.frame(stream, Frame.ERROR, 1, new Writer().varint(0).string("No.")).toBytes();
+              Samples.frame(
+                  stream, Frame.RECEIPTS, 2, ReceiptCodec.write(new Writer(), Samples.receipts()));
+              return Samples.frame(stream, Frame.ERROR, 1, new Writer().varint(0).string("No."))
+                  .toBytes();
             })
         .toList();
   }

@@ -3,13 +3,12 @@ package io.tidemark.fuzz;
 import io.tidemark.binary.Frame;
 import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
+import io.tidemark.server.binary.BinaryApi;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Writer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-
-import io.tidemark.server.binary.BinaryApi;
 
 /** All that a client can send after the binary protocol's four magic bytes. */
 final class BinaryRequests implements Target {
@@ -40,6 +39,8 @@ final class BinaryRequests implements Target {
 
   private static byte[] call(Frame type, Writer body) {
     Writer hello = new Writer().varint(Frame.VERSION).optional(null);
-    return Samples.frame(Samples.frame(new Writer(), Frame.HELLO, Frame.CONNECTION, hello), type, 1, body).toBytes();
+    return Samples.frame(
+            Samples.frame(new Writer(), Frame.HELLO, Frame.CONNECTION, hello), type, 1, body)
+        .toBytes();
   }
 }

@@ -63,7 +63,10 @@ final class Checksums {
     for (int at = 0; at + SEAL_BYTES <= index.limit(); at += SEAL_BYTES) {
       if (isExtent(index, at + PAGES_AT, data)) {
         // Whatever in the list of pages looks like an extent is taken for one.
-        ByteBuffer list = ByteBuffer.wrap(data, (int) index.getLong(at + PAGES_AT), index.getInt(at + PAGES_AT + 8)).order(ByteOrder.LITTLE_ENDIAN);
+        ByteBuffer list =
+            ByteBuffer.wrap(
+                    data, (int) index.getLong(at + PAGES_AT), index.getInt(at + PAGES_AT + 8))
+                .order(ByteOrder.LITTLE_ENDIAN);
         for (int inner = list.position(); inner + EXTENT_BYTES <= list.limit(); inner++) {
           inner += mendExtent(list, inner, data) ? EXTENT_BYTES - 1 : 0;
         }

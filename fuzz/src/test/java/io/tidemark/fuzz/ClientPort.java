@@ -1,38 +1,36 @@
 package io.tidemark.fuzz;
 
-import io.tidemark.server.http.JsonWorkers;
-
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelPipeline;
-import io.tidemark.host.Host;
-import io.tidemark.node.Node;
-import io.tidemark.node.Service;
-import io.tidemark.server.runtime.NodeContext;
-import io.tidemark.time.Cancellable;
-import io.tidemark.time.Loop;
-import io.tidemark.time.Micros;
-import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-
-import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.local.LocalAddress;
 import io.netty.channel.local.LocalChannel;
 import io.netty.channel.local.LocalIoHandler;
 import io.netty.channel.local.LocalServerChannel;
+import io.tidemark.host.Host;
+import io.tidemark.node.Node;
+import io.tidemark.node.Service;
+import io.tidemark.server.http.JsonWorkers;
 import io.tidemark.server.runtime.Address;
 import io.tidemark.server.runtime.FaultControls;
+import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.Right;
 import io.tidemark.server.runtime.Sockets;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.EnumSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * One of the client protocols in front of a live node, on connections within this thread. Nothing
@@ -42,7 +40,8 @@ final class ClientPort {
   private static final int INPUTS_PER_NODE = 300;
   private static final int TURNS = 4;
 
-  private final ManualIoEventLoop netty = new ManualIoEventLoop(Thread.currentThread(), LocalIoHandler.newFactory());
+  private final ManualIoEventLoop netty =
+      new ManualIoEventLoop(Thread.currentThread(), LocalIoHandler.newFactory());
   private final BiConsumer<ChannelPipeline, NodeContext> protocol;
   private LiveCluster cluster;
   private Channel listener;
@@ -58,7 +57,9 @@ final class ClientPort {
     // If this input breaks the node, the next gets a new one.
     inputsLeft = 0;
     Channel channel =
-        new Bootstrap().group(netty).channel(LocalChannel.class)
+        new Bootstrap()
+            .group(netty)
+            .channel(LocalChannel.class)
             .handler(
                 new SimpleChannelInboundHandler<ByteBuf>() {
                   @Override
@@ -90,7 +91,9 @@ final class ClientPort {
     cluster.world().runFor(2_500 * Micros.MILLI);
     NodeContext node = new Context(cluster);
     listener =
-        new ServerBootstrap().group(netty).channel(LocalServerChannel.class)
+        new ServerBootstrap()
+            .group(netty)
+            .channel(LocalServerChannel.class)
             .childHandler(Sockets.initializer(channel -> protocol.accept(channel.pipeline(), node)))
             .bind(LocalAddress.ANY)
             .channel();
@@ -102,7 +105,7 @@ final class ClientPort {
     int done;
     do {
       JsonWorkers.awaitIdle();
- done = netty.runNow();
+      done = netty.runNow();
     } while (done > 0);
   }
 
@@ -119,19 +122,62 @@ final class ClientPort {
       Host real = cluster.world().machine(0).host();
       node = cluster.node(0);
       loop = real.loop();
-      host = proxy(Host.class, (self, method, args) -> method.getName().equals("loop") ? this : method.invoke(real, args));
+      host =
+          proxy(
+              Host.class,
+              (self, method, args) ->
+                  method.getName().equals("loop") ? this : method.invoke(real, args));
     }
 
     /** By way of Netty, because the JSON workers call it and the world is not thread-safe. */
-    @Override public void execute(Runnable task) { netty.execute(() -> loop.execute(task)); }
-    @Override public Cancellable schedule(long delayMicros, Runnable task) { return loop.schedule(delayMicros, task); }
-    @Override public long now() { return loop.now(); }
-    @Override public Host host() { return host; }
-    @Override public Service service() { return node; }
-    @Override public String clientAddress(int number) { return "http://127.0.0.1:1"; }
-    @Override public Set<Right> rights(String token) { return token == null ? EnumSet.allOf(Right.class) : EnumSet.of(Right.READ); }
-    @Override public FaultControls faults() { return proxy(FaultControls.class, (self, method, args) -> null); }
-    @Override public int peerConnections() { return 0; }
-    @Override public void moved(int number, String peerAddress, String clientAddress) { Address.parse(peerAddress); }
+    @Override
+    public void execute(Runnable task) {
+      netty.execute(() -> loop.execute(task));
+    }
+
+    @Override
+    public Cancellable schedule(long delayMicros, Runnable task) {
+      return loop.schedule(delayMicros, task);
+    }
+
+    @Override
+    public long now() {
+      return loop.now();
+    }
+
+    @Override
+    public Host host() {
+      return host;
+    }
+
+    @Override
+    public Service service() {
+      return node;
+    }
+
+    @Override
+    public String clientAddress(int number) {
+      return "http://127.0.0.1:1";
+    }
+
+    @Override
+    public Set<Right> rights(String token) {
+      return token == null ? EnumSet.allOf(Right.class) : EnumSet.of(Right.READ);
+    }
+
+    @Override
+    public FaultControls faults() {
+      return proxy(FaultControls.class, (self, method, args) -> null);
+    }
+
+    @Override
+    public int peerConnections() {
+      return 0;
+    }
+
+    @Override
+    public void moved(int number, String peerAddress, String clientAddress) {
+      Address.parse(peerAddress);
+    }
   }
 }

@@ -1,5 +1,9 @@
 package io.tidemark.fuzz;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.bench.workload.Workload;
+import io.tidemark.bench.workload.WorkloadFile;
 import io.tidemark.binary.Directory;
 import io.tidemark.binary.ReceiptCodec;
 import io.tidemark.cluster.Layout;
@@ -16,18 +20,15 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.tidemark.bench.workload.Workload;
-import io.tidemark.bench.workload.WorkloadFile;
 
 /** The decoders that are pure functions, each with the one error that it may throw. */
 final class Codecs {
-  private record Codec(Class<? extends RuntimeException> declared, Consumer<byte[]> decoder, List<byte[]> seeds) implements Target {
+  private record Codec(
+      Class<? extends RuntimeException> declared, Consumer<byte[]> decoder, List<byte[]> seeds)
+      implements Target {
     @Override
     public void read(byte[] input) {
       try {
@@ -43,14 +44,19 @@ final class Codecs {
   private Codecs() {}
 
   static Target query() {
-    return wire(QueryCodec::read, QueryCodec::write, Samples.queries(new Layout(Samples.directory().cluster())));
+    return wire(
+        QueryCodec::read,
+        QueryCodec::write,
+        Samples.queries(new Layout(Samples.directory().cluster())));
   }
 
   static Target answer() {
     return wire(
         in -> {
           if (AnswerCodec.read(in) instanceof Answer.Blocks finals) {
-            finals.blocks().forEach(block -> block.filter(new KeyFilter(0, 2, List.of(Samples.KEY))).toList());
+            finals
+                .blocks()
+                .forEach(block -> block.filter(new KeyFilter(0, 2, List.of(Samples.KEY))).toList());
           }
         },
         AnswerCodec::write,
@@ -63,7 +69,10 @@ final class Codecs {
 
   /** A client lays out whatever cluster it is told of. */
   static Target directory() {
-    return wire(in -> new Layout(Directory.read(in).cluster()), (out, directory) -> directory.write(out), List.of(Samples.directory()));
+    return wire(
+        in -> new Layout(Directory.read(in).cluster()),
+        (out, directory) -> directory.write(out),
+        List.of(Samples.directory()));
   }
 
   static Target pairCursor() {
@@ -88,7 +97,8 @@ final class Codecs {
     }
   }
 
-  private static <T> Target wire(Consumer<Reader> decoder, BiFunction<Writer, T, Writer> encoder, List<T> samples) {
+  private static <T> Target wire(
+      Consumer<Reader> decoder, BiFunction<Writer, T, Writer> encoder, List<T> samples) {
     return new Codec(
         MalformedException.class,
         input -> decoder.accept(new Reader(input)),

@@ -22,12 +22,12 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * Edits a real node's files. For three lengths of input in four, their checksums are then
- * made right again, so that what lies behind them is read.
+ * Edits a real node's files. For three lengths of input in four, their checksums are then made
+ * right again, so that what lies behind them is read.
  */
 final class DataFolder implements Target {
   private static final int NODES = 3;
-private static final int MOST_DAMAGE = 20;
+  private static final int MOST_DAMAGE = 20;
   private static final long FIRST_RUN = 3_500 * Micros.MILLI;
 
   private interface Use {
@@ -46,7 +46,10 @@ private static final int MOST_DAMAGE = 20;
     partition = world.layout().partitionOf(Samples.KEY);
     paths =
         folders.get(NODES - 1).keySet().stream()
-            .filter(path -> journal && path.startsWith("lanes/") || archive && path.startsWith("finals/" + partition + "/"))
+            .filter(
+                path ->
+                    journal && path.startsWith("lanes/")
+                        || archive && path.startsWith("finals/" + partition + "/"))
             .toList();
     this.use = use;
   }
@@ -79,7 +82,10 @@ private static final int MOST_DAMAGE = 20;
   @Override
   public List<byte[]> seeds() {
     List<byte[]> seeds = Edit.seeds(paths.size());
-    return IntStream.range(0, seeds.size()).filter(i -> i < 4 || i >= seeds.size() - 3).mapToObj(seeds::get).toList();
+    return IntStream.range(0, seeds.size())
+        .filter(i -> i < 4 || i >= seeds.size() - 3)
+        .mapToObj(seeds::get)
+        .toList();
   }
 
   @Override
@@ -93,7 +99,11 @@ private static final int MOST_DAMAGE = 20;
       for (int lane : journal.lanes()) {
         journal.seek(lane, Samples.WINDOW);
         JournalReader.Cursor cursor = journal.entries(lane, 0);
-while (cursor.next() && journal.damage().size() < MOST_DAMAGE) { if (cursor.entry() != null) { readEntry(cursor.entry()); } }
+        while (cursor.next() && journal.damage().size() < MOST_DAMAGE) {
+          if (cursor.entry() != null) {
+            readEntry(cursor.entry());
+          }
+        }
       }
     } catch (UnusableFolderException | MalformedException declared) {
       return;
@@ -110,9 +120,12 @@ while (cursor.next() && journal.damage().size() < MOST_DAMAGE) { if (cursor.entr
   }
 
   private void readArchive(Map<String, byte[]> files) throws IOException {
-    try (var archive = new ArchiveReader(fill(new SimulatedDisk(0), files), Settings.DEFAULTS, partition)) {
+    try (var archive =
+        new ArchiveReader(fill(new SimulatedDisk(0), files), Settings.DEFAULTS, partition)) {
       archive.damage();
-      for (long window = archive.nextWindow(Micros.BEGINNING); window < archive.until(); window = archive.nextWindow(window + Settings.DEFAULTS.window())) {
+      for (long window = archive.nextWindow(Micros.BEGINNING);
+          window < archive.until();
+          window = archive.nextWindow(window + Settings.DEFAULTS.window())) {
         archive.finals(window).toList();
       }
     } catch (DamagedException | MalformedException declared) {

@@ -1,16 +1,15 @@
 package io.tidemark.fuzz;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.List;
-import java.util.function.Supplier;
-
 import com.sun.management.ThreadMXBean;
 import io.tidemark.client.ClientReplies;
 import io.tidemark.server.runtime.ClusterFiles;
 import io.tidemark.server.transport.PeerPort;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** The list of targets, and Jazzer's way in. {@code fuzz/run} starts it. */
 public final class Fuzz {
@@ -42,10 +41,12 @@ public final class Fuzz {
 
   /** Shares a number of inputs among the targets that are named after it, or among all. */
   public static void main(String[] args) {
-    List<Listed> chosen = args.length == 1 ? TARGETS : Arrays.stream(args).skip(1).map(Fuzz::named).toList();
+    List<Listed> chosen =
+        args.length == 1 ? TARGETS : Arrays.stream(args).skip(1).map(Fuzz::named).toList();
     int weights = chosen.stream().mapToInt(Listed::weight).sum();
     for (Listed each : chosen) {
-      System.out.println(each.name() + " " + (Long.parseLong(args[0]) * each.weight() / weights + 1));
+      System.out.println(
+          each.name() + " " + (Long.parseLong(args[0]) * each.weight() / weights + 1));
     }
   }
 
@@ -83,6 +84,13 @@ public final class Fuzz {
     return TARGETS.stream()
         .filter(each -> each.name().equals(name))
         .findFirst()
-        .orElseThrow(() -> new IllegalArgumentException("There is no target '" + name + "'. Choose from " + TARGETS.stream().map(Listed::name).toList() + "."));
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "There is no target '"
+                        + name
+                        + "'. Choose from "
+                        + TARGETS.stream().map(Listed::name).toList()
+                        + "."));
   }
 }

@@ -1,12 +1,11 @@
 package io.tidemark.fuzz;
 
-import io.tidemark.time.Micros;
-import java.util.List;
-import java.util.stream.Stream;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tidemark.server.http.HttpApi;
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Heads, paths, parameters, event ids and bodies. An input is a connection's bytes; or, so that a
@@ -26,7 +25,11 @@ final class HttpRequests implements Target {
     String request =
         text.contains("HTTP/") || parts.length < 2
             ? text
-            : parts[0] + " HTTP/1.1\r\nContent-Length: " + parts[1].length() + "\r\n\r\n" + parts[1];
+            : parts[0]
+                + " HTTP/1.1\r\nContent-Length: "
+                + parts[1].length()
+                + "\r\n\r\n"
+                + parts[1];
     StringBuilder reply = new StringBuilder();
     port.exchange(request.getBytes(ISO_8859_1), bytes -> reply.append(bytes.toString(ISO_8859_1)));
     return reply.toString();

@@ -1,8 +1,5 @@
 package io.tidemark.fuzz;
 
-import java.io.IOException;
-
-import java.util.function.UnaryOperator;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Regions;
@@ -11,7 +8,9 @@ import io.tidemark.node.Node;
 import io.tidemark.query.Query;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
+import java.io.IOException;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Production nodes in a simulated world, with a little of every kind of work. Always the same. */
@@ -24,7 +23,8 @@ final class LiveCluster {
   LiveCluster(int size) {
     // Nodes that are close together get through more protocol in each simulated second.
     Regions nearby = new Regions(List.of("here"), List.of(List.of(4)));
-    List<Member> members = IntStream.range(0, size).mapToObj(node -> new Member("n" + node, 0)).toList();
+    List<Member> members =
+        IntStream.range(0, size).mapToObj(node -> new Member("n" + node, 0)).toList();
     world = new World(1, new Cluster(members, nearby, Settings.DEFAULTS));
     nodes = new Node[size];
   }
@@ -45,7 +45,9 @@ final class LiveCluster {
     return cause == null
         || cause.getMessage() != null
             && cause.getStackTrace()[0].getClassName().startsWith("io.tidemark.")
-            && (cause instanceof IllegalStateException || cause instanceof IOException || cause.getClass().getName().startsWith("io.tidemark."));
+            && (cause instanceof IllegalStateException
+                || cause instanceof IOException
+                || cause.getClass().getName().startsWith("io.tidemark."));
   }
 
   /** Every message passes through {@code wire} before its node sees it. */

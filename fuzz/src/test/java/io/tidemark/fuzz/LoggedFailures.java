@@ -1,7 +1,6 @@
 package io.tidemark.fuzz;
 
 import java.io.IOException;
-
 import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.ILoggerFactory;
 import org.slf4j.Marker;
@@ -33,12 +32,40 @@ public final class LoggedFailures extends NOP_FallbackServiceProvider {
   }
 
   private static final class Watcher extends LegacyAbstractLogger {
-    @Override protected void handleNormalizedLoggingCall(Level level, Marker marker, String pattern, Object[] arguments, Throwable cause) { note(cause); }
-    @Override protected String getFullyQualifiedCallerName() { return null; }
-    @Override public boolean isTraceEnabled() { return true; }
-    @Override public boolean isDebugEnabled() { return true; }
-    @Override public boolean isInfoEnabled() { return true; }
-    @Override public boolean isWarnEnabled() { return true; }
-    @Override public boolean isErrorEnabled() { return true; }
+    @Override
+    protected void handleNormalizedLoggingCall(
+        Level level, Marker marker, String pattern, Object[] arguments, Throwable cause) {
+      note(cause);
+    }
+
+    @Override
+    protected String getFullyQualifiedCallerName() {
+      return null;
+    }
+
+    @Override
+    public boolean isTraceEnabled() {
+      return true;
+    }
+
+    @Override
+    public boolean isDebugEnabled() {
+      return true;
+    }
+
+    @Override
+    public boolean isInfoEnabled() {
+      return true;
+    }
+
+    @Override
+    public boolean isWarnEnabled() {
+      return true;
+    }
+
+    @Override
+    public boolean isErrorEnabled() {
+      return true;
+    }
   }
 }

@@ -1,19 +1,22 @@
 package io.tidemark.fuzz;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A fuzzer that is turned away at the door finds nothing, and looks the same as a sound system. */
 class ReachTest {
   @Test
   void httpInputsReachSavedEventsAndFinalWindows() {
     HttpRequests http = new HttpRequests();
-    assertThat(http.send("GET /v1/windows/" + Samples.WINDOW + "/keys/m0\n")).contains("\"final\"").doesNotContain("\"possible\":0");
-    assertThat(http.send("POST /v1/events\n[{\"id\":\"s\",\"key\":\"k\",\"kind\":\"signal\"}]")).contains("\"saved\"");
+    assertThat(http.send("GET /v1/windows/" + Samples.WINDOW + "/keys/m0\n"))
+        .contains("\"final\"")
+        .doesNotContain("\"possible\":0");
+    assertThat(http.send("POST /v1/events\n[{\"id\":\"s\",\"key\":\"k\",\"kind\":\"signal\"}]"))
+        .contains("\"saved\"");
   }
 
   @Test
@@ -22,7 +25,10 @@ class ReachTest {
     world.runFor(3_500 * Micros.MILLI);
     Map<String, byte[]> forged = DataFolder.contents(world.machine(0).disk());
     Checksums.mend(forged);
-    assertThat(forged.keySet()).anyMatch(path -> path.endsWith(".sum")).anyMatch(path -> path.endsWith(".index"));
-    DataFolder.contents(world.machine(0).disk()).forEach((path, real) -> assertThat(forged.get(path)).as(path).isEqualTo(real));
+    assertThat(forged.keySet())
+        .anyMatch(path -> path.endsWith(".sum"))
+        .anyMatch(path -> path.endsWith(".index"));
+    DataFolder.contents(world.machine(0).disk())
+        .forEach((path, real) -> assertThat(forged.get(path)).as(path).isEqualTo(real));
   }
 }

@@ -1,13 +1,12 @@
 package io.tidemark.fuzz;
 
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-
-import static org.junit.jupiter.api.DynamicTest.dynamicTest;
-
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
@@ -23,7 +22,13 @@ class RegressionTest {
       }
       Path findings = Path.of("findings", listed.name());
       try (Stream<Path> files = Files.exists(findings) ? Files.list(findings) : Stream.empty()) {
-        files.sorted().forEach(file -> tests.add(dynamicTest(file.toString(), () -> Fuzz.check(target, Files.readAllBytes(file)))));
+        files
+            .sorted()
+            .forEach(
+                file ->
+                    tests.add(
+                        dynamicTest(
+                            file.toString(), () -> Fuzz.check(target, Files.readAllBytes(file)))));
       }
     }
     return tests;

@@ -38,10 +38,18 @@ public final class Samples {
   static final long WINDOW = World.EPOCH + Micros.SECOND;
 
   static final String CURSOR =
-      PairCursor.encode(KEY, WINDOW, new PairList.Entry(new Place(WINDOW, WINDOW + 9, "a1"), new Place(WINDOW, WINDOW + 9, "s1"), Grade.LIKELY));
+      PairCursor.encode(
+          KEY,
+          WINDOW,
+          new PairList.Entry(
+              new Place(WINDOW, WINDOW + 9, "a1"),
+              new Place(WINDOW, WINDOW + 9, "s1"),
+              Grade.LIKELY));
 
   private static final Event STAMPED =
-      Event.authorization("a1", KEY, -4200).withDevice("d1").withStamp(new Stamp(WINDOW, WINDOW + 9));
+      Event.authorization("a1", KEY, -4200)
+          .withDevice("d1")
+          .withStamp(new Stamp(WINDOW, WINDOW + 9));
   private static final PairCounts COUNTS = new PairCounts(1, 2, 3, 4);
 
   private Samples() {}
@@ -72,7 +80,13 @@ public final class Samples {
   public static List<Answer> answers() {
     Writer result = new Writer().string(KEY).varint(1).zigzag(5).zigzag(0).zigzag(0).varint(1);
     List<ResultBlock> blocks =
-        List.of(new ResultBlock(0, WINDOW, Stage.FINAL, true, result.varint(3).varint(2).varint(1).int64(4).toBytes()));
+        List.of(
+            new ResultBlock(
+                0,
+                WINDOW,
+                Stage.FINAL,
+                true,
+                result.varint(3).varint(2).varint(1).int64(4).toBytes()));
     return List.of(
         new Answer.Blocks(1, blocks, WINDOW + Micros.SECOND),
         new Answer.Changes(1, blocks, 77),
@@ -89,7 +103,12 @@ public final class Samples {
   public static Receipts receipts() {
     return new Receipts(
         new Receipt.Saved(STAMPED.stamp()),
-        new TreeMap<>(Map.of(1, new Receipt.Refused(Refusal.OVERLOADED, "Later."), 2, new Receipt.Unknown("Again."))));
+        new TreeMap<>(
+            Map.of(
+                1,
+                new Receipt.Refused(Refusal.OVERLOADED, "Later."),
+                2,
+                new Receipt.Unknown("Again."))));
   }
 
   public static Directory directory() {

@@ -1,6 +1,8 @@
 package io.tidemark.event;
 
+import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import java.nio.charset.StandardCharsets;
 
@@ -52,7 +54,22 @@ public final class EventCursor {
     return true;
   }
 
+  /** Fails unless a node could have saved this event. Only then may the owners' tables see it. */
+  public void requireSaved() {
+    if (!hasStamp()
+        || latest < earliest
+        || !Micros.isTime(earliest)
+        || !Micros.isTime(latest)
+        || Math.max(keyLength, Math.max(idLength, deviceLength)) > Event.MAX_NAME_LENGTH) {
+      throw new MalformedException("A saved event has a wrong stamp, or too long a name.");
+    }
+  }
+
   public Event toEvent() {
+    if (latest < earliest) {
+      throw new MalformedException("An event's stamp runs backwards.");
+    }
+
     return new Event(
         text(idOffset, idLength),
         text(keyOffset, keyLength),

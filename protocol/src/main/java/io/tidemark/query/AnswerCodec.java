@@ -157,8 +157,8 @@ public final class AnswerCodec {
 
   private static Event readEvent(Reader in) {
     EventCursor cursor = new EventCursor(in.bytes());
-    if (!cursor.next() || cursor.latest() < cursor.earliest()) {
-      throw new MalformedException("An answer's event is missing, or its stamp runs backwards.");
+    if (!cursor.next()) {
+      throw new MalformedException("An answer's event is missing.");
     }
     return cursor.toEvent();
   }

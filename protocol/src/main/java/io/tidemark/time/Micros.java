@@ -25,6 +25,11 @@ public final class Micros {
 
   private Micros() {}
 
+  /** Whether a number from a socket or a disk leaves room to add or subtract another time. */
+  public static boolean isTime(long value) {
+    return value >= 2 * BEGINNING && value <= 2 * NEVER;
+  }
+
   /** Reads a duration such as {@code 10ms}, {@code 1.5s} or {@code 0}. */
   public static long parse(String text) {
     if (text.equals("0")) {

@@ -1,6 +1,8 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.host.Network;
+import io.tidemark.lane.Entry;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 import java.util.zip.CRC32C;
@@ -72,12 +74,21 @@ record Header(
             in.int32(),
             in.int32(),
             in.int32());
-    boolean sound =
-        in.int32() == header.seal(bytes, at)
-            && header.intoBatch >= 0
-            && header.length >= 0
-            && header.length <= Network.MAX_MESSAGE_BYTES;
-    return sound ? header : null;
+    return in.int32() == header.seal(bytes, at) && header.isPossible() ? header : null;
+  }
+
+  private boolean isPossible() {
+    return isCount(offset)
+        && isCount(term)
+        && isCount(committed)
+        && (isCount(number) || type == Type.VOTE)
+        && intoBatch >= 0
+        && length >= (type == Type.ENTRY ? Entry.HEADER_BYTES : 0)
+        && length <= Network.MAX_MESSAGE_BYTES;
+  }
+
+  private static boolean isCount(long value) {
+    return value >= 0 && value <= Micros.NEVER;
   }
 
   static int checksum(byte[] bytes, int offset, int length) {

@@ -131,11 +131,12 @@ public final class Journal implements LaneStore {
     ColdReader cold = new ColdReader(host.disk());
     for (long number = log.committed() + 1; number <= log.last(); number++) {
       Header header = index.floor(number);
-      List<Entry> entry = cold.read(List.of(header)).entries();
+      List<Entry> entry =
+          header.number() == number ? cold.read(List.of(header)).entries() : List.of();
       if (!entry.isEmpty()) {
         cache.put(header, entry.get(0), 0);
         cache.trim(0);
-      } else if (host.layout().cluster().replicas() > 1) {
+      } else if (host.layout().cluster().replicas() > 1 || header.number() != number) {
         LOG.warn(
             "Entry {} of lane {} is damaged. The lane is fetched again from there.", number, lane);
         log.truncateAfter(number - 1);

@@ -45,6 +45,13 @@ public final class JournalReader {
     SyncedMark synced = SyncedMark.read(disk);
     Replay replay = new Replay(disk, new Layout(saved.cluster()).lanesHeldBy(saved.node()));
     lanes = replay.lanes();
+    for (LaneIndex lane : lanes.values()) {
+      if (lane.last() - lane.removed() > replay.tail() * Summary.MOST_HEADERS) {
+        throw new UnusableFolderException(
+            "A lane claims entries up to %d, more than its %d segments can hold. Leave this folder out."
+                .formatted(lane.last(), replay.tail()));
+      }
+    }
     cold = new ColdReader(disk);
     missing = replay.missing();
     missing.forEach(number -> note(Folder.segment(number) + " is missing"));

@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
  */
 final class Summary {
   private static final int MAX_BYTES = 64 << 20;
+  static final int MOST_HEADERS = MAX_BYTES / Header.BYTES;
 
   private Summary() {}
 

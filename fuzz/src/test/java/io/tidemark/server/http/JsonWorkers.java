@@ -1,10 +1,11 @@
 package io.tidemark.server.http;
 
-
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.locks.LockSupport;
 
-/** Lets a fuzzer wait for the HTTP server's threads, so that an input gets credit for their work. */
+/**
+ * Lets a fuzzer wait for the HTTP server's threads, so that an input gets credit for their work.
+ */
 public final class JsonWorkers {
   private JsonWorkers() {}
 

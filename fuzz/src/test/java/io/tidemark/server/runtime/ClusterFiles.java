@@ -1,12 +1,11 @@
 package io.tidemark.server.runtime;
 
-import io.tidemark.cluster.Layout;
-import java.nio.file.Path;
-import java.util.List;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.cluster.Layout;
 import io.tidemark.fuzz.Target;
+import java.nio.file.Path;
+import java.util.List;
 
 /** A cluster file, and the layout of whatever cluster it describes. */
 public final class ClusterFiles implements Target {

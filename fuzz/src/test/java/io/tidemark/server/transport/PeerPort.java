@@ -1,25 +1,24 @@
 package io.tidemark.server.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.tidemark.fuzz.LoggedFailures;
+import io.tidemark.fuzz.Target;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Network;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.ClusterFiles;
+import io.tidemark.server.runtime.Halt;
+import io.tidemark.server.runtime.NettyLoop;
+import io.tidemark.server.runtime.SetupException;
+import io.tidemark.server.security.Tls;
 import io.tidemark.time.Loop;
 import io.tidemark.wire.Writer;
 import java.util.Arrays;
 import java.util.List;
-
-import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.tidemark.fuzz.LoggedFailures;
-import io.tidemark.fuzz.Target;
-import io.tidemark.server.runtime.ClusterFile;
-import io.tidemark.server.runtime.ClusterFiles;
-import io.tidemark.server.runtime.NettyLoop;
-import io.tidemark.server.runtime.Halt;
-import io.tidemark.server.runtime.SetupException;
-import io.tidemark.server.security.Tls;
 
 /**
  * Frames and the handshake. An input's first byte says how many bytes arrive at a time. If it is
@@ -59,10 +58,21 @@ public final class PeerPort implements Target {
   }
 
   private PeerNetwork network(int self, Channel channel) {
-    Halt halt = (reason, cause) -> LoggedFailures.note(cause instanceof SetupException ? null : cause);
+    Halt halt =
+        (reason, cause) -> LoggedFailures.note(cause instanceof SetupException ? null : cause);
     Loop loop = new NettyLoop(channel.eventLoop(), halt);
     AddressBook addresses = new AddressBook(file, self, save -> {});
-    return new PeerNetwork(new PeerSetup(file, self, channel.eventLoop(), loop, lookUp -> {}, Tls.NONE, addresses, new Counters(), halt));
+    return new PeerNetwork(
+        new PeerSetup(
+            file,
+            self,
+            channel.eventLoop(),
+            loop,
+            lookUp -> {},
+            Tls.NONE,
+            addresses,
+            new Counters(),
+            halt));
   }
 
   private static byte[] framed(byte[] message) {

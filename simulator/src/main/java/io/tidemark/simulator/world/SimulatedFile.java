@@ -11,6 +11,9 @@ import java.util.random.RandomGenerator;
 
 /** A file as the process sees it, as the platter has it, and the changes that lie between. */
 final class SimulatedFile implements Disk.File {
+  /** A real hole is free, but one here takes heap. */
+  private static final int LARGEST_HOLE = 16 << 20;
+
   private static final int SECTOR = 512;
 
   /** A write, or with no bytes a truncation. */
@@ -42,6 +45,9 @@ final class SimulatedFile implements Disk.File {
 
   @Override
   public void write(long position, byte[] from, int offset, int length) throws IOException {
+    if (position - size() > LARGEST_HOLE) {
+      throw new IOException("A write at " + position + " lies far beyond the file's end.");
+    }
     disk.beforeWrite(position + length - size(), Keys.hash(from, offset, length));
     cache.write(Math.toIntExact(position), from, offset, length);
     unsynced.add(new Change((int) position, Arrays.copyOfRange(from, offset, offset + length)));
