@@ -10,8 +10,7 @@ public enum Topic {
   GOSSIP,
   QUERY,
   DIGEST,
-  SURVEY,
-  RUMOUR;
+  SURVEY;
 
   public Writer message() {
     return message(64);

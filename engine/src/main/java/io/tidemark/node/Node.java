@@ -21,7 +21,6 @@ import io.tidemark.owner.Owner;
 import io.tidemark.query.Asker;
 import io.tidemark.route.Feeds;
 import io.tidemark.route.Routes;
-import io.tidemark.route.Rumours;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import java.io.IOException;
@@ -43,7 +42,6 @@ public final class Node implements Service {
   private final Lanes lanes;
   private final Ingest ingest;
   private final Routes routes;
-  private final Rumours rumours;
   private final Owner owner;
   private final Queries queries;
   private final Survey survey;
@@ -68,11 +66,7 @@ public final class Node implements Service {
     lanes = new FencedLanes(host, store);
     routes = new Routes(host, clock, lanes, progress);
     ingest = new Ingest(host, clock, lanes, routes::ownersStrained);
-    rumours =
-        "random".equals(System.getProperty("tidemark.frontiers"))
-            ? new Rumours(host, lanes, routes)
-            : null;
-    owner = Owner.open(host, clock, rumours == null ? routes : rumours);
+    owner = Owner.open(host, clock, routes);
     queries = new Queries(host, owner::ask);
     survey = new Survey(host, this::sighting);
     Retention.start(host, clock, progress, lanes, owner);
@@ -89,11 +83,6 @@ public final class Node implements Service {
         case GOSSIP -> gossip.receive(from, in);
         case QUERY -> queries.receive(from, in);
         case DIGEST -> owner.receive(from, in);
-        case RUMOUR -> {
-          if (rumours != null) {
-            rumours.receive(in);
-          }
-        }
         case SURVEY -> survey.receive(from, in);
       }
     } catch (MalformedException e) {

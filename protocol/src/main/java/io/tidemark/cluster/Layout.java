@@ -136,12 +136,6 @@ public final class Layout {
   }
 
   private int[][] formRows() {
-    if ("everyone".equals(System.getProperty("tidemark.frontiers"))) {
-      // Each node relays its own lane to the one column, which has all the owners.
-      return IntStream.range(0, cluster.size())
-          .mapToObj(node -> new int[] {node})
-          .toArray(int[][]::new);
-    }
     List<int[]> formed = new ArrayList<>();
     for (int[] nodes : nodesByRegion) {
       int count =
