@@ -24,12 +24,14 @@ final class Segments implements Closeable {
 
   private final Disk disk;
   private final int partition;
+  private final long window;
   private final long span;
   private final Map<String, Disk.File> open = new TreeMap<>();
 
   Segments(Disk disk, Settings settings, int partition) {
     this.disk = disk;
     this.partition = partition;
+    this.window = settings.window();
     this.span = settings.window() * Math.max(WINDOWS, 10 * Micros.SECOND / settings.window());
   }
 
@@ -65,7 +67,10 @@ final class Segments implements Closeable {
     index.read(0, bytes, 0, bytes.length);
     List<Seal> seals = new ArrayList<>();
     for (int at = 0; at < bytes.length; at += Seal.BYTES) {
-      seals.add(at + Seal.BYTES <= bytes.length ? Seal.parse(bytes, at, partition) : null);
+      Seal seal = at + Seal.BYTES <= bytes.length ? Seal.parse(bytes, at, partition) : null;
+      boolean belongs =
+          seal != null && seal.until() % window == 0 && holding(seal.until() - 1) == segment;
+      seals.add(belongs ? seal : null);
     }
     return seals;
   }

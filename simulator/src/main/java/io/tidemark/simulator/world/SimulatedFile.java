@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
 /** A file as the process sees it, as the platter has it, and the changes that lie between. */
 final class SimulatedFile implements Disk.File {
   /** A real hole is free, but one here takes heap. */
-  private static final int LARGEST_HOLE = 16 << 20;
+  private static final int LARGEST_HOLE = 2 << 20;
 
   private static final int SECTOR = 512;
 
