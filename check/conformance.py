@@ -1,0 +1,57 @@
+"""Goes through the contract line by line, on quiet clusters. Numbers are those of PROMISES.md."""
+import random
+import subprocess
+import traceback
+
+import contract_cli as cli
+import contract_http as http
+import contract_settings as settings
+from cluster import Cluster, Trouble
+from visitor import Visitor
+
+SIX = 6, (), ("--per-process", 6)  # one process starts fastest
+
+# (number, title, its function, the cluster that it needs: nodes, settings and flags)
+CLAUSES = [
+    (30, "Events: each field's limits, and a batch's", http.events, SIX),
+    (31, "Refusals: each time rule at its bound, and the counters", http.refusals, SIX),
+    (32, "Results, windows, pairs, lookups and streams, by the reference", settings.answers, SIX),
+    (33, "Holds, frontiers, and when each part is final", http.finality, SIX),
+    (34, "Once: the first copy in order counts", http.once, SIX),
+    (35, "Parameters, problems, status, metrics and plain HTTP", http.calls, SIX),
+]
+LONG = [
+    *((36, " ".join(map(str, ("32 again, with --nodes", nodes, *sets, *flags))), settings.answers, (nodes, sets, flags))
+      for nodes, sets, flags in settings.VARIANTS),
+    (37, "grace=3s", settings.grace, (3, ("grace=3s",))),
+    (38, "horizon=3s: holds lapse, and ids can be used again", settings.horizon, (3, ("horizon=3s",))),
+    (39, "max_uncertainty=300ms, and other names for the kinds", settings.renamed, (3, settings.RENAMED)),
+    (40, "up, start, down and nodes.json; a deleted data folder", cli.lifecycle, (7,)),
+    (40, "The same with 2 nodes", cli.lifecycle, (2,)),
+    (41, "fault", cli.fault, (4,)),
+    (42, "audit", cli.audit, (3,)),
+    (43, "node; settings that differ", cli.node, (3, ("within=20ms",))),
+    (44, "Misuse, simulate, bench and demo", cli.tools, (1,)),
+]
+
+
+def attempt(check, visitor):
+    try:
+        yield from check(visitor)
+    except (Trouble, LookupError, TypeError, ValueError, AttributeError, subprocess.TimeoutExpired):
+        yield False, traceback.format_exc()[-900:]  # an answer so unexpected that the clause can't go on
+
+
+def clauses(folder, port, seed, short):
+    """Yields (number, title, evidence). Neighbours that need the same cluster share it."""
+    by_cluster = {}
+    for number, title, check, (nodes, *rest) in CLAUSES + ([] if short else LONG):
+        by_cluster.setdefault((nodes, *rest), []).append((number, title, check))
+    for at, ((nodes, *rest), checks) in enumerate(by_cluster.items()):
+        try:
+            with Cluster(folder / f"contract-{at}", nodes, port, *rest) as cluster:
+                visitor = Visitor(cluster, random.Random(seed), port)
+                for number, title, check in checks:
+                    yield number, title, attempt(check, visitor)
+        except Trouble as trouble:
+            yield *checks[0][:2], [(False, trouble)]

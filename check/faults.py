@@ -1,0 +1,261 @@
+"""The faults. Each stays until the cluster has shown what it does about it, however slow the machine is."""
+import contextlib
+import itertools
+import shutil
+import signal
+import subprocess
+import time
+
+import web
+from cluster import Trouble
+from rules import Rules, is_final
+from web import SECOND, now
+
+PATIENCE = 30  # seconds; what has not happened by then counts as never
+HOUR_MS = 3_600_000
+
+
+class Faults:
+    def __init__(self, cluster, client, random, linger):
+        self.cluster, self.client, self.random, self.linger = cluster, client, random, linger
+        self.rules, self.probes = Rules(cluster.settings), itertools.count()
+
+    def run(self, name):
+        """Injects one fault, mends it, and waits for every node to be ready again."""
+        method, *arguments = ALL[name]
+        self.name, self.began = name, now()
+        method(self, *arguments)
+        dead = [node for node in self.cluster.names if not self.cluster.alive(node)]
+        self.saw("survived", not dead, dead)
+        self.cluster.start(dead)
+        ready = self.cluster.await_ready()
+        self.saw("recovered", ready, [self.cluster.status(node) for node in self.cluster.unready()] if not ready else None)
+        if not ready:
+            raise Trouble(f"The cluster was not ready again after {name}.")
+        self.client.note("fault", name=name, began=self.began)
+
+    def saw(self, what, ok, detail=None):
+        self.client.note("saw", fault=self.name, what=what, ok=bool(ok), detail=detail)
+
+    def one(self):
+        return [self.random.choice(self.cluster.names)]
+
+    def region(self):
+        region = self.cluster.node(self.one()[0])["region"]
+        return [node["name"] for node in self.cluster.nodes() if node["region"] == region]
+
+    def others(self, victims):
+        return [node for node in self.cluster.names if node not in victims]
+
+    def probe(self, nodes):
+        """Sends a new event, with a key of its own, to one of these nodes. Returns its key and receipt."""
+        name = f"probe{next(self.probes)}"
+        event = {"id": name, "key": name, "kind": "authorization", "amount": 1}
+        return name, self.client.post(self.random.choice(nodes), [event])[0]
+
+    def save(self, nodes):
+        """(key, window) of a newly saved event, or None."""
+        def attempt():
+            key, receipt = self.probe(nodes)
+            return (key, receipt["window"]) if receipt["status"] == "saved" else None
+        return web.eventually(attempt, PATIENCE)
+
+    def shows(self, nodes, saved, test):
+        def attempt():
+            reply = self.client.result(self.random.choice(nodes), *saved)
+            return reply.status == 200 and test(reply.body)
+        return saved and web.eventually(attempt, PATIENCE)
+
+    def goes_on(self, victims):
+        """Without the victims, a new event must be saved and its window become final."""
+        began, rest = now(), self.others(victims)
+        saved = self.save(rest)
+        self.saw("goes on", self.shows(rest, saved, is_final), [victims, saved])
+        time.sleep(self.linger)
+        self.client.note("endured", name=self.name, began=began)
+
+    def refuses(self, victims, code):
+        for node in victims:
+            self.saw(code, web.eventually(lambda: self.probe([node])[1].get("code") == code, PATIENCE), node)
+
+    def kill(self, choose, harm=None):
+        victims = choose(self)
+        self.cluster.kill(victims)
+        if harm:
+            harm(self, victims[0])
+        self.goes_on(victims)
+        self.cluster.start(victims)
+
+    def wipe(self, node):
+        self.cluster.wipe(node)
+
+    def corrupt(self, node, pattern="lanes/*.log"):
+        for file in self.cluster.data(node).glob(pattern):
+            content = bytearray(file.read_bytes())
+            for at in self.random.sample(range(len(content)), min(3, len(content))):
+                content[at] ^= 0x55
+            file.write_bytes(content)
+
+    def corrupt_finals(self, node):
+        self.corrupt(node, "finals/*/*.data")
+
+    @contextlib.contextmanager
+    def paused(self, victims):
+        self.cluster.signal(victims, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.cluster.signal(victims, signal.SIGCONT)
+
+    def pause(self, choose, past_horizon=False):
+        with self.paused(victims := choose(self)):
+            self.goes_on(victims)
+            time.sleep(self.rules.horizon / SECOND if past_horizon else 0)
+
+    def roll_back(self):
+        victims, old = self.one(), self.cluster.folder.parent / "old-disk"
+        data = self.cluster.data(victims[0])
+        with self.paused(victims):
+            time.sleep(0.1)
+            shutil.copytree(data, old)
+        time.sleep(3)
+        self.cluster.kill(victims)
+        shutil.rmtree(data)
+        old.rename(data)
+        self.cluster.start(victims)
+
+    def flap(self):
+        """One node dies again and again while it is still catching up, twice with its disk."""
+        victims = self.one()
+        for turn in range(6):
+            self.cluster.kill(victims)
+            if turn in (0, 3):
+                self.wipe(victims[0])
+            self.cluster.start(victims)
+            time.sleep(self.random.uniform(0.5, 2.5))
+
+    def churn(self):
+        """Cuts and pauses overlap and change too fast for anyone to settle."""
+        for _ in range(15):
+            self.control(self.cluster.names, "cut", nodes=self.random.sample(self.cluster.names, self.random.randint(0, 3)))
+            with self.paused(self.one()):
+                time.sleep(self.random.uniform(0.05, 1.2))
+        self.cluster.must("fault", "heal")
+
+    def cut(self, choose):
+        victims = choose(self)
+        self.control(self.cluster.names, "cut", nodes=victims)
+        receipt = self.probe(victims)[1]
+        self.saw("needs a majority", receipt["status"] != "saved", receipt)
+        self.goes_on(victims)
+        self.control(self.cluster.names, "cut", nodes=[])
+
+    def slow(self):
+        victims = self.one()
+        self.control(victims, "slow", ms=700)
+        self.goes_on(victims)
+        self.cluster.must("fault", "heal")
+
+    def control(self, victims, fault, **body):
+        for node in victims:
+            reply = self.cluster.call(node, f"/v1/faults/{fault}", "POST", body)
+            if reply.status != 204:
+                raise Trouble(f"{node} would not take {fault} {body}: {reply}")
+
+    def clock(self, choose, body):
+        victims, began = choose(self), now()
+        self.control(victims, "clock", **body)
+        self.refuses(victims, "clock-untrusted")
+        self.goes_on(victims)
+        self.control(victims, "clock", reset=True)
+        self.client.note("bad clock", nodes=victims, began=began)
+
+    def lose_quorum(self):
+        """Kills a majority of one lane's holders, chosen so that some other lane keeps its own."""
+        holders = {node: [] for node in self.cluster.names}
+        for node in self.cluster.names:
+            for lane in self.cluster.status(node)["lanes"]:
+                holders[lane["lane"]].append(node)
+        majority = self.rules.replicas // 2 + 1
+        def whole(victims):
+            return [lane for lane in self.others(victims) if len(set(holders[lane]) - set(victims)) >= majority]
+        choices = [list(some) for nodes in holders.values() for some in itertools.combinations(nodes, majority)]
+        victims = self.random.choice([some for some in choices if whole(some)])
+        rest = self.others(victims)
+        self.cluster.kill(victims)
+        time.sleep(0.5)
+        saved = self.save(whole(victims))
+        self.saw("provisional goes on", self.shows(rest, saved, lambda result: result["totals"]["count"] == 1), [victims, saved])
+        if saved:
+            reply = self.client.result(rest[0], *saved, wait="2s", timeout=PATIENCE)
+            self.saw("finals wait", reply.status == 200 and reply.body["totals"]["status"] == "provisional", reply.body)
+        for node in rest:
+            named = web.eventually(lambda: set(self.cluster.status(node).get("held_back_by", [])) & set(victims), PATIENCE)
+            self.saw("names the missing", named, [victims, node, self.cluster.status(node).get("held_back_by")])
+        time.sleep(self.linger)
+        self.cluster.start(victims)
+        self.saw("finals resume", self.shows(rest, saved, is_final), saved)
+
+    def kill_all(self):
+        self.cluster.signal(self.cluster.names, signal.SIGKILL)
+        self.cluster.kill(self.cluster.names)
+        self.wipe(self.one()[0])
+        self.cluster.up()
+
+    def fill_disk(self):
+        """Moves a node onto a small file system, and fills that: first nearly, then to the last byte."""
+        victims, aside = self.one(), self.cluster.folder.parent / "small-disk"
+        data = self.cluster.data(victims[0])
+        aside.mkdir()
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=700m", "tmpfs", aside], capture_output=True).returncode:
+            self.client.note("skipped", what="disk-full")
+            return
+        try:
+            self.cluster.kill(victims)
+            shutil.move(data, aside / "data")
+            data.symlink_to(aside / "data")
+            self.cluster.start(victims)
+            self.cluster.await_ready()
+            fill(aside / "most", shutil.disk_usage(aside).free - 20 * 2**20)
+            self.refuses(victims, "disk-full")
+            self.goes_on(victims)
+            fill(aside / "rest", 40 * 2**20)
+            self.goes_on(victims)
+            self.cluster.kill(victims)
+            data.unlink()
+            shutil.copytree(aside / "data", data)
+        finally:
+            subprocess.run(["umount", "--lazy", aside])
+        self.cluster.start(victims)
+
+
+def fill(file, size):
+    with open(file, "wb", buffering=0) as out, contextlib.suppress(OSError):
+        while out.tell() < size:
+            out.write(bytes(2**20))
+
+
+CLOCKS = {"an hour ahead": {"jump_ms": HOUR_MS}, "an hour behind": {"jump_ms": -HOUR_MS}, "frozen": {"freeze": True},
+          "at 1.5x": {"drift_ppm": 500_000}, "too wide": {"widen_ms": 400}}
+ALL = {
+    "kill a node": (Faults.kill, Faults.one),
+    "kill a region": (Faults.kill, Faults.region),
+    "wipe a disk": (Faults.kill, Faults.one, Faults.wipe),
+    "corrupt a log": (Faults.kill, Faults.one, Faults.corrupt),
+    "corrupt finals": (Faults.kill, Faults.one, Faults.corrupt_finals),
+    "roll a disk back": (Faults.roll_back,),
+    "fill a disk": (Faults.fill_disk,),
+    "pause a region": (Faults.pause, Faults.region),
+    "pause a node for a horizon": (Faults.pause, Faults.one, True),
+    "cut a node": (Faults.cut, Faults.one),
+    "cut a region": (Faults.cut, Faults.region),
+    "kill a node while it catches up": (Faults.flap,),
+    "cut and pause at random": (Faults.churn,),
+    "slow a node": (Faults.slow,),
+    "lose a lane's quorum": (Faults.lose_quorum,),
+    "kill all and lose a disk": (Faults.kill_all,),
+    **{f"a {choose.__name__.replace('one', 'node')}'s clock {how}": (Faults.clock, choose, body)
+       for how, body in CLOCKS.items() for choose in (Faults.one, Faults.region)},
+}
+SHORT = ["pause a region", "cut a region", "a node's clock an hour ahead", "roll a disk back", "lose a lane's quorum",
+         "kill all and lose a disk"]

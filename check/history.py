@@ -1,0 +1,74 @@
+"""A recorded history, sorted into what the promises ask about."""
+from collections import Counter, defaultdict, namedtuple
+from functools import cached_property
+
+from rules import Rules, Truth, identity, saved_copy
+
+Copy = namedtuple("Copy", "post event receipt")
+NO_RECEIPT = {"status": "unknown"}
+
+
+def frozen(record):
+    return tuple(sorted(record.items()))
+
+
+class History:
+    def __init__(self, lines):
+        self.of = defaultdict(list)
+        for line in lines:
+            self.of[line["type"]].append(line)
+        self.cluster, self.audit = self.of["cluster"][0], self.of["audit"][0]
+        self.rules = Rules(self.cluster["settings"])
+
+    def answered(self, kind):
+        return [line for line in self.of[kind] if line["status"] in (200, 207)]
+
+    @cached_property
+    def copies(self):
+        """Every copy that left a producer."""
+        return [Copy(post, event, receipt) for post in self.of["post"] for event, receipt in
+                zip(post["events"], post["body"] if post["status"] in (200, 207) else [NO_RECEIPT] * len(post["events"]))]
+
+    @cached_property
+    def saved(self):
+        return [copy for copy in self.copies if copy.receipt["status"] == "saved"]
+
+    @cached_property
+    def unreceipted(self):
+        """(record, whether a copy in doubt explains it) for each logged copy that no `saved` receipt describes."""
+        extra = Counter(map(frozen, self.audit["records"]))
+        extra.subtract(frozen(saved_copy(copy.event, copy.receipt)) for copy in self.saved)
+        doubtful = defaultdict(list)
+        for copy in self.copies:
+            if copy.receipt["status"] == "unknown":
+                doubtful[identity(copy.event)].append(copy.event)
+        found = []
+        for record in map(dict, extra.elements()):
+            candidates = doubtful[identity(record)]
+            match = next((event for event in candidates if saved_copy(event, {**record, **event}) == record), None)
+            if match:
+                candidates.remove(match)
+            found.append((record, match is not None))
+        return found
+
+    @cached_property
+    def logged(self):
+        """What was saved: our own receipts, and those copies in doubt that the logs turn out to hold."""
+        return [saved_copy(copy.event, copy.receipt) for copy in self.saved] + [r for r, explained in self.unreceipted if explained]
+
+    @cached_property
+    def truth(self):
+        return Truth(self.rules, self.logged)
+
+    @cached_property
+    def results(self):
+        """(the line, a result in it) for every result that any client was given."""
+        single = self.answered("result") + [line for line in self.of["streamed"] if "totals" in line["body"]]
+        return [(line, line["body"]) for line in single] + [(line, r) for line in self.answered("window") for r in line["body"]]
+
+    def clock_is_good(self, post):
+        return not any(post["node"] in bad["nodes"] and post["began"] <= bad["at"] and bad["began"] <= post["at"]
+                       for bad in self.of["bad clock"])
+
+    def is_calm(self, began, ended):
+        return not any(began <= fault["at"] and fault["began"] <= ended for fault in self.of["fault"])

@@ -1,0 +1,279 @@
+"""The promises that a history can break, numbered as in PROMISES.md.
+
+Each yields (kept, what was seen) once for each piece of evidence.
+"""
+import bisect
+import itertools
+from collections import Counter, defaultdict
+
+from history import frozen
+from load import LAST
+from rules import STATE_CODES, identity, is_final, saved_copy, values
+from web import SECOND
+
+PROMISES = {}
+
+
+def promise(number, title):
+    def register(check):
+        PROMISES[number] = title, check
+        return check
+    return register
+
+
+def brief(copy):
+    return copy.post["node"], copy.post["began"], copy.event, copy.receipt
+
+
+def seen(history, *whats):
+    return ((line["ok"], line) for line in history.of["saw"] if line["what"] in whats)
+
+
+@promise(1, "A saved event is never lost, and its stamp never changes")
+def never_lost(history):
+    logged = Counter(map(frozen, history.audit["records"]))
+    for copy in history.saved:
+        logged[record := frozen(saved_copy(copy.event, copy.receipt))] -= 1
+        yield logged[record] >= 0, brief(copy)
+
+
+@promise(2, "A refused copy is not saved, and nothing is invented")
+def nothing_else_saved(history):
+    yield from ((explained, record) for record, explained in history.unreceipted)
+    yield from ((copy.receipt.get("code") and copy.receipt.get("detail"), brief(copy))
+                for copy in history.copies if copy.receipt["status"] == "refused")
+
+
+@promise(3, "Every final is what the saved events give: one window each, once")
+def finals_are_right(history):
+    for line, result in history.results:
+        if result["totals"]["status"] == "final":
+            asked = all(line.get(name, result[name]) == result[name] for name in ("key", "window"))
+            yield asked and history.truth.agrees(result), (line["node"], line["at"], result, history.truth.result(result["key"], result["window"]))
+
+
+@promise(4, "Finals never change, and all nodes agree on them")
+def finals_agree(history):
+    first = {}
+    for (_, result), part in itertools.product(history.results, ("totals", "pairs")):
+        if result[part]["status"] == "final":
+            before = first.setdefault((result["key"], result["window"], part), result)
+            if before is not result:
+                yield before[part] == result[part], (before, result)
+
+
+@promise(5, "An event with `sent` or its own stamp counts once, however it is resent")
+def counts_once(history):
+    for copy in history.saved:
+        if "sent" in copy.event:
+            yield abs(copy.receipt["earliest"] - copy.event["sent"]) <= history.rules.horizon, brief(copy)
+    for name, count in Counter(map(identity, history.logged)).items():
+        if count > 1:
+            yield len(history.truth.counted[name]) == 1, history.truth.counted[name]
+
+
+@promise(6, "Receipts come in order, under 200 or 207, and name the midpoint's window")
+def receipts_are_right(history):
+    for post in history.answered("post"):
+        in_order = len(post["events"]) == len(post["body"]) and all(
+            receipt["id"] == event["id"] or receipt.get("code") == "malformed" for event, receipt in zip(post["events"], post["body"]))
+        yield in_order and (post["status"] == 200) == all(r["status"] == "saved" for r in post["body"]), post
+    for copy in history.saved:
+        kept = all(copy.event.get(end, copy.receipt[end]) == copy.receipt[end] for end in ("earliest", "latest"))
+        yield kept and copy.receipt["window"] == history.rules.reference.window_of(copy.receipt), brief(copy)
+
+
+@promise(7, "A stamp holds the true time of arrival, and is never too wide")
+def stamps_are_true(history):
+    for copy in history.saved:
+        post, event, stamp = copy
+        true = "earliest" in event or stamp["earliest"] <= post["at"] and post["began"] <= stamp["latest"]
+        narrow = 0 <= stamp["latest"] - stamp["earliest"] <= history.rules.max_uncertainty
+        yield narrow and (true or not history.clock_is_good(post)), brief(copy)
+
+
+@promise(8, "Bad events are refused with their code, and good ones beside them are not")
+def refusals_are_right(history):
+    for post in history.answered("post"):
+        for event, receipt, code in zip(post["events"], post["body"], post.get("bad") or itertools.repeat(None)):
+            got = receipt.get("code")
+            if code:
+                right = got == code or got in STATE_CODES or got and not history.clock_is_good(post)
+            else:
+                late = got == "past-horizon" and post["at"] - event.get("sent", event.get("earliest", post["at"])) > history.rules.horizon - SECOND
+                timed = "earliest" in event and got in ("frontier-passed", "in-the-future")
+                right = got is None or got in STATE_CODES or late or timed or not history.clock_is_good(post)
+            yield right, (post["node"], post["began"], code, event, receipt)
+
+
+@promise(9, "Results are provisional until final, never final early, and sane meanwhile")
+def provisional_until_final(history):
+    filed = defaultdict(set)
+    for copy in history.logged:
+        filed[copy["key"], history.rules.reference.window_of(copy)].add(identity(copy))
+    for line, result in history.results:
+        totals, pairs = result["totals"], result["pairs"]
+        sane = totals["sum_low"] <= totals["sum"] <= totals["sum_high"] and pairs["certain"] <= pairs["likely"] <= pairs["possible"]
+        if totals["status"] == "final":
+            timely = line["at"] >= result["window"] + history.rules.window
+        else:
+            timely = totals["status"] == pairs["status"] == "provisional"
+        real = totals["count"] + totals["signals"] <= len(filed[result["key"], result["window"]])
+        yield sane and timely and real, (line["node"], line["at"], result)
+
+
+@promise(10, "Every pair can be listed, in order and in pages, from any mix of nodes")
+def pairs_are_listed(history):
+    for line in history.of["pairs"]:
+        if all(page["status"] == "final" for page in line["pages"]):
+            listed = [pair for page in line["pages"] for pair in page["pairs"]]
+            small = all(len(page["pairs"]) <= line["limit"] for page in line["pages"])
+            yield small and listed == history.truth.pairs(line["key"], line["window"], **line["query"]), line
+
+
+@promise(11, "Equal digests mean equal lists of pairs")
+def digests_are_honest(history):
+    first = {}
+    for key, window, digest in {(r["key"], r["window"], r["pairs"]["digest"]) for _, r in history.results if is_final(r)}:
+        other = first.setdefault(digest, (key, window))
+        yield history.truth.all_pairs(key, window) == history.truth.all_pairs(*other), (digest, key, window, other)
+
+
+@promise(12, "A window is never silently partial, and the whole past can be read")
+def windows_are_whole(history):
+    for line in history.of["window"]:
+        final = line["status"] == 200 and all(map(is_final, line["body"]))
+        if line.get("settled") or final and line["body"]:
+            keys = sorted(result["key"] for result in line["body"]) if final else None
+            due = sorted(history.truth.keys[line["window"]])
+            yield keys == due, f"{line['node']} at {line['at']}, window {line['window']}: {len(keys or ())} final keys of {len(due)}"
+
+
+@promise(13, "A lookup gives the copy that counts, and its own pairs")
+def lookups_are_right(history):
+    logged = set(map(frozen, history.logged))
+    for line in history.of["event"]:
+        if line["status"] == 200:
+            found = saved_copy(line["body"], line["body"])
+            right = frozen(found) in logged and identity(found) == identity(line["event"])
+            right = right and line["body"]["window"] == history.rules.reference.window_of(found)
+            if line.get("settled") or line["body"].get("pairs", {}).get("status") == "final":
+                right = right and found in history.truth.counted[identity(found)]
+                right = right and (found["kind"] == "signal" or values(line["body"]["pairs"]) == history.truth.own_pairs(found))
+            yield right, (line, history.truth.counted[identity(found)])
+        elif line.get("settled"):
+            yield False, line
+
+
+@promise(14, "A subscriber misses and repeats no final, wherever it resumes")
+def streams_are_exact(history):
+    windows = range(history.cluster["first_window"], history.of["end"][0]["last_window"] + 1, history.rules.window) if history.of["end"] else ()
+    orders = []
+    for subscriber in history.of["subscribed"]:
+        name, keys = subscriber["name"], subscriber["keys"]
+        lines = [line for line in history.of["streamed"] if line["name"] == name]
+        yield from (("totals" in line["body"] and is_final(line["body"]) == bool(line["id"]), line) for line in lines)
+        order = [(line["body"]["key"], line["body"]["window"]) for line in lines if line["id"]]
+        due = {(key, window) for window in windows for key in history.truth.keys[window] if not keys or key in keys}
+        got = Counter(final for final in order if final[1] in windows)
+        yield from ((got[final] == 1 and final in due, (name, final, f"came {got[final]} times")) for final in due | set(got))
+        orders += [] if keys else [[final for final in order if final[0] != LAST]]
+    yield from ((order == orders[0], "two subscribers saw different orders") for order in orders[1:])
+
+
+@promise(15, "`replicas` nodes compute each key, and the others say 421")
+def owners_are_independent(history):
+    answers = defaultdict(list)
+    for line in history.of["result"]:
+        if line["local"] and line["status"] == 200:
+            yield line["body"]["computed_by"] == line["node"], line
+        if line.get("settled"):
+            answers[line["key"], line["window"]].append(line["status"] == 200 and is_final(line["body"]) or line["status"])
+    for asked, got in answers.items():
+        yield Counter(got) == +Counter({True: history.rules.replicas, 421: len(got) - history.rules.replicas}), (asked, got)
+
+
+@promise(16, "Nothing is saved behind a frontier that any node has announced")
+def frontiers_are_kept(history):
+    told = [line for line in history.answered("status") if line["body"]["frontier"] is not None]
+    times, highest = [line["at"] for line in told], list(itertools.accumulate((line["body"]["frontier"] for line in told), max))
+    for copy in history.saved:
+        if known := bisect.bisect_left(times, copy.post["began"]):
+            yield copy.receipt["earliest"] >= highest[known - 1], (highest[known - 1], brief(copy))
+
+
+@promise(17, "A hold keeps a working node's frontier back")
+def holds_hold(history):
+    for post in history.answered("post"):
+        if post.get("held_since") and history.is_calm(post["held_since"], post["at"]):
+            yield all(receipt.get("code") != "frontier-passed" for receipt in post["body"]), post
+
+
+@promise(18, "Without a node or a region, or with their clocks wrong, saving and finals go on")
+def goes_on(history):
+    return seen(history, "goes on")
+
+
+@promise(19, "A node that is cut off saves nothing")
+def needs_majority(history):
+    return seen(history, "needs a majority")
+
+
+@promise(20, "Without a lane's quorum finals wait, provisional results go on, and status says why")
+def waits_openly(history):
+    return seen(history, "finals wait", "provisional goes on", "names the missing", "finals resume")
+
+
+@promise(21, "A node with a wrong or wide clock refuses events")
+def bad_clocks_refuse(history):
+    yield from seen(history, "clock-untrusted")
+    for copy in history.saved:
+        if not history.clock_is_good(copy.post):
+            yield copy.post["began"] - 60 * SECOND < copy.receipt["earliest"] < copy.post["at"] + 60 * SECOND, brief(copy)
+
+
+@promise(22, "No node dies by itself, and each is ready again after every fault")
+def recovers(history):
+    yield from seen(history, "survived", "recovered")
+    yield from ((False, line["detail"]) for line in history.of["trouble"])
+
+
+@promise(23, "A call that fails is an RFC 9457 problem, and never a 500")
+def failures_are_problems(history):
+    for kind in ("post", "result", "window", "page", "event", "status", "hold"):
+        for line in history.of[kind]:
+            if (line["status"] or 0) >= 400:
+                problem = isinstance(line["body"], dict) and line["body"].get("status") == line["status"] and line["body"].get("detail")
+                yield problem and line["status"] not in (400, 500), line
+
+
+@promise(24, "The audit finds nothing, and its replay gives the same results")
+def replay_agrees(history):
+    yield history.audit["code"] == 0, history.audit["said"]
+    replayed = {(result["key"], result["window"]): result for result in history.audit["results"]}
+    for key, window in set(replayed) | {(key, window) for window, keys in history.truth.keys.items() for key in keys}:
+        yield replayed.get((key, window)) == history.truth.result(key, window), (key, window, replayed.get((key, window)))
+
+
+@promise(25, "A node with a full disk says so")
+def full_disks_refuse(history):
+    return seen(history, "disk-full")
+
+
+def delays(history):
+    """{fault: the longest time from a window's end until a subscriber had all its finals}, for single failures."""
+    had = defaultdict(dict)
+    whole = {line["name"] for line in history.of["subscribed"] if not line["keys"]}
+    for line in history.of["streamed"]:
+        if line["id"] and line["name"] in whole:
+            had[line["body"]["window"] + history.rules.window][line["name"]] = line["at"]
+    worst = defaultdict(int)
+    for end, times in had.items():
+        during = [line["name"] for line in history.of["endured"] if line["began"] - SECOND <= end <= line["at"]]
+        for name in during or ["no fault"] * history.is_calm(end - 3 * SECOND, end + 3 * SECOND):
+            worst[name] = max(worst[name], min(times.values()) - end - history.rules.grace)
+    return worst
+
+
+def timely(history):
+    return ((delay <= 2 * SECOND, (name, delay)) for name, delay in delays(history).items())

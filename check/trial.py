@@ -1,0 +1,90 @@
+"""Runs the load through the faults, and leaves all that was seen in one history file."""
+import itertools
+import json
+import multiprocessing
+import random
+import time
+from types import SimpleNamespace
+
+import load
+import web
+from client import Client
+from cluster import Trouble, read_ndjson
+from faults import Faults
+from rules import Rules
+
+
+def record(cluster, folder, seed, rate, faults, linger):
+    rules, pick = Rules(cluster.settings), random.Random(seed)
+    plan = SimpleNamespace(urls=cluster.urls, settings=cluster.settings, folder=folder, seed=seed, rate=rate,
+                           first_window=rules.start(web.now() - web.SECOND),
+                           stop=multiprocessing.Event(), give_up=multiprocessing.Event())
+    processes = {name: multiprocessing.Process(target=load.play, args=(plan, name, roles))
+                 for name, roles in load.processes(cluster.names).items()}
+    for process in processes.values():
+        process.start()
+    client = Client(cluster.urls, folder / "main.part")
+    client.note("cluster", names=cluster.names, settings=cluster.settings, seed=seed, first_window=plan.first_window)
+    try:
+        time.sleep(4 + linger)
+        injector = Faults(cluster, client, pick, linger)
+        for name in pick.sample(faults, len(faults)):
+            print(f"  {time.strftime('%T')} {name}", flush=True)
+            injector.run(name)
+            time.sleep(0.5 + linger)
+        plan.stop.set()
+        for name in "pqr":
+            processes[name].join()
+        sweep(client, rules, pick, plan.first_window, end(client, rules))
+        processes["s"].join(60)
+    except Trouble as trouble:
+        client.note("trouble", detail=str(trouble))
+    finally:
+        plan.stop.set()
+        plan.give_up.set()
+        for process in processes.values():
+            process.join()
+    cluster.must("down")
+    code, said, records, results = cluster.audit()
+    client.note("audit", code=code, said=said, records=records, results=results)
+    return merge(folder)
+
+
+def end(client, rules):
+    """Saves one last event, in a window that no other touches, and returns the window before its first."""
+    time.sleep((rules.window + rules.max_uncertainty) / web.SECOND)
+    event = {"id": "last", "key": load.LAST, "kind": "signal", "sent": web.now()}
+    last_window = rules.start(event["sent"] - rules.max_uncertainty // 2) - rules.window
+    client.note("end", last_window=last_window)
+    if not web.eventually(lambda: client.post(client.names[0], [event])[0]["status"] == "saved"):
+        raise Trouble("The mended cluster saves nothing.")
+    return last_window
+
+
+def sweep(client, rules, pick, first_window, last_window):
+    """Reads the whole past from the mended cluster. Now every answer must come, and be final."""
+    settled = {"wait": "60s", "timeout": 70, "settled": True}
+    windows, nodes = range(first_window, last_window + 1, rules.window), itertools.cycle(client.names)
+    for window in reversed(windows):
+        if client.window(next(nodes), window, **settled).status != 200:
+            raise Trouble(f"The mended cluster has no answer for window {window}.")
+        key = pick.choice([load.EDGE, *load.KEYS])
+        for node in client.names:
+            client.result(node, key, window, local="true", **settled)
+        client.pairs(nodes, load.EDGE, window, 7)
+    posts = [line for line in read_ndjson(client.file.name.replace("main.part", "q.part")) if line["type"] == "post"]
+    saved = [event for post in posts if post["status"] == 200 for event in post["events"] if "sent" in event]
+    for event in pick.sample(saved, min(len(saved), 100)):
+        client.event(next(nodes), event, **settled)
+        if event["kind"] == "authorization":
+            client.pairs(nodes, event["key"], rules.start(event["sent"]), 5, authorization=event["id"])
+
+
+def merge(folder):
+    parts = sorted(folder.glob("*.part"))
+    history = sorted((line for part in parts for line in read_ndjson(part)), key=lambda line: line["at"])
+    with open(folder / "history.ndjson", "w") as out:
+        out.writelines(json.dumps(line, separators=(",", ":")) + "\n" for line in history)
+    for part in parts:
+        part.unlink()
+    return history
