@@ -6,8 +6,13 @@ import java.util.stream.IntStream;
 
 /** One node's counts. Any thread may add and read. */
 public final class Counters {
+  private final Milestones milestones = new Milestones();
   private final LongAdder[] counts = adders(Counter.values().length);
   private final LongAdder[] refusals = adders(Refusal.values().length);
+
+  public Milestones milestones() {
+    return milestones;
+  }
 
   public void add(Counter counter, long amount) {
     counts[counter.ordinal()].add(amount);

@@ -25,6 +25,9 @@ final class LaneWriter {
   private static final Receipt UNKNOWN =
       new Receipt.Unknown("The replicas did not answer in time. Send it again, to any node.");
 
+  /** An entry's messages and syncs cost as much as hundreds of events. */
+  private static final long BUSY_PERIOD = 8 * Micros.MILLI;
+
   private static final int FULL_ENTRY_BYTES = 1 << 20;
   private static final long MOST_UNCONFIRMED_BYTES = 32 << 20;
 
@@ -37,7 +40,7 @@ final class LaneWriter {
   private final Lane lane;
   private final Draft draft;
   private final LongSupplier wantedFrontier;
-  private final long busyPeriod;
+
   private final Alarm alarm;
   private final Deque<Unconfirmed> unconfirmed = new ArrayDeque<>();
   private long appendedAt = Micros.BEGINNING;
@@ -48,8 +51,7 @@ final class LaneWriter {
     this.lane = lane;
     this.draft = draft;
     this.wantedFrontier = wantedFrontier;
-    // An entry costs four messages and three syncs, which large clusters must spend sparingly.
-    this.busyPeriod = Math.max(4_000, Math.min(10_000, 125L * host.layout().cluster().size()));
+
     this.alarm = new Alarm(host.loop(), this::run);
     lane.onLead(() -> alarm.ringBy(host.loop().now()));
     alarm.ringBy(host.loop().now());
@@ -67,7 +69,7 @@ final class LaneWriter {
     if (draft.bytes() >= FULL_ENTRY_BYTES) {
       run();
     } else {
-      alarm.ringBy(appendedAt + busyPeriod);
+      alarm.ringBy(appendedAt + BUSY_PERIOD);
     }
   }
 

@@ -21,7 +21,7 @@ public interface Lane {
   boolean leads();
 
   /** Calls the listener when {@link #leads} turns true, so that it need not wait to look. */
-  default void onLead(Runnable listener) {}
+  void onLead(Runnable listener);
 
   /** Whether this copy has caught up since the node started, and votes. */
   boolean caughtUp();

@@ -17,7 +17,7 @@ import java.util.List;
  */
 final class ArchiveWriter implements Closeable {
   /** Small enough that one sync does not keep the lanes' syncs waiting for long. */
-  private static final long SYNC_BYTES = 4 << 20;
+  private static final long SYNC_BYTES = 512 << 10;
 
   private static final long SYNC_MICROS = 10 * Micros.SECOND;
 
@@ -69,12 +69,21 @@ final class ArchiveWriter implements Closeable {
   }
 
   /** Writes pages ahead of their windows' seals. Returns null if the disk would not take them. */
-  List<Extent> spill(List<PageView> pages) {
+  List<Extent> writeAhead(List<PageView> pages) throws IOException {
+    List<Extent> extents;
     try {
-      return write(pages);
+      extents = write(pages);
     } catch (IOException full) {
       return null;
     }
+    if (unsyncedBytes >= SYNC_BYTES) {
+      for (long segment :
+          pages.stream().map(view -> segments.holding(view.window())).distinct().toList()) {
+        segments.data(segment).sync();
+      }
+      unsyncedBytes = 0;
+    }
+    return extents;
   }
 
   /** Memory that is backed by the disk, or null if there is no room. */
@@ -105,7 +114,7 @@ final class ArchiveWriter implements Closeable {
     } catch (IOException full) {
       return null;
     }
-    if (unsyncedBytes >= SYNC_BYTES || until - syncedBefore >= SYNC_MICROS) {
+    if (until - syncedBefore >= SYNC_MICROS) {
       sync();
       clearBefore(segments.holding(Math.min(oldest, until) - reach.remembered()));
     }

@@ -2,6 +2,7 @@ package io.tidemark.owner;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
+import io.tidemark.host.Milestone;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.route.FeedSink;
@@ -12,6 +13,7 @@ import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -19,7 +21,7 @@ import java.util.function.Consumer;
  */
 final class Crew implements FeedSink {
   /** Deliveries are passed on together, since waking a thread costs as much as dozens of events. */
-  private static final long GATHER_MICROS = 4 * Micros.MILLI;
+  private static final long GATHER_MICROS = 20 * Micros.MILLI;
 
   /** What differs between the exact shards and a preview. */
   interface Policy {
@@ -48,7 +50,10 @@ final class Crew implements FeedSink {
   private long frontier = Micros.BEGINNING;
   private long passedOnAt;
   private boolean timerSet;
-  private long untakenBytes;
+
+  /** Shards count this down themselves: a message would wake the node's loop. */
+  private final AtomicLong untakenBytes = new AtomicLong();
+
   private boolean closed;
 
   Crew(Host host, List<Station> stations, Feeds.Opener opener, Policy policy, Digests digests) {
@@ -84,14 +89,19 @@ final class Crew implements FeedSink {
     int index = partition - first;
     if (index >= 0 && index < shards.size()) {
       gathered.get(index).add(new Shard.Run(bytes, offset, length));
-      untakenBytes += length;
+      untakenBytes.addAndGet(length);
     }
   }
 
   @Override
   public void frontier(long fed) {
     Settings settings = host.layout().settings();
-    boolean endsWindow = settings.windowOf(fed) > settings.windowOf(frontier);
+    boolean endsWindow = settings.endsWindow(frontier, fed);
+    if (endsWindow) {
+      host.counters()
+          .milestones()
+          .reached(Milestone.FED, settings.windowOf(fed), host.loop().now());
+    }
     frontier = Math.max(frontier, fed);
     long early = passedOnAt + GATHER_MICROS - host.loop().now();
     if (endsWindow || early <= 0) {
@@ -131,7 +141,7 @@ final class Crew implements FeedSink {
 
   @Override
   public long backlogBytes() {
-    long bytes = untakenBytes;
+    long bytes = untakenBytes.get();
     for (Shard.Report report : reports) {
       bytes += report.owedBytes();
     }
@@ -225,7 +235,7 @@ final class Crew implements FeedSink {
 
     @Override
     public void took(long bytes) {
-      onLoop(() -> untakenBytes -= bytes);
+      untakenBytes.addAndGet(-bytes);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.tidemark.owner;
 
 import io.tidemark.time.Micros;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -10,13 +11,14 @@ final class Housekeeper {
   /** Most resends and most reads come within this, and then need no disk. */
   private static final long LINGER_MICROS = 3 * Micros.SECOND;
 
+  private static final int LEAST_PAGES_AT_ONCE = 6;
   private static final int MOST_PAGES_AT_ONCE = 512;
 
   private final Ledger ledger;
   private final Jobs jobs;
   private final Station station;
   private final ArchiveWriter writer;
-  private boolean spillingPages;
+  private boolean writingPages;
   private boolean spillingIds;
   private long retryAt = Long.MIN_VALUE;
 
@@ -36,8 +38,8 @@ final class Housekeeper {
     if (ledger.storedBefore > Micros.BEGINNING) {
       ledger.expireBefore(ledger.storedBefore - ledger.reach.remembered());
     }
-    if (usage.hasTooManyWindows(budget) && !spillingPages && station.loop.now() >= retryAt) {
-      spillPages();
+    if (!writingPages && station.loop.now() >= retryAt) {
+      writePages(usage.hasTooManyWindows(budget));
     }
     if (usage.hasTooManyIds(budget) && !spillingIds && station.loop.now() >= retryAt) {
       spillIds(usage.ids() + usage.windows() - budget);
@@ -60,25 +62,33 @@ final class Housekeeper {
     jobs.afterRunning(() -> ledger.pages.recycle(pages));
   }
 
-  private void spillPages() {
-    List<PageSlot> slots =
-        ledger.windows.tailMap(ledger.totalsFinalBefore(), true).descendingMap().values().stream()
-            .flatMap(
-                window ->
-                    window.pages.stream()
-                        .filter(slot -> slot.page != null && slot != window.filling))
-            .limit(MOST_PAGES_AT_ONCE)
-            .toList();
-    if (slots.isEmpty()) {
+  /**
+   * Writes pages as they fill. If all shards wrote a whole window when it ended, the lanes' syncs
+   * would queue behind them once a second.
+   */
+  private void writePages(boolean thenEvict) {
+    List<PageSlot> slots = new ArrayList<>();
+    for (Window window :
+        ledger.windows.tailMap(ledger.totalsFinalBefore(), true).descendingMap().values()) {
+      for (PageSlot slot : window.pages) {
+        if (slot.page != null
+            && slot != window.filling
+            && (thenEvict || slot.extent == null)
+            && slots.size() < MOST_PAGES_AT_ONCE) {
+          slots.add(slot);
+        }
+      }
+    }
+    if (slots.size() < (thenEvict ? 1 : LEAST_PAGES_AT_ONCE)) {
       return;
     }
     List<PageView> views = slots.stream().map(PageSlot::view).toList();
-    spillingPages = true;
+    writingPages = true;
     jobs.run(
         Jobs.Line.WRITE,
-        () -> writer.spill(views),
+        () -> writer.writeAhead(views),
         extents -> {
-          spillingPages = false;
+          writingPages = false;
           if (extents == null) {
             retryLater();
             return;
@@ -86,7 +96,9 @@ final class Housekeeper {
           for (int i = 0; i < slots.size(); i++) {
             slots.get(i).extent = extents.get(i);
           }
-          evict(slots);
+          if (thenEvict) {
+            evict(slots);
+          }
         });
   }
 

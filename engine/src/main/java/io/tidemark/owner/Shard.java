@@ -1,6 +1,7 @@
 package io.tidemark.owner;
 
 import io.tidemark.host.Counters;
+import io.tidemark.host.Milestone;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Writer;
 import java.util.List;
@@ -31,7 +32,7 @@ final class Shard {
     void damaged(int partition, DamagedException damage);
   }
 
-  private static final long REPORT_MICROS = 50 * Micros.MILLI;
+  private static final long REPORT_MICROS = 100 * Micros.MILLI;
   private static final int SHORT_RUN_BYTES = 2048;
 
   private final Station station;
@@ -128,6 +129,7 @@ final class Shard {
     if (closed) {
       return;
     }
+    long totalsFinalBefore = ledger.totalsFinalBefore();
     if (sealer == null) {
       ledger.expireBefore(station.settings.windowOf(fedBefore));
     } else {
@@ -135,6 +137,13 @@ final class Shard {
       sealer.advance();
     }
     desk.wake();
+    if (ledger.totalsFinalBefore() > totalsFinalBefore) {
+      station
+          .host
+          .counters()
+          .milestones()
+          .reached(Milestone.COMPUTED, ledger.totalsFinalBefore(), station.loop.now());
+    }
     if (!reportDue) {
       reportDue = true;
       station.loop.schedule(REPORT_MICROS, this::report);

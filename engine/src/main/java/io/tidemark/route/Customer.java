@@ -74,6 +74,7 @@ final class Customer implements Outlet.Filler, Merge.Drain {
               Micros.BEGINNING,
               false,
               round.mark().stale(),
+              round.mark().rest(),
               round.mark().laggards()));
     }
   }

@@ -3,6 +3,7 @@ package io.tidemark.route;
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Partitions;
+import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Sections;
@@ -138,9 +139,10 @@ final class Merge {
     pendingBytes = 0;
     flushedAt = host.loop().now();
     flushedFrontier = frontier();
+    Mark mark = mark();
     alarm.cancel();
-    alarm.ringBy(flushedAt + Lane.IDLE_PERIOD);
-    drain.take(new Round(mark(), partitions.first(), events, reach, flushedAt));
+    alarm.ringBy(flushedAt + Lane.IDLE_PERIOD + mark.rest());
+    drain.take(new Round(mark, partitions.first(), events, reach, flushedAt));
   }
 
   private long frontier() {
@@ -156,17 +158,20 @@ final class Merge {
     boolean settledIn = flushedAt - openedAt > FAR_BEHIND;
     boolean current = true;
     boolean stale = false;
+    long rest = Micros.NEVER;
     int[] laggards = Mark.NOBODY;
     for (Source source : sources) {
       boolean silent = !source.follower.isFed() && (settledIn || source.position != Follow.NOWHERE);
       current &= source.current || silent && source.position == Follow.NOWHERE;
       stale |= silent;
-      if (source.frontier < farBehind && (silent || source.current)) {
+      rest = Math.min(rest, source.rest);
+      if (source.frontier < farBehind - source.rest && (silent || source.current)) {
         laggards = Arrays.copyOf(laggards, laggards.length + 1);
         laggards[laggards.length - 1] = source.lane;
       }
     }
-    return new Mark(flushedFrontier, 0, Micros.BEGINNING, removedBefore, current, stale, laggards);
+    return new Mark(
+        flushedFrontier, 0, Micros.BEGINNING, removedBefore, current, stale, rest, laggards);
   }
 
   /** One lane, from whichever of its holders. */
@@ -176,6 +181,7 @@ final class Merge {
     private long position;
     private long frontier = Micros.BEGINNING;
     private boolean current;
+    private long rest;
 
     Source(int lane, long position) {
       this.lane = lane;
@@ -209,17 +215,21 @@ final class Merge {
           pendingBytes += events.length();
         }
       }
-      boolean endsWindow = Pace.endsWindow(host.layout(), frontier, mark.frontier());
+      Settings settings = host.layout().settings();
+      boolean endsWindow = settings.endsWindow(frontier, mark.frontier());
       position = mark.position();
       frontier = Math.max(frontier, mark.frontier());
       current = mark.current();
+      rest = mark.rest();
       reach = Math.max(reach, mark.reach());
       removedBefore = Math.max(removedBefore, mark.removedBefore());
       if (pendingBytes >= FULL_ROUND_BYTES
-          || endsWindow && Pace.endsWindow(host.layout(), flushedFrontier, frontier())) {
+          || endsWindow && settings.endsWindow(flushedFrontier, frontier())) {
         flush();
       } else if (pendingBytes > 0) {
         alarm.ringBy(flushedAt + Pace.tick(host.layout()));
+      } else {
+        alarm.ringBy(flushedAt + Lane.IDLE_PERIOD + rest);
       }
     }
 

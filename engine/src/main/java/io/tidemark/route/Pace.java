@@ -1,6 +1,7 @@
 package io.tidemark.route;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.lane.Lane;
 
 /** How often feeds are sent, and how much may be on the way. */
 final class Pace {
@@ -11,7 +12,7 @@ final class Pace {
    * not wait for it: a frontier that passes a window's end is sent at once.
    */
   static long tick(Layout layout) {
-    return Math.max(10_000, Math.min(60_000, 1_500L * (layout.rows() + layout.columns())));
+    return Math.max(20_000, Math.min(60_000, 1_500L * (layout.rows() + layout.columns())));
   }
 
   /** For each of so many streams into one node. */
@@ -19,7 +20,8 @@ final class Pace {
     return Math.max(512 << 10, Math.min(8 << 20, (32 << 20) / streams));
   }
 
-  static boolean endsWindow(Layout layout, long oldFrontier, long newFrontier) {
-    return layout.settings().windowOf(newFrontier) > oldFrontier;
+  /** How much longer than usual a stream without events may be silent. 0 on a small grid. */
+  static long rest(Layout layout) {
+    return Math.max(0, 5 * tick(layout) - Lane.IDLE_PERIOD);
   }
 }

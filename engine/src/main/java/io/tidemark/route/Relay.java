@@ -4,6 +4,7 @@ import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Partitions;
 import io.tidemark.gossip.Progress;
 import io.tidemark.host.Host;
+import io.tidemark.host.Milestone;
 import io.tidemark.route.stream.Credit;
 import io.tidemark.route.stream.Follow;
 import io.tidemark.route.stream.Mark;
@@ -47,6 +48,7 @@ final class Relay implements Merge.Drain {
   private final Writer scratch = new Writer();
   private long[] flushed;
   private long talliedAt = Micros.BEGINNING;
+  private long timedEnd;
   private boolean strained;
 
   Relay(
@@ -104,10 +106,19 @@ final class Relay implements Merge.Drain {
       customer.offer(round, flushed, newest);
     }
     flushed = shared.positions();
+    time(round);
     replay.add(round);
     if (round.madeAt() - talliedAt >= TALLY_PERIOD) {
       talliedAt = round.madeAt();
       tally();
+    }
+  }
+
+  private void time(Round round) {
+    long windowEnd = host.layout().settings().windowOf(round.mark().frontier());
+    if (windowEnd > timedEnd && row == host.layout().rowOf(host.self())) {
+      timedEnd = windowEnd;
+      host.counters().milestones().reached(Milestone.RELAYED, windowEnd, round.madeAt());
     }
   }
 

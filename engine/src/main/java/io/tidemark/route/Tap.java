@@ -125,6 +125,7 @@ final class Tap implements Outlet.Filler {
         removedBefore,
         position >= lane.committed(),
         unreadable || taps.isStale(),
+        taps.rest(),
         Mark.NOBODY);
   }
 

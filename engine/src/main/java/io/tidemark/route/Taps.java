@@ -14,6 +14,7 @@ import java.util.List;
 /** The taps on one lane copy. They run together: each tick, and when a window's end is promised. */
 final class Taps {
   private static final long BEAT_PERIOD = 80 * Micros.MILLI;
+  private static final long IDLE_AFTER = Micros.SECOND;
 
   private final Host host;
   private final Lane lane;
@@ -25,6 +26,9 @@ final class Taps {
   private long committedAt = Micros.BEGINNING;
   private long pumpedAt = Micros.BEGINNING;
   private long pumpedUpTo;
+  private long reach = Micros.BEGINNING;
+  private long eventsAt = Micros.BEGINNING;
+  private long rest;
 
   Taps(Host host, Lane lane) {
     this.host = host;
@@ -45,27 +49,33 @@ final class Taps {
   private void committed() {
     committedAt = host.loop().now();
     if (!taps.isEmpty()) {
-      alarm.ringBy(pumpedAt + tick);
+      alarm.ringBy(pumpedAt + (rest > 0 ? Lane.IDLE_PERIOD + rest : tick));
       lane.read(lane.committed() - 1, 1, entries -> entries.forEach(this::promised));
     }
   }
 
   private void promised(Entry entry) {
-    if (Pace.endsWindow(host.layout(), frontier, entry.frontier())) {
+    if (host.layout().settings().endsWindow(frontier, entry.frontier())) {
       alarm.ringBy(host.loop().now());
     }
+    if (entry.reach() > reach || entry.bytes().length > Entry.HEADER_BYTES) {
+      eventsAt = host.loop().now();
+      alarm.ringBy(pumpedAt + tick);
+    }
+    reach = Math.max(reach, entry.reach());
     frontier = Math.max(frontier, entry.frontier());
   }
 
   private void pump() {
     pumpedAt = host.loop().now();
     pumpedUpTo = lane.committed();
+    rest = pumpedAt - eventsAt > IDLE_AFTER ? Pace.rest(host.layout()) : 0;
     for (Tap tap : taps) {
       tap.pump();
       tap.beat(pumpedAt - BEAT_PERIOD);
     }
     if (!taps.isEmpty()) {
-      alarm.ringBy(pumpedAt + 2 * Lane.IDLE_PERIOD);
+      alarm.ringBy(pumpedAt + 2 * Lane.IDLE_PERIOD + rest);
     }
   }
 
@@ -76,6 +86,10 @@ final class Taps {
 
   boolean isStrained() {
     return taps.stream().anyMatch(Tap::isStrained);
+  }
+
+  long rest() {
+    return rest;
   }
 
   long pumpedUpTo() {

@@ -124,9 +124,14 @@ public final class Layout {
    */
   public int[] relays(int row, int column) {
     int[] nodes = rows[row];
+    // A relay that is itself in the column reaches its owners over the connections that feed it.
+    int place =
+        IntStream.range(0, nodes.length)
+            .filter(i -> groupOfNode[nodes[i]] >= 0 && columnOf(nodes[i]) == column)
+            .findFirst()
+            .orElse(column % nodes.length);
     return IntStream.concat(
-            Arrays.stream(holders[nodes[column % nodes.length]]),
-            IntStream.of(nodes[(column + 1) % nodes.length]))
+            Arrays.stream(holders[nodes[place]]), IntStream.of(nodes[(place + 1) % nodes.length]))
         .distinct()
         .toArray();
   }

@@ -113,6 +113,11 @@ public record Settings(
     return Math.floorDiv(time, window) * window;
   }
 
+  /** Whether a frontier that moves from one time to the other passes a window's end. */
+  public boolean endsWindow(long from, long to) {
+    return windowOf(to) > from;
+  }
+
   public String nameOf(Kind kind) {
     return kind == Kind.SIGNAL ? signalKind : authorizationKind;
   }

@@ -123,7 +123,7 @@ public final class Meter {
     values.forEach(
         (name, seconds) -> {
           Matcher stage = STAGE_GAUGE.matcher(name);
-          if (stage.matches()) {
+          if (stage.matches() && !seconds.isNaN()) {
             stageMs.merge(stage.group(1), 1000 * seconds, Math::max);
           }
         });

@@ -14,6 +14,7 @@ import io.tidemark.bench.workload.Plan;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.cluster.Regions;
 import io.tidemark.event.Refusal;
+import io.tidemark.host.Milestone;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.time.Micros;
 import java.io.PrintWriter;
@@ -22,6 +23,7 @@ import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -129,22 +131,27 @@ public final class Report {
             .orElseThrow();
     double clock = Latency.ms(clocks.get(slowest).bound() - clocks.get(slowest).offset());
     double grace = Latency.ms(plan.settings().grace());
-    double save =
-        Latency.ms(
-            Math.max(
-                0,
-                tally.ackByRegion[slowest % Workload.REGIONS].getValueAtPercentile(50)
-                    - plan.linger() / 2));
+    ObjectNode parts = out.putObject("totals_breakdown_ms").put("clock", clock).put("grace", grace);
+    double before = clock + grace;
+    for (Milestone milestone : Milestone.values()) {
+      double reached =
+          usage.stageMs().getOrDefault(milestone.name().toLowerCase(Locale.ROOT), before);
+      parts.put(partBefore(milestone), round(reached - before, 1));
+      before = reached;
+    }
     double usual = Objects.requireNonNullElse(Latency.of(totals.measured()).p50(), Double.NaN);
-    ObjectNode parts =
-        out.putObject("totals_breakdown_ms")
-            .put("clock", clock)
-            .put("grace", grace)
-            .put("save", save);
-    parts.put("route_compute_deliver", round(usual - clock - grace - save, 1));
-    usage
-        .stageMs()
-        .forEach((stage, ms) -> out.withObjectProperty("worst_stage_ms").put(stage, round(ms, 1)));
+    parts.put("delivery", round(usual - before, 1));
+  }
+
+  private static String partBefore(Milestone milestone) {
+    return switch (milestone) {
+      case PROMISED -> "batching";
+      case SYNCED -> "sync";
+      case COMMITTED -> "replication";
+      case RELAYED -> "to_relay";
+      case FED -> "to_owner";
+      case COMPUTED -> "computing";
+    };
   }
 
   private void usage(Usage usage) {

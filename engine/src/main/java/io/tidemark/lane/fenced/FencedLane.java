@@ -246,7 +246,7 @@ final class FencedLane implements Lane {
   private void seekLeader(Report own) {
     if (ownsTerm() && log.term() > spentTerm && holders.elect(own)) {
       spentTerm = log.term();
-      leader = new Leader(replica, holders, clock, patience);
+      leader = new Leader(host, replica, holders, clock, patience);
       host.counters().add(Counter.LANE_TAKEOVERS, 1);
       LOG.debug("This node leads lane {} in term {}.", name(), spentTerm);
       leadListeners.forEach(Runnable::run);

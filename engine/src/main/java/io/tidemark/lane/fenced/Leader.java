@@ -1,5 +1,8 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Host;
+import io.tidemark.host.Milestone;
 import io.tidemark.lane.Entry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,6 +16,10 @@ import java.util.function.Predicate;
 final class Leader {
   private record Pending(long number, long since, Consumer<Boolean> done) {}
 
+  /** The entry that ended a window, and the milestone that it has yet to reach. */
+  private record Timed(long number, long windowEnd, Milestone next) {}
+
+  private final Host host;
   private final Replica replica;
   private final Holders holders;
   private final AwakeClock clock;
@@ -22,8 +29,10 @@ final class Leader {
   private final long inherited;
   private final long since;
   private long homeWellSince;
+  private Timed timed;
 
-  Leader(Replica replica, Holders holders, AwakeClock clock, Patience patience) {
+  Leader(Host host, Replica replica, Holders holders, AwakeClock clock, Patience patience) {
+    this.host = host;
     this.replica = replica;
     this.holders = holders;
     this.clock = clock;
@@ -34,10 +43,27 @@ final class Leader {
     homeWellSince = since;
   }
 
+  
   void append(Entry entry, Consumer<Boolean> done) {
+    Settings settings = host.layout().settings();
+    boolean endsWindow =
+        settings.endsWindow(replica.log.frontierAt(replica.log.last()), entry.frontier());
     replica.append(entry);
     pending.add(new Pending(replica.log.last(), clock.now(), done));
     pipes.forEach(Pipe::pump);
+    if (endsWindow) {
+      timed =
+          new Timed(replica.log.last(), settings.windowOf(entry.frontier()), Milestone.PROMISED);
+      time(Milestone.PROMISED, timed.number());
+    }
+  }
+
+  private void time(Milestone milestone, long reachedBy) {
+    if (timed != null && timed.next() == milestone && reachedBy >= timed.number()) {
+      host.counters().milestones().reached(milestone, timed.windowEnd(), host.loop().now());
+      timed =
+          new Timed(timed.number(), timed.windowEnd(), Milestone.values()[milestone.ordinal() + 1]);
+    }
   }
 
   void onReport(Peer from, Report report) {
@@ -55,6 +81,8 @@ final class Leader {
         synced, i -> i < pipes.size() ? pipes.get(i).synced() : replica.saved().matched());
     Arrays.sort(synced);
     long number = synced[synced.length - holders.majority];
+    time(Milestone.SYNCED, Math.max(number, replica.saved().matched()));
+    time(Milestone.COMMITTED, number);
     // An inherited entry could still lose to a later term's, until one of this term seals it.
     if (number > inherited) {
       replica.commit(number);

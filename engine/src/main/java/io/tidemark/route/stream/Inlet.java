@@ -11,7 +11,7 @@ import io.tidemark.wire.Writer;
  * makes a frontier proof that the events before it have arrived.
  */
 final class Inlet {
-  private static final long CREDIT_PERIOD = 700 * Micros.MILLI;
+  private static final long CREDIT_PERIOD = Micros.SECOND;
 
   /** A limit is worth a message of its own only once the stream is this close to it. */
   private static final long NEAR_LIMIT = 1_500 * Micros.MILLI;
@@ -85,7 +85,7 @@ final class Inlet {
     quickest = Math.min(now - sentAt, quickest + Math.max(0, now - heardAt) / 1_000);
     heardAt = now;
     // A backlog queues on the way, which is no fault of the sender.
-    freshAt = hasEvents && !newer.current() ? now : sentAt + quickest;
+    freshAt = hasEvents && !newer.current() ? now : sentAt + quickest + newer.rest();
     if (!newer.stale()) {
       soundAt = freshAt;
     }

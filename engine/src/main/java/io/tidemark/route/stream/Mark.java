@@ -14,6 +14,7 @@ import java.util.Arrays;
  * @param removedBefore events before this were asked for, but {@code keep} has removed some
  * @param current the sender has no backlog for this stream
  * @param stale the sender is not itself hearing from all that it depends on
+ * @param rest there are no events, so the next message may come this much later than usual
  * @param laggards from a relay: the lanes that are silent or far behind the clock
  */
 public record Mark(
@@ -23,12 +24,13 @@ public record Mark(
     long removedBefore,
     boolean current,
     boolean stale,
+    long rest,
     int[] laggards) {
   public static final int[] NOBODY = {};
 
   /** Says only that the sender is there. */
   public static final Mark NOTHING_YET =
-      new Mark(Micros.BEGINNING, 0, Micros.BEGINNING, Micros.BEGINNING, false, false, NOBODY);
+      new Mark(Micros.BEGINNING, 0, Micros.BEGINNING, Micros.BEGINNING, false, false, 0, NOBODY);
 
   private static final int CURRENT = 1;
   private static final int STALE = 2;
@@ -49,7 +51,7 @@ public record Mark(
     if (removed) {
       out.int64(removedBefore);
     }
-    out.varint(laggards.length);
+    out.varint(rest / Micros.MILLI).varint(laggards.length);
     for (int lane : laggards) {
       out.varint(lane);
     }
@@ -61,6 +63,7 @@ public record Mark(
     long position = (flags & POSITIONED) != 0 ? in.varint() : 0;
     long reach = (flags & POSITIONED) != 0 ? frontier + in.zigzag() : Micros.BEGINNING;
     long removedBefore = (flags & REMOVED) != 0 ? in.int64() : Micros.BEGINNING;
+    long rest = in.below(1_000) * Micros.MILLI;
     int[] laggards = new int[in.count()];
     Arrays.setAll(laggards, i -> in.below(lanes));
     return new Mark(
@@ -70,6 +73,7 @@ public record Mark(
         removedBefore,
         (flags & CURRENT) != 0,
         (flags & STALE) != 0,
+        rest,
         laggards);
   }
 }

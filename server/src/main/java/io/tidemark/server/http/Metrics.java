@@ -7,13 +7,16 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidemark.event.Refusal;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
+import io.tidemark.host.Milestone;
 import io.tidemark.node.Status;
 import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.server.runtime.SystemTime;
 import io.tidemark.time.Micros;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToDoubleFunction;
 
@@ -108,6 +111,14 @@ final class Metrics {
         s -> s.lanes().stream().filter(Status.LaneStatus::leads).count());
     gauge("holds", "Holds that producers have placed on this node.", s -> s.holds().size());
     gauge("peer_connections", "Open connections to other nodes.", s -> node.peerConnections());
+    for (Milestone milestone : Milestone.values()) {
+      gauge(
+          "stage_" + milestone.name().toLowerCase(Locale.ROOT) + "_seconds",
+          "The usual time from a window's end, by this machine's clock, until "
+              + milestone.help()
+              + ".",
+          s -> usualDelay(milestone));
+    }
   }
 
   private void gauge(String name, String help, ToDoubleFunction<Status> reading) {
@@ -116,6 +127,15 @@ final class Metrics {
         .help(help)
         .callback(value -> value.call(reading.applyAsDouble(status)))
         .register(registry);
+  }
+
+  private double usualDelay(Milestone milestone) {
+    OptionalLong delay =
+        engine
+            .counters()
+            .milestones()
+            .usualDelay(milestone, SystemTime.micros() - node.host().loop().now());
+    return delay.isPresent() ? seconds(delay.getAsLong()) : Double.NaN;
   }
 
   private static double seconds(long micros) {

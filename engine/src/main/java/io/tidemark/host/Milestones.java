@@ -1,0 +1,34 @@
+package io.tidemark.host;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+
+/**
+ * When this node reached each {@link Milestone} for the last few windows. Any thread may use it.
+ */
+public final class Milestones {
+  private static final int WINDOWS = 31;
+
+  private final Map<Milestone, TreeMap<Long, Long>> reachedAt = new EnumMap<>(Milestone.class);
+
+  /** {@code now} is loop time. Of several times for one window, the last stands. */
+  public synchronized void reached(Milestone milestone, long windowEnd, long now) {
+    TreeMap<Long, Long> times = reachedAt.computeIfAbsent(milestone, first -> new TreeMap<>());
+    times.put(windowEnd, now);
+    if (times.size() > WINDOWS) {
+      times.pollFirstEntry();
+    }
+  }
+
+  /** The median time from a window's end, given how far the real time is ahead of loop time. */
+  public synchronized OptionalLong usualDelay(Milestone milestone, long loopToRealTime) {
+    TreeMap<Long, Long> times = reachedAt.getOrDefault(milestone, new TreeMap<>());
+    return times.entrySet().stream()
+        .mapToLong(time -> time.getValue() + loopToRealTime - time.getKey())
+        .sorted()
+        .skip(times.size() / 2)
+        .findFirst();
+  }
+}
