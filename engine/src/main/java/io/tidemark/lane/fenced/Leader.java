@@ -43,7 +43,6 @@ final class Leader {
     homeWellSince = since;
   }
 
-  
   void append(Entry entry, Consumer<Boolean> done) {
     Settings settings = host.layout().settings();
     boolean endsWindow =
