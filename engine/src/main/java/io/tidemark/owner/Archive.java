@@ -120,7 +120,7 @@ final class Archive implements Closeable {
       scratch = Page.forReading(view.count());
     }
     try {
-      return scratch.decode(read(view.window(), view.extent()));
+      return scratch.decode(read(view.window(), view.extent()), view.count());
     } catch (MalformedException e) {
       throw damaged(view.window(), e.getMessage());
     }

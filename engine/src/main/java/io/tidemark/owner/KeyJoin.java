@@ -75,7 +75,7 @@ final class KeyJoin {
   Joined of(Event authorization, List<PageView> pages) throws DamagedException {
     EventWriter writer = new EventWriter(64);
     writer.add(authorization);
-    addAuthorization(Page.forReading(1).decode(writer.toBytes()), 0);
+    addAuthorization(Page.forReading(1).decode(writer.toBytes(), 1), 0);
     return withSignalsOf(pages);
   }
 

@@ -81,14 +81,14 @@ final class Page {
     index(event, keyHash, identity, writer.size() - event.bodyLength());
   }
 
-  Page decode(byte[] archived) {
+  Page decode(byte[] archived, int listed) {
     bytes = archived;
     count = 0;
-    for (EventCursor event = new EventCursor(archived); event.next(); ) {
-      event.requireSaved();
-      if (count == capacity()) {
-        throw new MalformedException("A page has more events than its list says.");
+    for (EventCursor event = new EventCursor(archived); count < listed; ) {
+      if (!event.next()) {
+        throw new MalformedException("A page has fewer events than its list says.");
       }
+      event.requireSaved();
       index(event, keyHash(event), identity(event), event.bodyOffset());
     }
     return this;

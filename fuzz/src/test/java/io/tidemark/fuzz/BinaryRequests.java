@@ -10,13 +10,19 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** All that a client can send after the binary protocol's four magic bytes. */
+/**
+ * All that a client can send after the binary protocol's four magic bytes. An input that starts
+ * with {@link #ONE_CALL} is just a frame's content, which gets a hello and the right length.
+ */
 final class BinaryRequests implements Target {
+  private static final byte ONE_CALL = -1;
+
   private final ClientPort port = new ClientPort(BinaryApi::install);
 
   @Override
   public void read(byte[] input) {
-    byte[] request = ByteBuffer.allocate(4 + input.length).putInt(Frame.MAGIC).put(input).array();
+    byte[] stream = input.length > 0 && input[0] == ONE_CALL ? afterHello(input) : input;
+    byte[] request = ByteBuffer.allocate(4 + stream.length).putInt(Frame.MAGIC).put(stream).array();
     if (!port.exchange(request, reply -> {})) {
       throw new AssertionError("The node hung up without leaving time to read why.");
     }
@@ -34,13 +40,19 @@ final class BinaryRequests implements Target {
     for (Query query : Samples.queries(new LiveCluster(1).world().layout())) {
       seeds.add(call(Frame.ASK, QueryCodec.write(new Writer().varint(0).varint(1_000), query)));
     }
+    seeds.add(afterHello(seeds.get(0)));
     return seeds;
   }
 
   private static byte[] call(Frame type, Writer body) {
+    return new Writer().int8(ONE_CALL).int8(type.ordinal()).varint(1).raw(body.toBytes()).toBytes();
+  }
+
+  private static byte[] afterHello(byte[] call) {
     Writer hello = new Writer().varint(Frame.VERSION).optional(null);
-    return Samples.frame(
-            Samples.frame(new Writer(), Frame.HELLO, Frame.CONNECTION, hello), type, 1, body)
+    return Samples.frame(new Writer(), Frame.HELLO, Frame.CONNECTION, hello)
+        .int32(call.length - 1)
+        .raw(call, 1, call.length - 1)
         .toBytes();
   }
 }

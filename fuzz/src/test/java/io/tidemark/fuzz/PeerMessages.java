@@ -6,11 +6,12 @@ import io.tidemark.time.Micros;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
  * Edits the messages of every {@link Topic} on their way into live nodes, through a cold start, a
- * crash, a takeover and a return.
+ * crash, a takeover and a return with a damaged log.
  */
 final class PeerMessages implements Target {
   private static final int TOPICS = Topic.values().length;
@@ -20,22 +21,25 @@ final class PeerMessages implements Target {
     List<Deque<Edit>> edits = Stream.<Deque<Edit>>generate(ArrayDeque::new).limit(TOPICS).toList();
     Edit.parse(input).forEach(edit -> edits.get(edit.subject() % TOPICS).add(edit));
     int[] passed = new int[TOPICS];
-    World world =
-        new LiveCluster(3)
-            .mayHaltByName()
-            .boot(
-                message -> {
-                  int topic = message[0];
-                  Edit next = edits.get(topic).peek();
-                  if (next == null || passed[topic]++ < next.skip()) {
-                    return message;
-                  }
-                  passed[topic] = 0;
-                  return edits.get(topic).remove().applyTo(message);
-                })
-            .world();
+    play(
+        message -> {
+          int topic = message[0];
+          Edit next = edits.get(topic).peek();
+          if (next == null || passed[topic]++ < next.skip()) {
+            return message;
+          }
+          passed[topic] = 0;
+          return edits.get(topic).remove().applyTo(message);
+        });
+  }
+
+  static void play(UnaryOperator<byte[]> wire) {
+    World world = new LiveCluster(3).mayHaltByName().boot(wire).world();
     world.runFor(1_600 * Micros.MILLI);
     world.machine(1).crash();
+    for (int at = 0; at < 2_000; at += 150) {
+      world.machine(1).disk().corrupt("lanes/0000000001.log", at);
+    }
     world.runFor(800 * Micros.MILLI);
     world.machine(1).start();
     world.runFor(Micros.SECOND);

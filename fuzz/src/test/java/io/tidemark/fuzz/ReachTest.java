@@ -2,9 +2,12 @@ package io.tidemark.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.host.Topic;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** A fuzzer that is turned away at the door finds nothing, and looks the same as a sound system. */
@@ -17,6 +20,17 @@ class ReachTest {
         .doesNotContain("\"possible\":0");
     assertThat(http.send("POST /v1/events\n[{\"id\":\"s\",\"key\":\"k\",\"kind\":\"signal\"}]"))
         .contains("\"saved\"");
+  }
+
+  @Test
+  void messagesOfEveryTopicPassThroughTheEdits() {
+    Set<Topic> seen = new HashSet<>();
+    PeerMessages.play(
+        message -> {
+          seen.add(Topic.values()[message[0]]);
+          return message;
+        });
+    assertThat(seen).containsExactlyInAnyOrder(Topic.values());
   }
 
   @Test

@@ -53,6 +53,10 @@ public final class Reader {
     for (int shift = 0; shift < 64; shift += 7) {
       int next = int8();
       value |= (long) (next & 0x7F) << shift;
+      if (next == 0 && shift > 0) {
+        // Events are hashed and indexed as they were sent, so each must have only one spelling.
+        throw new MalformedException("A number is padded with a zero byte. Use its shortest form.");
+      }
       if (next < 0x80) {
         return value;
       }

@@ -3,6 +3,7 @@ package io.tidemark.route.stream;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Sections;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 
@@ -73,7 +74,13 @@ final class Inlet {
     receivedBytes += in.remaining();
     time(sentAt, newer, in.remaining() > 0);
     mark = newer;
-    listener.take(newer, new Sections(in.array(), in.position(), in.remaining()));
+    try {
+      listener.take(newer, new Sections(in.array(), in.position(), in.remaining()));
+    } catch (MalformedException e) {
+      // Some of its events are lost, so no later frontier of this stream is proof.
+      follower.reopen(this);
+      throw e;
+    }
     if (credit.bytes() - receivedBytes < windowBytes / 2) {
       grant();
     }
