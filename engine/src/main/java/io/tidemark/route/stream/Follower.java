@@ -18,7 +18,7 @@ public final class Follower {
   /** A relay that has lost one of its lanes gets time to find it again. */
   private static final long RELAY_PATIENCE = 1_500 * Micros.MILLI;
 
-  private static final long REOPEN_AFTER = 800 * Micros.MILLI;
+  private static final long SILENT_AFTER = 800 * Micros.MILLI;
   private static final long PROBATION = 1_500 * Micros.MILLI;
 
   /** A stream whose frontier is this close to the best one's is as good. */
@@ -73,7 +73,7 @@ public final class Follower {
     for (Inlet inlet : inlets) {
       if (inlet != null
           && inlet.isHeard()
-          && inlet.silence(now) <= REOPEN_AFTER
+          && inlet.silence(now) <= SILENT_AFTER
           && (best == null || inlet.mark().frontier() > best.frontier())) {
         best = inlet.mark();
       }
@@ -110,7 +110,8 @@ public final class Follower {
     for (int rank = 0; rank < inlets.length; rank++) {
       Inlet inlet = inlets[rank];
       anyOnTime |= inlet != null && !isLate(inlet, now) && (inlet.isHeard() || !retried[rank]);
-      if (inlet != null && inlet.silence(now) > REOPEN_AFTER) {
+      // Silence alone is no reason: the stream may be queued, and a new one would queue behind it.
+      if (inlet != null && inlet.isGone() && inlet.silence(now) > SILENT_AFTER) {
         reopen(inlet);
       }
     }

@@ -14,6 +14,9 @@ import io.tidemark.wire.Writer;
 final class Inlet {
   private static final long CREDIT_PERIOD = Micros.SECOND;
 
+  /** Credit also asks the server of a silent stream whether it still has it. */
+  private static final long PROBE_PERIOD = 500 * Micros.MILLI;
+
   /** A limit is worth a message of its own only once the stream is this close to it. */
   private static final long NEAR_LIMIT = 1_500 * Micros.MILLI;
 
@@ -26,6 +29,7 @@ final class Inlet {
 
   private int opening;
   private long expected;
+  private boolean gone;
   private long receivedBytes;
   private Credit credit;
   private long creditedAt;
@@ -103,7 +107,7 @@ final class Inlet {
     long now = host.loop().now();
     Credit next =
         listener.credit(listener.hasRoom() ? receivedBytes + windowBytes : credit.bytes());
-    if (now - creditedAt >= CREDIT_PERIOD
+    if (now - creditedAt >= (silence(now) > PROBE_PERIOD ? PROBE_PERIOD : CREDIT_PERIOD)
         || next.bytes() - credit.bytes() >= windowBytes / 2
         || next.limit() > credit.limit() && mark.frontier() > credit.limit() - NEAR_LIMIT
         || next.strained() != credit.strained()) {
@@ -119,8 +123,16 @@ final class Inlet {
     host.network().send(server, Streams.message(Streams.CLOSE, stream));
   }
 
+  /** The server does not know this stream. One that it never served is asked for again later. */
   void lost() {
-    follower.reopen(this);
+    gone = true;
+    if (isHeard()) {
+      follower.reopen(this);
+    }
+  }
+
+  boolean isGone() {
+    return gone;
   }
 
   boolean isLate(long now, long stalePatience) {

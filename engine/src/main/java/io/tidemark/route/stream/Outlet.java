@@ -7,8 +7,8 @@ import java.util.Arrays;
 
 /** The sending end of a stream. It numbers its messages, so that the follower can see any gap. */
 public final class Outlet {
-  /** A follower that has been silent for this long is gone. */
-  private static final long LIFE = 4 * Micros.SECOND;
+  /** A follower that has been silent for this long is gone, and not just behind a backlog. */
+  private static final long LIFE = 10 * Micros.SECOND;
 
   /** What fills an outlet. */
   public interface Filler {

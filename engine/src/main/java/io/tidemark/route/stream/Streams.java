@@ -62,7 +62,7 @@ public final class Streams {
       }
       if (type == FEED) {
         inlet.receive(in);
-      } else if (inlet.isHeard()) {
+      } else {
         inlet.lost();
       }
       return;
