@@ -6,6 +6,7 @@ import traceback
 import contract_cli as cli
 import contract_http as http
 import contract_settings as settings
+import operations
 from cluster import Cluster, Trouble
 from visitor import Visitor
 
@@ -32,6 +33,9 @@ LONG = [
     (42, "audit", cli.audit, (3,)),
     (43, "node; settings that differ", cli.node, (3, ("within=20ms",))),
     (44, "Misuse, simulate, bench and demo", cli.tools, (1,)),
+    (45, "send, get, tail, pairs and status", operations.commands, (3,)),
+    (46, "keep removes the past, and says so", operations.keep, (3, ("horizon=2s", "keep=8s"))),
+    (47, "A lane that has lost two disks waits for salvage", operations.salvage, (3,)),
 ]
 
 
@@ -42,16 +46,16 @@ def attempt(check, visitor):
         yield False, traceback.format_exc()[-900:]  # an answer so unexpected that the clause can't go on
 
 
-def clauses(folder, port, seed, short):
-    """Yields (number, title, evidence). Neighbours that need the same cluster share it."""
-    by_cluster = {}
-    for number, title, check, (nodes, *rest) in CLAUSES + ([] if short else LONG):
-        by_cluster.setdefault((nodes, *rest), []).append((number, title, check))
-    for at, ((nodes, *rest), checks) in enumerate(by_cluster.items()):
+def clauses(folder, port, seed, short, only):
+    """Yields (number, title, evidence). The short clauses share a cluster; each long one has its own."""
+    groups = [CLAUSES] + ([] if short else [[clause] for clause in LONG])
+    groups = [[clause for clause in group if not only or clause[0] in only] for group in groups]
+    for at, group in enumerate(filter(None, groups)):
+        nodes, *rest = group[0][3]
         try:
             with Cluster(folder / f"contract-{at}", nodes, port, *rest) as cluster:
                 visitor = Visitor(cluster, random.Random(seed), port)
-                for number, title, check in checks:
+                for number, title, check, _ in group:
                     yield number, title, attempt(check, visitor)
         except Trouble as trouble:
-            yield *checks[0][:2], [(False, trouble)]
+            yield *group[0][:2], [(False, trouble)]

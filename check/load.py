@@ -42,11 +42,12 @@ class Role:
 
     def deliver(self, node, events):
         """Sends to one node after another until each event is saved or refused for good."""
+        pause = TICK
         while events and self.running():
             receipts = self.client.post(node, events)
             events = [e for e, r in zip(events, receipts) if r["status"] == "unknown" or r.get("code") in STATE_CODES]
-            node = self.any_node(but=node)
-            time.sleep(TICK if events else 0)
+            node, pause = self.any_node(but=node), min(2 * pause, 4)
+            self.plan.stop.wait(pause / 2 if events else 0)
 
     def produce(self, node):
         """Offers a batch at each tick, whatever became of the last. Some go to two nodes at once, some altered."""

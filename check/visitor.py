@@ -44,7 +44,7 @@ class Visitor:
         """The saved copies."""
         reply = self.post(events, node)
         if reply.status != 200:
-            raise Trouble(f"Not all saved: {[r for r in reply.body if r['status'] != 'saved'][:2]}")
+            raise Trouble(f"Not all saved: {[r for r in reply.body if r['status'] != 'saved'][:2] if reply.status == 207 else reply}")
         return list(map(saved_copy, events, reply.body))
 
     def get(self, *segments, node=None, **query):

@@ -1,0 +1,72 @@
+"""What the documents and --help promise an operator, beyond the contract's own commands."""
+import json
+
+import web
+from contract_cli import exits, last_line, save_everywhere, unchanged
+from visitor import same
+from web import SECOND, now
+
+
+def commands(v):
+    cluster, file = v.cluster, v.cluster.folder / "events.ndjson"
+    file.write_text(f"{json.dumps(v.event(id='a'))}\n{json.dumps(v.signal(id='s'))}\n")
+    yield exits("send", cluster.command("send", file), 0)
+    window = v.get("keys", "k", "events", "a", wait="60s").body["window"]
+    wanted = v.result("k", window, wait="60s")
+    for arguments in (["get", "k", "--window", window], ["tail", "k", "--from", window, "--count", 1]):
+        yield exits(arguments, done := cluster.command(*arguments, "--json"), 0)
+        yield same(arguments, last_line(done)["totals"], wanted["totals"])
+    yield same("pairs", last_line(cluster.command("pairs", "k", "--window", window, "--json")), v.get("windows", window, "keys", "k", "pairs").body["pairs"][0])
+    yield exits("no such event", cluster.command("get", "k", "--event", "none", "--wait", "0s"), 3)
+    file.write_text(json.dumps(v.event(amount="x")))
+    yield exits("send of a bad event", cluster.command("send", file), 3)
+    yield exits("status", cluster.command("status"), 0)
+    cluster.kill([v.node])
+    yield exits("status with a node down", cluster.command("status"), 3)
+    yield exits("get with a node down", cluster.command("get", "k", "--window", window), 0)
+    cluster.must("down")
+    yield exits("status with all down", cluster.command("status"), 1)
+
+
+def keep(v):
+    old = save_everywhere(v)[0]
+    asked = "windows", old["window"], "keys", old["key"]
+    deadline, removed = now() + 180 * SECOND, set()
+    while len(removed) < len(v.cluster.names) and now() < deadline:
+        v.save([v.event() for _ in range(50)])
+        for node in v.cluster.names:
+            reply = v.get(*asked, node=node, local="true")
+            yield reply.status == 410 or reply.status == 200 and reply.body["totals"] == old["totals"], reply
+            removed |= {node} if reply.status == 410 else set()
+        web.sleep_until(now() + SECOND)
+    yield same("removed from", removed, set(v.cluster.names))
+    yield same("the whole window", v.get(*asked[:2]).status, 410)
+    v.cluster.kill([v.node])
+    v.cluster.wipe(v.node)
+    v.cluster.start([v.node])
+    yield same("ready on a new disk", v.cluster.await_ready(), True)
+    reply = v.get(*asked, node=v.node, local="true", wait="10s")
+    yield reply.status == 410 or reply.status == 200 and reply.body["totals"] == old["totals"], reply
+    yield from unchanged(v, "on a new disk", save_everywhere(v))
+    v.cluster.must("down")
+    yield exits("audit", v.cluster.command("audit"), 0)
+
+
+def salvage(v):
+    cluster, results = v.cluster, save_everywhere(v)
+    cluster.must("down")
+    for node in cluster.names[:2]:
+        cluster.wipe(node)
+    cluster.command("salvage")  # without --yes, this must change nothing
+    cluster.start(cluster.names)
+    web.eventually(lambda: all(map(cluster.status, cluster.names)))
+    web.sleep_until(now() + 5 * SECOND)
+    for node in cluster.names:
+        yield same("saves without salvage", v.send(v.event(), node)["status"] == "saved", False)
+        reply = v.get("windows", results[0]["window"], "keys", results[0]["key"], node=node, local="true")
+        yield reply.status != 200 or reply.body["totals"]["status"] != "final" or reply.body["totals"] == results[0]["totals"], reply
+    cluster.must("down")
+    yield exits("salvage", cluster.command("salvage", "--yes"), 0)
+    cluster.up()
+    yield from unchanged(v, "after salvage", results + save_everywhere(v))
+    yield exits("audit", cluster.command("audit"), 0)
