@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * The simulation is only worth its silence if it speaks up about bugs that are known to be there.
  */
 class PlantsTest {
-  private static final int MOST_SEEDS = 2_000;
+  private static final int MOST_SEEDS = 1_000;
 
   @ParameterizedTest
   @MethodSource("io.tidemark.simulator.Plant#all")
@@ -29,16 +29,16 @@ class PlantsTest {
               .loadClass(PlantsTest.class.getName())
               .getDeclaredMethod("search", List.class, List.class);
       search.setAccessible(true);
-      String found = (String) search.invoke(null, plant.breaks(), plant.needs());
+      Long seed = (Long) search.invoke(null, plant.breaks(), plant.needs());
 
-      assertThat(found).as("a broken promise among %s", plant.breaks()).isNotNull();
-      System.out.printf("%s: %.200s%n", plant, found);
+      assertThat(seed).as("a seed in which %s breaks one of %s", plant, plant.breaks()).isNotNull();
+      assertThat(Trial.run(seed, 0).violation()).as("seed %d without the plant", seed).isNull();
     }
   }
 
   /** Runs among the patched classes. */
-  static String search(List<String> promises, List<String> needs) {
-    for (int seed = 1; seed <= MOST_SEEDS; seed++) {
+  static Long search(List<String> promises, List<String> needs) {
+    for (long seed = 1; seed <= MOST_SEEDS; seed++) {
       List<Fault> faults = Scenario.draw(new Dice(new SplittableRandom(seed)), 0).faults();
       if (!needs.isEmpty() && faults.stream().map(Fault::name).noneMatch(needs::contains)) {
         continue;
@@ -46,7 +46,7 @@ class PlantsTest {
       Throwable violation = Trial.run(seed, 0).violation();
       if (violation instanceof Violation
           && promises.contains(violation.getMessage().split(":")[0])) {
-        return "seed " + seed + ", " + violation.getMessage();
+        return seed;
       }
     }
     return null;
