@@ -17,3 +17,6 @@
 | A client that ended its output right after its request sometimes got no reply: the end arrived while the connection was moving to its HTTP thread | `ConnectionTest`, in one run of two; then 3,000 such connections, which showed that the first fix was not enough | half-closing is allowed from the first byte, and nothing asks to read afterwards |
 | When one header rotted in both a segment and its summary under a running node, reads of that segment came back empty, and told nobody, until the slow scrub got there | the simulation, 2 of 3,000 seeds | such a read has the segment checked at once |
 | A query overtook events that had reached the owner but were still being gathered for its shard, and missed them in a provisional result | `OwnerStorageTest`'s stall story | a query first passes those events on |
+| With 2 s windows, a new subscriber waited a whole window before it asked a second owner, so a dead one held its first finals for over 2 s | the simulation, 2 of 2,700 seeds | the first ask is hedged after a second at most |
+| A node that failed every few seconds made its lane stretch its time limits as if overloaded, and a takeover took 1.7 s | the simulation, 2 of 2,700 seeds | elections are forgotten sooner while the limits are short |
+| An uncommitted entry rotted on the only disk that had it, and its lane waited for ever for a repair | the simulation, 1 of 10,000 seeds | the node halts after 5 s of asking, and its next start drops the entry |

@@ -9,6 +9,9 @@ import java.util.Deque;
 
 /** One partition's finals, for a {@link Subscription}: each answer says what to ask for next. */
 final class FinalsChain {
+  /** The first window may be about to end, however long windows are. */
+  private static final long FIRST_PATIENCE = Micros.SECOND;
+
   private final Subscription subscription;
   private final Reads reads;
   private final Loop loop;
@@ -44,7 +47,10 @@ final class FinalsChain {
 
   void ask() {
     askedAt = loop.now();
-    long dueIn = usualLag == Micros.NEVER ? window : usualLag + query.from() + window - askedAt;
+    long dueIn =
+        usualLag == Micros.NEVER
+            ? Math.min(window, FIRST_PATIENCE)
+            : usualLag + query.from() + window - askedAt;
     asking =
         reads.ask(
             query, Micros.NEVER, waited ? dueIn : Math.min(dueIn, Read.SLICE), this::onAnswer);

@@ -6,7 +6,7 @@ import io.tidemark.time.Micros;
 final class Patience {
   private static final int FREE_ELECTIONS = 2;
   private static final int MOST_DOUBLINGS = 3;
-  private static final long FORGET_ONE_AFTER = 5 * Micros.SECOND;
+  private static final long LONGEST_PEACE = 5 * Micros.SECOND;
 
   private final AwakeClock clock;
   private int elections;
@@ -25,7 +25,7 @@ final class Patience {
   void tick(long delay) {
     if (elections > FREE_ELECTIONS && delay > silence() / 2) {
       changedAt = clock.now();
-    } else if (elections > 0 && clock.now() - changedAt > FORGET_ONE_AFTER) {
+    } else if (elections > 0 && clock.now() - changedAt > peace()) {
       elections--;
       changedAt = clock.now();
     }
@@ -54,6 +54,11 @@ final class Patience {
   /** How long it must be well before it gets its lane back. */
   long probation() {
     return stretched(500);
+  }
+
+  /** So long without an election cancels one, or a node that fails often would slow takeovers. */
+  private long peace() {
+    return Math.min(LONGEST_PEACE, 4 * silence());
   }
 
   private long stretched(long millis) {

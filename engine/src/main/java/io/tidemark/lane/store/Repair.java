@@ -28,6 +28,7 @@ final class Repair {
   private static final int GIVE = 1;
   private static final int MAX_WANTED = 1 << 15;
   private static final int MAX_REPLY_BYTES = 4 << 20;
+  private static final int MOST_VAIN_ASKS = 10;
   private static final long RETRY = 500 * Micros.MILLI;
 
   private final Host host;
@@ -102,6 +103,7 @@ final class Repair {
     private Cancellable retry = Cancellable.NOTHING;
     private long askedFrom;
     private int turn;
+    private int vainAsks;
 
     Wanted(int lane) {
       this.lane = lane;
@@ -157,6 +159,11 @@ final class Repair {
       if (entries.isEmpty() || peers.length == 0) {
         return;
       }
+      vainAsks = unanswered ? vainAsks + 1 : 0;
+      if (vainAsks > MOST_VAIN_ASKS && entries.lastKey() > indexes.get(lane).committed()) {
+        giveUp(entries.lastKey());
+        return;
+      }
       turn = (turn + (unanswered ? 1 : 0)) % peers.length;
       // An entry that nobody has must not keep the others waiting.
       Long next =
@@ -168,6 +175,14 @@ final class Repair {
       }
       host.network().send(peers[turn], message(ASK, lane, askedFrom - 1).varint(upTo));
       askIn(RETRY);
+    }
+
+    /** It may exist nowhere else, and it blocks the lane. Only a start can safely drop it. */
+    private void giveUp(long number) {
+      String reason =
+          "Entry %d of lane %d is damaged, is not yet committed, and no replica gave it. Start this node again, and it goes on without it."
+              .formatted(number, lane);
+      host.halt(reason, new IOException(reason));
     }
 
     private int rewrite(Map<Header, byte[]> bodies) throws IOException {

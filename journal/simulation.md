@@ -1,0 +1,76 @@
+# The simulation
+
+**Problem.** The promises must hold under any mix of faults, and the bad mixes are rare and brief.
+Real processes give a few of them a minute, and never the same one twice.
+
+**Choice.** The production `Node` runs on a `Host` whose loops, network, disk and clock come from one
+seeded thread (`simulator.world`). A seed draws a cluster of 1 to 13 nodes, its settings, and a few
+of the 24 kinds of `Fault`. `Trial` runs load under those faults, heals them, requires recovery, and
+then holds every receipt and answer against the logs. `check.Promise` lists what is checked.
+
+- **A few faults to a seed, most of them on one lane's holders.** With all faults at once the cluster
+  is simply down. A quarter of the seeds get only faults that must be tolerated, one at a time; there
+  each window must be final within 2 s.
+- **Answers are judged at the end**, against all the logs, by a brute-force oracle. So a final that a
+  later event would have changed is wrong, whenever it was given.
+- **"Synced" is checked without the journal's reader:** at each receipt and commit, the bytes must be
+  found among the synced bytes of a majority's disks.
+- **A job runs at one instant**, so a crash between jobs never finds a half-written batch. A separate
+  fault cuts the power at the nth write or sync inside a job.
+- **Timers are a wheel of wheels**, since 4,000 nodes have about a million messages in flight. No
+  other scheduler was built; in profiles this one takes 3 to 4%.
+
+A seed costs about 0.2 CPU seconds once the JVM is warm (1,501 seeds in 297 s), and has about 16
+simulated seconds, 13 faults, 600 saved copies and 1,000 checked answers. What it found is in
+[bugs.md](bugs.md).
+
+## Does it find bugs?
+
+Thirteen plants are patches in `simulator/src/test/resources/plants`. `PlantsTest` compiles each into
+a class loader of its own, and requires a seed that fails with the plant and passes without it. A patch
+that no longer applies fails the test. Seeds that failed, of the first 40, when the plants were written:
+
+| plant | seeds | plant | seeds |
+|---|---|---|---|
+| the journal never syncs | 40 | archive checksums ignored | 16 |
+| first arrival wins among copies | 39 | a resumed subscription repeats | 15 |
+| an event saved behind the frontier | 35 | a frontier accepted without its data | 9 |
+| gossip closes windows | 34 | a receipt before the sync | 4 |
+| a silent lane skipped | 24 | a clock that is never checked | 1 |
+| pairs final with the totals | 17 | a wiped node votes | 1 |
+| ids lost at a restart | 16 | | |
+
+The last was luck: after the schedule changed, the first seed to catch it was 145. Bugs that need three
+blows in one place want thousands of seeds, and the 200 in the tests are only a tripwire.
+
+## Scale
+
+`./tidemark simulate --seeds 1 --nodes N --calm`: no faults, the six regions' distances, clocks within
+100 ms, and a batch at each node every 10 ms, so that lanes and feeds tick at their busy rate. One seed
+each, over three windows. Time to final is until the last region's subscriber has its last total.
+
+| nodes | messages per node per s | only gossip | gossip KB per node per s | peers: mean, most | time to final, ms |
+|---|---|---|---|---|---|
+| 100 | 1,087 | 10 | 39 | 45, 57 | 473 |
+| 400 | 1,148 | 10 | 42 | 75, 104 | 484 |
+| 1,600 | 1,885 | 10 | 64 | 125, 187 | 488 |
+
+Computing takes no simulated time, so these times are the protocol's own floor. The run at 1,600 nodes
+took 336 CPU seconds and 6 GB.
+
+## What it does not show
+
+- Sockets, TLS, HTTP, real threads and their races, or overload: volumes are too small to use up credit.
+- More than one damaged disk of a lane at a time, or salvage.
+- Recovery after most clocks have jumped far ahead. Their frontiers are then in the future, and only
+  the answers' rightness is checked.
+- True stamps after any clock has lied. A stand-in whose clock is fast by less than its peers can see
+  leaves a frontier that may trim an honest home's next stamps.
+
+## Wrong guesses
+
+- The first check of halts allowed only a failed write or sync. A node also halts, rightly, when one
+  header is corrupt in both of its copies; that is allowed now, and it must still recover on restart.
+- "A provisional result can't exceed the saved copies" looked too weak to fail. It found a bug.
+- Subscribers that asked through a node made that node a peer of every other. The Java client asks
+  owners directly, and so do the calm run's.
