@@ -13,9 +13,10 @@ import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Sends one batch, and what is left of it again, until each of its events has an outcome. */
-final class Delivery {
+final class Delivery implements Gate.Waiter {
   private static final long PATIENCE = 500 * Micros.MILLI;
   private static final long BETWEEN_TRIES = 100 * Micros.MILLI;
 
@@ -26,6 +27,8 @@ final class Delivery {
 
   private final Producer producer;
   private final Loop loop;
+  private final Gate gate;
+  private final int wanted;
   private final byte[] run;
   private final int count;
   private final BatchListener listener;
@@ -34,31 +37,69 @@ final class Delivery {
   private Attempt newest;
   private Cancellable timer = Cancellable.NOTHING;
   private String trouble = "No receipt came in time.";
+  private boolean inLine;
   private boolean settled;
 
   /** Made only if the first attempt does not settle everything. */
   private Fates fates;
 
-  Delivery(Producer producer, byte[] run, int count, BatchListener listener) {
+  Delivery(Producer producer, int wanted, byte[] run, int count, BatchListener listener) {
     this.producer = producer;
     this.loop = producer.loop();
+    this.gate = producer.gate();
+    this.wanted = wanted;
     this.run = run;
     this.count = count;
     this.listener = listener;
     this.deadline = loop.now() + producer.deadlineMicros();
   }
 
-  void start(int node) {
-    send(producer.steering().first(node), null);
+  @Override
+  public long deadline() {
+    return deadline;
   }
 
-  private void send(Steering.Choice choice, int[] positions) {
-    newest = new Attempt(choice, positions);
+  /** A first try that left no time for a second could well end in doubt. */
+  @Override
+  public long lastCall() {
+    return newest == null ? deadline - producer.deadlineMicros() / 8 : deadline;
+  }
+
+  @Override
+  public void onTurn() {
+    inLine = false;
+    if (settled || fates != null && !fates.wantsResend()) {
+      return;
+    }
+    Optional<Steering.Choice> choice =
+        newest == null
+            ? producer.steering().first(wanted)
+            : producer.steering().next(newest.choice, this::isOpenAt);
+    choice.ifPresentOrElse(this::send, () -> wakeIn(BETWEEN_TRIES));
+  }
+
+  @Override
+  public void onTooLate(Receipt.Refused why) {
+    inLine = false;
+    if (!settled && fates().wantsResend()) {
+      fates.record(fates.toResend(), new Receipts(why, Map.of()));
+      if (open.isEmpty()) {
+        settle(fates.outcome(trouble));
+      }
+    }
+  }
+
+  private boolean isOpenAt(int node) {
+    return open.stream().anyMatch(attempt -> attempt.choice.node() == node);
+  }
+
+  private void send(Steering.Choice choice) {
+    int[] positions = fates == null ? null : fates.toResend();
+    byte[] events = positions == null ? run : select(positions);
+    newest = new Attempt(choice, positions, events.length);
     open.add(newest);
-    producer
-        .connectionTo(choice.node())
-        .call(
-            Frame.SUBMIT, positions == null ? run : select(positions), ReceiptCodec::read, newest);
+    gate.sent(choice.node(), events.length);
+    producer.connectionTo(choice.node()).call(Frame.SUBMIT, events, ReceiptCodec::read, newest);
     wakeIn(PATIENCE << Math.max(0, open.size() - EAGER_ATTEMPTS));
   }
 
@@ -80,21 +121,30 @@ final class Delivery {
 
   private void wake() {
     if (open.contains(newest)) {
-      producer.steering().failed(newest.choice.node());
+      blame(newest, unavailable("No receipt came in time."));
     }
     if (loop.now() >= deadline) {
       open.forEach(attempt -> fates().record(attempt.positions, null));
       settle(fates().outcome(trouble));
-    } else if (fates().wantsResend()) {
-      producer
-          .steering()
-          .next(
-              newest.choice,
-              node -> open.stream().anyMatch(attempt -> attempt.choice.node() == node))
-          .ifPresentOrElse(choice -> send(choice, fates.toResend()), () -> wakeIn(BETWEEN_TRIES));
     } else {
       wakeIn(Micros.NEVER);
+      if (fates().wantsResend() && !inLine) {
+        inLine = true;
+        gate.join(this);
+      }
     }
+  }
+
+  /** A node that is only overloaded is as good as any other. */
+  private void blame(Attempt attempt, Receipt.Refused why) {
+    gate.failed(attempt.choice.node(), attempt.sentAt, why);
+    if (why.refusal() != Refusal.OVERLOADED) {
+      producer.steering().failed(attempt.choice.node());
+    }
+  }
+
+  private static Receipt.Refused unavailable(String why) {
+    return new Receipt.Refused(Refusal.UNAVAILABLE, "No node could be reached. " + why);
   }
 
   /**
@@ -104,10 +154,16 @@ final class Delivery {
     open.remove(attempt);
     boolean conclusive = receipts != null && isConclusive(receipts);
     if (!conclusive) {
-      producer.steering().failed(attempt.choice.node());
+      blame(
+          attempt,
+          receipts != null && receipts.usual() instanceof Receipt.Refused refused && !Fates.isConclusive(refused)
+              ? refused
+              : unavailable(trouble));
     } else if (loop.now() < attempt.sentAt + PATIENCE) {
       producer.steering().succeeded(attempt.choice.node());
+      gate.saved(attempt.choice.node(), attempt.bytes);
     }
+    gate.ended(attempt.choice.node(), attempt.bytes);
     if (left) {
       listener.onAttempt(attempt.choice.node(), attempt.positions, receipts);
     }
@@ -162,9 +218,11 @@ final class Delivery {
   private final class Attempt implements Call<Receipts> {
     private final Steering.Choice choice;
     private final int[] positions;
+    private final int bytes;
     private final long sentAt = loop.now();
 
-    Attempt(Steering.Choice choice, int[] positions) {
+    Attempt(Steering.Choice choice, int[] positions, int bytes) {
+      this.bytes = bytes;
       this.choice = choice;
       this.positions = positions;
     }

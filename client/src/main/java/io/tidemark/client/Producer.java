@@ -7,6 +7,7 @@ import java.util.concurrent.Semaphore;
 final class Producer {
   private final SelectorLoop loop;
   private final Nodes nodes;
+  private final Gate gate;
   private final Steering steering;
   private final long deadlineMicros;
   private final int maxBytes;
@@ -16,7 +17,8 @@ final class Producer {
   Producer(SelectorLoop loop, Nodes nodes, ClientConfig config) {
     this.loop = loop;
     this.nodes = nodes;
-    this.steering = new Steering(nodes, loop);
+    this.gate = new Gate(nodes.layout().cluster().size(), loop);
+    this.steering = new Steering(nodes, gate, loop);
     this.deadlineMicros = config.deadline.toNanos() / 1000;
     this.maxBytes = config.maxBytesInFlight;
     this.room = new Semaphore(maxBytes);
@@ -63,11 +65,15 @@ final class Producer {
 
   /** Any thread may call it, with room reserved for the run. */
   void deliver(int node, byte[] run, int count, BatchListener listener) {
-    loop.execute(() -> new Delivery(this, run, count, listener).start(node));
+    loop.execute(() -> gate.join(new Delivery(this, node, run, count, listener)));
   }
 
   SelectorLoop loop() {
     return loop;
+  }
+
+  Gate gate() {
+    return gate;
   }
 
   Steering steering() {

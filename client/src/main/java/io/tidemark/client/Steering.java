@@ -10,19 +10,21 @@ import java.util.function.IntPredicate;
 
 /**
  * Chooses the node for each try of a batch: the one wanted, another in the client's region, one in
- * each other region from nearest to farthest, and round again. Failing nodes are passed over.
+ * each other region from nearest to farthest, and round again. Failing nodes are passed over, and so are those without room.
  */
 final class Steering {
   /** A node, and the step of the round at which it was found. */
   record Choice(int node, int step) {}
 
   private final Nodes nodes;
+  private final Gate gate;
   private final Suspects suspects;
   private final int[][] regions;
 
-  Steering(Nodes nodes, Loop loop) {
+  Steering(Nodes nodes, Gate gate, Loop loop) {
     Layout layout = nodes.layout();
     this.nodes = nodes;
+    this.gate = gate;
     this.suspects = new Suspects(layout.cluster().size(), loop);
     this.regions =
         Arrays.stream(layout.cluster().regions().byDistanceFrom(nodes.region()))
@@ -35,13 +37,12 @@ final class Steering {
     return regions[0][ThreadLocalRandom.current().nextInt(regions[0].length)];
   }
 
-  Choice first(int wanted) {
-    return isFit(wanted)
-        ? new Choice(wanted, -1)
-        : next(new Choice(wanted, -1), node -> false).orElseThrow();
+  Optional<Choice> first(int wanted) {
+    Choice choice = new Choice(wanted, -1);
+    return gate.hasRoom(wanted) && isFit(wanted) ? Optional.of(choice) : next(choice, node -> false);
   }
 
-  /** Empty if every node is {@code busy} with this batch already. */
+  /** Empty if every node with room is {@code busy} with this batch already. */
   Optional<Choice> next(Choice last, IntPredicate busy) {
     return find(last, node -> node != last.node() && !busy.test(node) && isFit(node))
         .or(() -> find(last, node -> !busy.test(node) && nodes.forSending(node).probe()))
@@ -62,7 +63,7 @@ final class Steering {
       int start = ThreadLocalRandom.current().nextInt(members.length);
       for (int i = 0; i < members.length; i++) {
         int node = members[(start + i) % members.length];
-        if (acceptable.test(node)) {
+        if (gate.hasRoom(node) && acceptable.test(node)) {
           return Optional.of(new Choice(node, step));
         }
       }

@@ -11,6 +11,7 @@ import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -31,18 +32,17 @@ public final class Ingest {
   private final Clock clock;
   private final Lanes lanes;
   private final Lane home;
-  private final BooleanSupplier ownersStrained;
   private final Rules rules;
   private final Holds holds;
   private final Draft draft;
   private final LaneWriter writer;
+  private final Throttle throttle;
 
   public Ingest(Host host, Clock clock, Lanes lanes, BooleanSupplier ownersStrained) {
     this.host = host;
     this.clock = clock;
     this.lanes = lanes;
     this.home = lanes.get(host.self());
-    this.ownersStrained = ownersStrained;
     Settings settings = host.layout().settings();
     rules = new Rules(settings);
     holds = new Holds(host.loop(), settings.horizon());
@@ -56,6 +56,7 @@ public final class Ingest {
               long passed = clock.passed();
               return Math.min(passed - settings.grace(), holds.limit(passed));
             });
+    throttle = new Throttle(host.loop(), host.layout().cluster().size(), () -> writer.isBackedUp() || ownersStrained.getAsBoolean());
     for (Lane lane : lanes.all()) {
       if (lane != home) {
         new LaneWriter(host, lane, new Draft(0), () -> clock.passed() - settings.grace());
@@ -64,11 +65,14 @@ public final class Ingest {
   }
 
   public void submit(byte[] events, int offset, int length, Consumer<Receipts> done) {
-    requireWhole(new EventCursor(events, offset, length));
+    int count = countWhole(new EventCursor(events, offset, length));
     Stamp now = clock.trusted();
     Receipt.Refused obstacle = obstacle(now);
-    if (obstacle == null && (writer.isBackedUp() || ownersStrained.getAsBoolean())) {
-      obstacle = OVERLOADED;
+    if (obstacle == null && (writer.isBackedUp() || !throttle.admits(length))) {
+      // Not judged one by one: a refusal must cost far less than the work that it sheds.
+      host.counters().add(Refusal.OVERLOADED, count);
+      done.accept(new Receipts(OVERLOADED, Map.of()));
+      return;
     }
     long frontier = home.leads() ? home.promised() : Micros.BEGINNING;
     Stamp stamp =
@@ -156,7 +160,11 @@ public final class Ingest {
   }
 
   /** Throws before anything of a broken run is in the draft. */
-  private static void requireWhole(EventCursor event) {
-    while (event.next()) {}
+  private static int countWhole(EventCursor event) {
+    int count = 0;
+    while (event.next()) {
+      count++;
+    }
+    return count;
   }
 }

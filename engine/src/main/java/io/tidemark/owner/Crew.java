@@ -67,7 +67,7 @@ final class Crew implements FeedSink {
     this.passedOnAt = host.loop().now() - GATHER_MICROS;
     Arrays.fill(
         reports,
-        new Shard.Report(Usage.NONE, 0, Micros.BEGINNING, Micros.BEGINNING, Micros.BEGINNING));
+        new Shard.Report(Usage.NONE, 0, Micros.BEGINNING, Micros.BEGINNING, Micros.BEGINNING, Micros.BEGINNING));
   }
 
   /** Opens the shards, and once they all know where they stand, the feeds. */
@@ -146,6 +146,11 @@ final class Crew implements FeedSink {
       bytes += report.owedBytes();
     }
     return bytes;
+  }
+
+  @Override
+  public long workedBefore() {
+    return Arrays.stream(reports).mapToLong(Shard.Report::workedBefore).min().orElse(frontier);
   }
 
   @Override

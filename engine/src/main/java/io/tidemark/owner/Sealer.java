@@ -144,6 +144,12 @@ final class Sealer {
     return new ResultBlock(ledger.partition, window, Stage.FINAL, true, bytes);
   }
 
+  /** The frontier, unless a window that it passed a while ago is still being counted. */
+  long workedBefore() {
+    long due = ledger.finalBefore + ledger.settings.window() + ledger.settings.maxUncertainty();
+    return counting ? Math.min(ledger.frontier, due) : ledger.frontier;
+  }
+
   long syncedBefore() {
     return syncedBefore;
   }

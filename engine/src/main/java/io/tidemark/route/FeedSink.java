@@ -23,6 +23,9 @@ public interface FeedSink {
   /** Bytes taken but not yet worked through. While there are many, feeds get no more credit. */
   long backlogBytes();
 
+  /** The frontier as far as it has been worked through, and not only taken. */
+  long workedBefore();
+
   /**
    * How far beyond the frontier any lane may run. Less when memory is short, and always above 0.
    */

@@ -32,7 +32,7 @@ public final class Routes implements Feeds.Opener {
 
   @Override
   public Feeds open(long from, FeedSink sink) {
-    return new RowFeeds(host, clock, streams, progress, from, sink);
+    return new RowFeeds(host, streams, progress, from, sink);
   }
 
   public void receive(int from, Reader message) {

@@ -36,12 +36,12 @@ final class RowFeeds implements Feeds {
   private long removedBefore = Micros.BEGINNING;
   private boolean caughtUp;
 
-  RowFeeds(Host host, Clock clock, Streams streams, Progress progress, long from, FeedSink sink) {
+  RowFeeds(Host host, Streams streams, Progress progress, long from, FeedSink sink) {
     this.host = host;
     this.progress = progress;
     this.from = from;
     this.sink = sink;
-    this.strain = new Strain(host, clock);
+    this.strain = new Strain(host.loop(), sink);
     Layout layout = host.layout();
     for (int number = 0; number < layout.rows(); number++) {
       Row row = new Row(number);
@@ -155,7 +155,7 @@ final class RowFeeds implements Feeds {
           bytes,
           Math.max(from, all) + Math.max(LEAST_LEAD, sink.lead()),
           sink.storedBefore(),
-          strain.isStrained(all, sink.backlogBytes()));
+          strain.isStrained(all));
     }
 
     @Override

@@ -1,36 +1,51 @@
 package io.tidemark.route;
 
-import io.tidemark.clock.Clock;
-import io.tidemark.host.Host;
+import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 
 /**
- * Tells overload from a hiccup or a catch-up: the owner has work queued, is well behind the clock,
- * and is falling further behind.
+ * Tells overload from a stall or a catch-up: the owner has a queue of work that it has been fed,
+ * and is not gaining on the clock.
  */
 final class Strain {
-  private static final long PERIOD = 300 * Micros.MILLI;
-  private static final long QUEUED_BYTES = 4 << 20;
-  private static final long BEHIND = Micros.SECOND;
+  private static final long PERIOD = 200 * Micros.MILLI;
+  private static final long LONG_QUEUE = 300 * Micros.MILLI;
 
-  private final Host host;
-  private final Clock clock;
-  private long checkedAt = Micros.BEGINNING;
-  private long lag = Micros.NEVER;
+  /** While a lane is stuck the frontier stands still, and a queue shows only in bytes. */
+  private static final long LONG_QUEUE_BYTES = 12 << 20;
+
+  /** An owner that works through time this fast will soon be rid of its queue. */
+  private static final double GAINING = 1.15;
+
+  private final Loop loop;
+  private final FeedSink sink;
+  private long checkedAt;
+
+  /** Progress comes in steps, so it is judged over the last two periods. */
+  private long earlierAt;
+
+  private long done = Micros.BEGINNING;
+  private long earlierDone = Micros.BEGINNING;
+  private boolean wasQueued;
   private boolean strained;
 
-  Strain(Host host, Clock clock) {
-    this.host = host;
-    this.clock = clock;
+  Strain(Loop loop, FeedSink sink) {
+    this.loop = loop;
+    this.sink = sink;
+    checkedAt = earlierAt = loop.now();
   }
 
-  boolean isStrained(long frontier, long backlogBytes) {
-    long now = host.loop().now();
+  boolean isStrained(long fed) {
+    long now = loop.now();
     if (now - checkedAt >= PERIOD) {
-      long newLag = clock.passed() - host.layout().settings().grace() - frontier;
-      strained = backlogBytes > QUEUED_BYTES && newLag > BEHIND && newLag > lag;
-      lag = newLag;
+      long newDone = sink.workedBefore();
+      boolean queued = fed - newDone > LONG_QUEUE || sink.backlogBytes() > LONG_QUEUE_BYTES;
+      strained = queued && wasQueued && newDone - earlierDone < GAINING * (now - earlierAt);
+      wasQueued = queued;
+      earlierAt = checkedAt;
+      earlierDone = done;
       checkedAt = now;
+      done = newDone;
     }
     return strained;
   }

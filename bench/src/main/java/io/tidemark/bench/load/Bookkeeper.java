@@ -16,6 +16,7 @@ import io.tidemark.time.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -37,6 +38,7 @@ final class Bookkeeper {
   private volatile long offered;
 
   private volatile long settled;
+  private final AtomicLong shed = new AtomicLong();
 
   /** With {@code sharesClock}, the nodes run on this machine, so that stamps can be judged. */
   Bookkeeper(Observations seen, int region, boolean sharesClock, Consumer<Doubt> doubts) {
@@ -65,11 +67,16 @@ final class Bookkeeper {
   }
 
   long unsettled() {
-    return offered - settled;
+    return offered - settled - shed.get();
   }
 
   Tally tally() {
+    tally.shed = shed.get();
     return tally;
+  }
+
+  private static boolean isOverloaded(Receipt receipt) {
+    return receipt instanceof Receipt.Refused refused && refused.refusal() == Refusal.OVERLOADED;
   }
 
   /** One batch, through all its attempts. */
@@ -107,6 +114,17 @@ final class Bookkeeper {
       }
       settled += newlySettled;
       newlySettled = 0;
+    }
+
+    /** Sheds the events that ended as {@code overloaded}. No copy of those can have been saved. */
+    void ended(Receipts outcome) {
+      if (!batch.isResends() && (isOverloaded(outcome.usual()) || outcome.exceptions().values().stream().anyMatch(Bookkeeper::isOverloaded))) {
+        shed.addAndGet(IntStream.range(0, batch.size()).filter(position -> isOverloaded(outcome.get(position))).count());
+      }
+    }
+
+    void neverSent() {
+      shed.addAndGet(batch.isResends() ? 0 : batch.size());
     }
 
     private boolean shareOneReceipt(int[] carried, Receipts receipts) {

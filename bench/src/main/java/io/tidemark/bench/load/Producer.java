@@ -55,7 +55,7 @@ final class Producer {
     return allSent && open.get() == 0;
   }
 
-  /** A batch for which there is no room is never sent, and so ends as unacknowledged. */
+  /** A batch for which there is no room is never sent, and counts as shed. */
   private void send(Batch batch, byte[] run, boolean sampled) {
     Bookkeeper.Account account = books.open(batch, Wall.now());
     BatchListener listener =
@@ -68,6 +68,7 @@ final class Producer {
           @Override
           public void onSettled(Receipts outcome) {
 
+            account.ended(outcome);
             if (sampled) {
               sampler.sample(batch, outcome);
             }
@@ -85,6 +86,7 @@ final class Producer {
             run,
             batch.size(),
             listener)) {
+      account.neverSent();
       open.decrementAndGet();
     }
   }

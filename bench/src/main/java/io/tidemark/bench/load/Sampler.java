@@ -21,6 +21,9 @@ final class Sampler {
   private static final Duration WAIT = Duration.ofSeconds(5);
   private static final Executor SOON = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
 
+  /** While finals are stalled, samples would pile up and become a load of their own. */
+  private static final int MOST_OPEN = 200;
+
   private final TidemarkClient client;
   private final Observations seen;
   private final AtomicLong open = new AtomicLong();
@@ -33,7 +36,7 @@ final class Sampler {
   /** Takes the first plain authorization from the middle of the batch on, if it was saved. */
   void sample(Batch batch, Receipts outcome) {
     Draw event = new Draw(seen.traffic());
-    for (int i = 0; i < batch.size(); i++) {
+    for (int i = 0; i < batch.size() && open.get() < MOST_OPEN; i++) {
       int position = (i + batch.size() / 2) % batch.size();
       if (batch.sharesStamp(position)
           && !event.at(batch.serial(position)).isSignal()

@@ -40,7 +40,6 @@ public record Site(Part part, TidemarkClient sender, TidemarkClient reader)
             .token(access.token)
             .tls(access.tls)
             .simulateDistance(access.file.wan())
-            .deadline(Duration.ofSeconds(29))
             .maxBytesInFlight(
                 (int) Math.min(MOST_BYTES_IN_FLIGHT, Runtime.getRuntime().maxMemory() / 32));
     Site site = new Site(part, TidemarkClient.connect(config), TidemarkClient.connect(config));

@@ -29,7 +29,7 @@ import org.HdrHistogram.Histogram;
 
 /** All that one part saw: a version, a summary in JSON, and then its counts and ledger, gzipped. */
 final class PartFile {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final ObjectMapper JSON =
       new ObjectMapper().setVisibility(PropertyAccessor.IS_GETTER, JsonAutoDetect.Visibility.NONE);
 
@@ -103,7 +103,7 @@ final class PartFile {
   }
 
   private static void writeTally(Tally tally, Writer out) {
-    out.varint(tally.offered).varint(tally.saved);
+    out.varint(tally.offered).varint(tally.saved).varint(tally.shed);
     Arrays.stream(tally.refused).forEach(out::varint);
     for (Histogram histogram : tally.histograms()) {
       histogram
@@ -119,6 +119,7 @@ final class PartFile {
     Tally tally = new Tally();
     tally.offered = in.varint();
     tally.saved = in.varint();
+    tally.shed = in.varint();
     Arrays.setAll(tally.refused, code -> in.varint());
     for (Histogram histogram : tally.histograms()) {
       for (long count = in.varint(); count != 0; count = in.varint()) {

@@ -15,6 +15,9 @@ public final class Tally {
   public long offered;
   public long saved;
 
+  /** Events of the whole run that were given up, because the cluster pushed back. */
+  public long shed;
+
   public Tally() {
     Arrays.setAll(ackByRegion, region -> newHistogram());
   }
@@ -41,5 +44,6 @@ public final class Tally {
     Arrays.setAll(refused, code -> refused[code] + other.refused[code]);
     offered += other.offered;
     saved += other.saved;
+    shed += other.shed;
   }
 }

@@ -92,6 +92,7 @@ public final class Report {
   private void rates() {
     out.put("offered_per_s", Math.round(tally.offered / plan.measuredSeconds()));
     out.put("saved_per_s", Math.round(tally.saved / plan.measuredSeconds()));
+    out.put("shed", tally.shed);
     ObjectNode refused = out.putObject("refused");
     Arrays.stream(Refusal.values())
         .filter(code -> tally.refused[code.ordinal()] > 0)
@@ -225,7 +226,7 @@ public final class Report {
   /** Receipts kept pace, so no backlog grew in front of the nodes either. */
   private boolean keptUp() {
     Workload.Shares shares = workload.shares();
-    return tally.saved >= 0.98 * tally.offered * (1 - shares.invalid() - shares.late());
+    return tally.shed == 0 && tally.saved >= 0.98 * tally.offered * (1 - shares.invalid() - shares.late());
   }
 
   private static void put(ObjectNode into, String name, Latency latency) {

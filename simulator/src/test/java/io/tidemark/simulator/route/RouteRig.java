@@ -156,6 +156,11 @@ final class RouteRig {
     }
 
     @Override
+    public long workedBefore() {
+      return frontier;
+    }
+
+    @Override
     public long backlogBytes() {
       return backlog;
     }

@@ -1,0 +1,127 @@
+package io.tidemark.client;
+
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Refusal;
+import io.tidemark.time.Alarm;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps a backlog in the client, where it costs the cluster nothing. Each node has a limit on the
+ * bytes that it owes receipts for, which halves when it refuses or is slow and grows as it saves.
+ * Batches that find no room wait in one line, oldest first. So the tries that a struggling cluster
+ * sees do not grow with the number of batches that wait.
+ */
+final class Gate {
+  /** A batch that wants to be sent. */
+  interface Waiter {
+    long deadline();
+
+    /** When it is no longer worth sending. */
+    long lastCall();
+
+    /** Some node has room. */
+    void onTurn();
+
+    void onTooLate(Receipt.Refused why);
+  }
+
+  private static final long MOST_BYTES = 8 << 20;
+  private static final long LEAST_BYTES = 8 << 10;
+
+  /** How long a node is left alone after it has let a batch down. */
+  private static final long REST = 30 * Micros.MILLI;
+
+  /** If a batch was saved this recently, the cluster works and is only too slow. */
+  private static final long RECENTLY = 2 * Micros.SECOND;
+
+  private static final Receipt.Refused OVERLOADED =
+      new Receipt.Refused(
+          Refusal.OVERLOADED,
+          "The cluster takes less than this client is given. Slow down, and send it again.");
+
+  private record Place(long deadline, long order, Waiter waiter) {}
+
+  private final Loop loop;
+  private final Alarm alarm;
+  private final long[] limit;
+  private final long[] owed;
+  private final long[] cutAt;
+  private final Queue<Place> line =
+      new PriorityQueue<>(Comparator.comparingLong(Place::deadline).thenComparing(Place::order));
+  private long joined;
+  private long savedAt = Micros.BEGINNING;
+  private Receipt.Refused lastRefusal = OVERLOADED;
+
+  Gate(int nodes, Loop loop) {
+    this.loop = loop;
+    alarm = new Alarm(loop, this::callNext);
+    limit = new long[nodes];
+    owed = new long[nodes];
+    cutAt = new long[nodes];
+    Arrays.fill(limit, MOST_BYTES);
+    Arrays.fill(cutAt, Micros.BEGINNING);
+  }
+
+  boolean hasRoom(int node) {
+    return owed[node] < limit[node] && loop.now() >= cutAt[node] + REST;
+  }
+
+  /** Gives the waiter its turn, at once if it can. */
+  void join(Waiter waiter) {
+    if (line.isEmpty() && anyHasRoom()) {
+      waiter.onTurn();
+    } else {
+      line.add(new Place(waiter.deadline(), joined++, waiter));
+      alarm.ringBy(loop.now() + REST / 3);
+    }
+  }
+
+  void sent(int node, int bytes) {
+    owed[node] += bytes;
+  }
+
+  /** An attempt is over, however it went. */
+  void ended(int node, int bytes) {
+    owed[node] -= bytes;
+    if (!line.isEmpty()) {
+      alarm.ringBy(loop.now());
+    }
+  }
+
+  void saved(int node, int bytes) {
+    limit[node] = Math.min(MOST_BYTES, limit[node] + bytes / 2);
+    savedAt = loop.now();
+  }
+
+  /** Attempts that left before the last cut tell nothing new, so one trouble makes one cut. */
+  void failed(int node, long sentAt, Receipt.Refused why) {
+    lastRefusal = why;
+    if (sentAt > cutAt[node]) {
+      limit[node] = Math.max(LEAST_BYTES, Math.min(limit[node], owed[node]) / 2);
+      cutAt[node] = loop.now();
+    }
+  }
+
+  private void callNext() {
+    while (!line.isEmpty()) {
+      if (line.peek().waiter().lastCall() <= loop.now()) {
+        line.remove().waiter().onTooLate(loop.now() - savedAt < RECENTLY ? OVERLOADED : lastRefusal);
+      } else if (anyHasRoom()) {
+        line.remove().waiter().onTurn();
+      } else {
+        alarm.ringBy(loop.now() + REST / 3);
+        return;
+      }
+    }
+  }
+
+  private boolean anyHasRoom() {
+    return IntStream.range(0, limit.length).anyMatch(this::hasRoom);
+  }
+}
