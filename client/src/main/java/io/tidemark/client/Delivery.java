@@ -156,7 +156,9 @@ final class Delivery implements Gate.Waiter {
     if (!conclusive) {
       blame(
           attempt,
-          receipts != null && receipts.usual() instanceof Receipt.Refused refused && !Fates.isConclusive(refused)
+          receipts != null
+                  && receipts.usual() instanceof Receipt.Refused refused
+                  && !Fates.isConclusive(refused)
               ? refused
               : unavailable(trouble));
     } else if (loop.now() < attempt.sentAt + PATIENCE) {

@@ -111,7 +111,9 @@ final class Gate {
   private void callNext() {
     while (!line.isEmpty()) {
       if (line.peek().waiter().lastCall() <= loop.now()) {
-        line.remove().waiter().onTooLate(loop.now() - savedAt < RECENTLY ? OVERLOADED : lastRefusal);
+        line.remove()
+            .waiter()
+            .onTooLate(loop.now() - savedAt < RECENTLY ? OVERLOADED : lastRefusal);
       } else if (anyHasRoom()) {
         line.remove().waiter().onTurn();
       } else {

@@ -10,7 +10,8 @@ import java.util.function.IntPredicate;
 
 /**
  * Chooses the node for each try of a batch: the one wanted, another in the client's region, one in
- * each other region from nearest to farthest, and round again. Failing nodes are passed over, and so are those without room.
+ * each other region from nearest to farthest, and round again. Failing nodes are passed over, and
+ * so are those without room.
  */
 final class Steering {
   /** A node, and the step of the round at which it was found. */
@@ -39,7 +40,9 @@ final class Steering {
 
   Optional<Choice> first(int wanted) {
     Choice choice = new Choice(wanted, -1);
-    return gate.hasRoom(wanted) && isFit(wanted) ? Optional.of(choice) : next(choice, node -> false);
+    return gate.hasRoom(wanted) && isFit(wanted)
+        ? Optional.of(choice)
+        : next(choice, node -> false);
   }
 
   /** Empty if every node with room is {@code busy} with this batch already. */

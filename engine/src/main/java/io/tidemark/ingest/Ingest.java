@@ -56,7 +56,11 @@ public final class Ingest {
               long passed = clock.passed();
               return Math.min(passed - settings.grace(), holds.limit(passed));
             });
-    throttle = new Throttle(host.loop(), host.layout().cluster().size(), () -> writer.isBackedUp() || ownersStrained.getAsBoolean());
+    throttle =
+        new Throttle(
+            host.loop(),
+            host.layout().cluster().size(),
+            () -> writer.isBackedUp() || ownersStrained.getAsBoolean());
     for (Lane lane : lanes.all()) {
       if (lane != home) {
         new LaneWriter(host, lane, new Draft(0), () -> clock.passed() - settings.grace());

@@ -6,9 +6,9 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Finds the rate at which a node can take events in. There is no limit until the cluster is
- * congested. Then the best guess at what it can take is what it has taken lately: the limit is below
- * that while queues drain, and further and further above it while all is calm. News of congestion
- * comes late, so a door that is only open or shut would let in a flood and then starve.
+ * congested. Then the best guess at what it can take is what it has taken lately: the limit is
+ * below that while queues drain, and further and further above it while all is calm. News of
+ * congestion comes late, so a door that is only open or shut would let in a flood and then starve.
  */
 final class Throttle {
   private static final long PERIOD = 100 * Micros.MILLI;
@@ -22,7 +22,9 @@ final class Throttle {
   private static final double WHILE_DRAINING = 0.7;
   private static final double WHILE_CALM = 1.05;
 
-  /** After this much calm the limit is twice the usual rate, and it is lifted if nobody meets it. */
+  /**
+   * After this much calm the limit is twice the usual rate, and it is lifted if nobody meets it.
+   */
   private static final long LONG_CALM = 6 * Micros.SECOND;
 
   /** So little is never the cause of congestion, and refusing it would cure nothing. */

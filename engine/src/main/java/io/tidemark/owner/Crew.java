@@ -67,7 +67,8 @@ final class Crew implements FeedSink {
     this.passedOnAt = host.loop().now() - GATHER_MICROS;
     Arrays.fill(
         reports,
-        new Shard.Report(Usage.NONE, 0, Micros.BEGINNING, Micros.BEGINNING, Micros.BEGINNING, Micros.BEGINNING));
+        new Shard.Report(
+            Usage.NONE, 0, Micros.BEGINNING, Micros.BEGINNING, Micros.BEGINNING, Micros.BEGINNING));
   }
 
   /** Opens the shards, and once they all know where they stand, the feeds. */

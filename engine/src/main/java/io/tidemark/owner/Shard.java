@@ -17,7 +17,13 @@ final class Shard {
   record Run(byte[] bytes, int offset, int length) {}
 
   /** {@code owedBytes} is work that the shard must get through before it is given more. */
-  record Report(Usage usage, long owedBytes, long workedBefore, long finalBefore, long syncedBefore, long oldest) {}
+  record Report(
+      Usage usage,
+      long owedBytes,
+      long workedBefore,
+      long finalBefore,
+      long syncedBefore,
+      long oldest) {}
 
   /** Called on the shard's loop. */
   interface Listener {

@@ -1,6 +1,5 @@
 package io.tidemark.route;
 
-import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Partitions;
 import io.tidemark.gossip.Progress;

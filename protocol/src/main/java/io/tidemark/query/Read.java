@@ -35,6 +35,7 @@ final class Read implements Cancellable {
   private int started;
   private int opinions;
   private Answer best;
+  private Answer.Removed removed;
   private String trouble = "None answered in time.";
   private Cancellable hedge = Cancellable.NOTHING;
   private Cancellable end = Cancellable.NOTHING;
@@ -79,6 +80,9 @@ final class Read implements Cancellable {
     if (answer instanceof Answer.Unavailable unavailable) {
       trouble = reads.layout().cluster().name(leg.node) + ": " + unavailable.detail();
       onFailure(leg);
+    } else if (answer instanceof Answer.Removed gone) {
+      onRemoved(leg, gone);
+      return;
     } else if (Worth.settles(query, answer)) {
       legs.subList(0, legs.indexOf(leg)).forEach(beaten -> suspects.failed(beaten.node));
       if (races) {
@@ -101,6 +105,26 @@ final class Read implements Cancellable {
     if (leg == legs.get(started - 1)) {
       widen(0);
     }
+  }
+
+  /** Owners remove windows at different times, and one with a new disk never had the old ones. */
+  private void onRemoved(Leg leg, Answer.Removed gone) {
+    leg.done = true;
+    leg.timer.cancel();
+    removed = removed != null && removed.oldestWindow() < gone.oldestWindow() ? removed : gone;
+    if (legs.stream().allMatch(other -> other.done)) {
+      settleForLess();
+      return;
+    }
+    widen(0);
+    leg.timer =
+        loop.schedule(
+            GIVE_UP,
+            () -> {
+              if (best == null) {
+                settleForLess();
+              }
+            });
   }
 
   /** One owner may be cut off without knowing it, so a provisional answer gets a second opinion. */
@@ -132,6 +156,7 @@ final class Read implements Cancellable {
   }
 
   private void settleForLess() {
+    best = best == null ? removed : best;
     finish(
         best != null
             ? best

@@ -118,8 +118,13 @@ final class Bookkeeper {
 
     /** Sheds the events that ended as {@code overloaded}. No copy of those can have been saved. */
     void ended(Receipts outcome) {
-      if (!batch.isResends() && (isOverloaded(outcome.usual()) || outcome.exceptions().values().stream().anyMatch(Bookkeeper::isOverloaded))) {
-        shed.addAndGet(IntStream.range(0, batch.size()).filter(position -> isOverloaded(outcome.get(position))).count());
+      if (!batch.isResends()
+          && (isOverloaded(outcome.usual())
+              || outcome.exceptions().values().stream().anyMatch(Bookkeeper::isOverloaded))) {
+        shed.addAndGet(
+            IntStream.range(0, batch.size())
+                .filter(position -> isOverloaded(outcome.get(position)))
+                .count());
       }
     }
 

@@ -7,7 +7,6 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.server.runtime.ClusterFile;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 

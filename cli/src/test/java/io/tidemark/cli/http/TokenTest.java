@@ -33,6 +33,12 @@ class TokenTest {
   }
 
   @Test
+  void aFaultIsPassedOnOverTls() {
+    String path = "/v1/nodes/" + cluster.cluster().name(0) + "/faults/slow";
+    assertThat(node.post(path, "{\"ms\": 0}", bearer(Right.ADMINISTER)).status()).isEqualTo(204);
+  }
+
+  @Test
   void kindsGoByTheirConfiguredNames() {
     String events =
         """

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -23,13 +24,10 @@ final class AdminCalls {
   private static final long MOST_PPM = 100_000_000;
   private static final Set<String> FAULTS = Set.of("clock", "cut", "slow");
 
-  /** Made on first use: most nodes never pass a fault on. */
-  private static final class Peers {
-    static final HttpClient CLIENT =
-        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  }
-
   private final NodeContext node;
+
+  /** Made on first use: most nodes never pass a fault on. */
+  private HttpClient peers;
 
   AdminCalls(NodeContext node) {
     this.node = node;
@@ -116,7 +114,7 @@ final class AdminCalls {
     if (call.header(HttpHeaderNames.AUTHORIZATION) != null) {
       request.header("Authorization", call.header(HttpHeaderNames.AUTHORIZATION));
     }
-    return CompletableFuture.supplyAsync(() -> Peers.CLIENT, Workers.POOL)
+    return CompletableFuture.supplyAsync(this::peers, Workers.POOL)
         .thenCompose(
             client -> client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray()))
         .handle(
@@ -127,6 +125,15 @@ final class AdminCalls {
               String type = response.headers().firstValue("Content-Type").orElse(null);
               return Reply.of(response.statusCode(), type, response.body());
             });
+  }
+
+  private synchronized HttpClient peers() {
+    if (peers == null) {
+      HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+      Optional.ofNullable(faults().peerTrust()).ifPresent(builder::sslContext);
+      peers = builder.build();
+    }
+    return peers;
   }
 
   private FaultControls faults() {

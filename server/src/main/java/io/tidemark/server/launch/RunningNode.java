@@ -96,7 +96,7 @@ final class RunningNode implements NodeContext {
     ClockSource clock = clock(entry.simulatedClock());
     faults =
         clock instanceof SimulatedClock simulated
-            ? new SimulatedFaults(name, simulated, network.impairments())
+            ? new SimulatedFaults(name, simulated, network.impairments(), file.security())
             : null;
     host = new ServerHost(shared, setup, network, disk, clock);
   }

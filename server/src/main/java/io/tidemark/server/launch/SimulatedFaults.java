@@ -2,16 +2,24 @@ package io.tidemark.server.launch;
 
 import io.tidemark.clock.SimulatedClock;
 import io.tidemark.server.runtime.FaultControls;
+import io.tidemark.server.runtime.Security;
+import io.tidemark.server.security.Credentials;
 import io.tidemark.server.transport.Impairments;
 import io.tidemark.time.Micros;
 import java.util.Set;
+import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A simulated node's clock and network, ready to be broken. Each fault is logged. */
-record SimulatedFaults(String name, SimulatedClock clock, Impairments network)
+record SimulatedFaults(String name, SimulatedClock clock, Impairments network, Security security)
     implements FaultControls {
   private static final Logger LOG = LoggerFactory.getLogger("Fault");
+
+  @Override
+  public SSLContext peerTrust() {
+    return security == null ? null : Credentials.trusting(security.authority());
+  }
 
   @Override
   public void jumpClock(long micros) {

@@ -1,6 +1,7 @@
 package io.tidemark.server.runtime;
 
 import java.util.Set;
+import javax.net.ssl.SSLContext;
 
 /** Ways to hurt one node of a simulated cluster. Any thread may call them. */
 public interface FaultControls {
@@ -23,4 +24,7 @@ public interface FaultControls {
 
   /** Delays all that this node sends to other nodes. 0 heals. */
   void slow(long micros);
+
+  /** For passing a fault on to another node: trusts the cluster's authority. Null without TLS. */
+  SSLContext peerTrust();
 }

@@ -24,6 +24,7 @@ final class PretendOwner implements Queries.Local {
   private final int node;
   long lag = USUAL_LAG;
   boolean catchingUp;
+  boolean hasRemovedAll;
   int asks;
   int blocksSent;
 
@@ -37,6 +38,10 @@ final class PretendOwner implements Queries.Local {
     asks++;
     if (catchingUp) {
       reply.accept(new Answer.Unavailable("It is catching up."));
+      return Cancellable.NOTHING;
+    }
+    if (hasRemovedAll) {
+      reply.accept(new Answer.Removed(finalBefore()));
       return Cancellable.NOTHING;
     }
     long deadline = world.now() + waitMicros;

@@ -4,6 +4,7 @@ import static io.tidemark.simulator.world.World.EPOCH;
 import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
@@ -107,6 +108,19 @@ class ReadsTest {
 
     assertThat(read(EPOCH, SECOND)).isInstanceOf(Answer.Unavailable.class);
     assertThat(world.now()).isLessThan(EPOCH + 6 * SECOND);
+  }
+
+  @Test
+  void aWindowIsRemovedOnlyIfNoOwnerThatAnswersHasIt() {
+    start(1);
+    int[] all = world.layout().owners(partition);
+    int keeper = Arrays.stream(all).filter(node -> node != nearest).max().orElseThrow();
+    Arrays.stream(all).forEach(node -> owners.get(node).hasRemovedAll = node != keeper);
+    subscribe(ONE_KEY, Position.at(EPOCH));
+    world.runFor(10 * SECOND);
+    assertThat(recorder.delays).hasSize(9);
+    inflict(Trouble.KILLED, keeper);
+    assertThatThrownBy(() -> world.runFor(10 * SECOND)).hasMessageContaining("Removed");
   }
 
   @Test
