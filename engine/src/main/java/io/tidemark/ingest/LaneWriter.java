@@ -25,8 +25,15 @@ final class LaneWriter {
   private static final Receipt UNKNOWN =
       new Receipt.Unknown("The replicas did not answer in time. Send it again, to any node.");
 
-  /** An entry's messages and syncs cost as much as hundreds of events. */
-  private static final long BUSY_PERIOD = 8 * Micros.MILLI;
+  /**
+   * An entry's messages and syncs cost as much as hundreds of events, so events wait for company.
+   */
+  private static final long BUSY_PERIOD = 12 * Micros.MILLI;
+
+  /**
+   * They wait half as long where commits take more than this, and receipts have no time to spare.
+   */
+  private static final long SLOW_COMMIT = 50 * Micros.MILLI;
 
   private static final int FULL_ENTRY_BYTES = 1 << 20;
   private static final long MOST_UNCONFIRMED_BYTES = 32 << 20;
@@ -45,6 +52,7 @@ final class LaneWriter {
   private final Deque<Unconfirmed> unconfirmed = new ArrayDeque<>();
   private long appendedAt = Micros.BEGINNING;
   private long unconfirmedBytes;
+  private long commitTook;
 
   LaneWriter(Host host, Lane lane, Draft draft, LongSupplier wantedFrontier) {
     this.host = host;
@@ -69,7 +77,7 @@ final class LaneWriter {
     if (draft.bytes() >= FULL_ENTRY_BYTES) {
       run();
     } else {
-      alarm.ringBy(appendedAt + BUSY_PERIOD);
+      alarm.ringBy(appendedAt + (commitTook > SLOW_COMMIT ? BUSY_PERIOD / 2 : BUSY_PERIOD));
     }
   }
 
@@ -99,7 +107,9 @@ final class LaneWriter {
     lane.append(
         entry,
         committed -> {
-          unconfirmedBytes -= unconfirmed.remove().bytes();
+          Unconfirmed oldest = unconfirmed.remove();
+          unconfirmedBytes -= oldest.bytes();
+          commitTook = host.loop().now() - oldest.appendedAt();
           waiting.forEach(one -> one.submission().finish(committed ? one.saved() : UNKNOWN));
         });
   }

@@ -7,10 +7,16 @@ import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Locale;
 
 /** The contract's reasons to refuse an event. Each method returns null if there is none. */
 final class Rules {
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private final Settings settings;
 
   Rules(Settings settings) {
@@ -108,11 +114,17 @@ final class Rules {
     if (length == 0 || length > Event.MAX_NAME_LENGTH) {
       return false;
     }
-    int outside = 0;
-    for (int i = offset; i < offset + length; i++) {
-      outside |= bytes[i] - ' ' | '~' - bytes[i];
+    long outside = 0;
+    int end = offset + length;
+    // Eight bytes at a time: a byte's top bit ends up set if it is below ' ' or above '~'.
+    for (; offset + Long.BYTES <= end; offset += Long.BYTES) {
+      long word = (long) LONG.get(bytes, offset);
+      outside |= word | word - 0x2020202020202020L | word + 0x0101010101010101L;
     }
-    return outside >= 0;
+    for (; offset < end; offset++) {
+      outside |= bytes[offset] - ' ' | '~' - bytes[offset];
+    }
+    return (outside & 0x8080808080808080L) == 0;
   }
 
   private static boolean isTime(long time) {

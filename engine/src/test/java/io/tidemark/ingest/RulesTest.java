@@ -22,7 +22,16 @@ class RulesTest {
   @Test
   void namesAreOneTo64PrintableCharacters() {
     assertThat(judge(Event.signal(" ~", "k".repeat(64)))).isNull();
-    for (String bad : List.of("", "k".repeat(65), "tab\t", "del\u007f", "caf\u00e9")) {
+    for (String bad :
+        List.of(
+            "",
+            "k".repeat(65),
+            "tab\t",
+            "del\u007f",
+            "caf\u00e9",
+            "1234567\u001f",
+            "\u007f2345678",
+            "123456789\u00e9")) {
       assertThat(judge(Event.signal(bad, "m1"))).isEqualTo(Refusal.MALFORMED);
       assertThat(judge(Event.signal("s1", bad))).isEqualTo(Refusal.MALFORMED);
       assertThat(judge(EVENT.withDevice(bad))).isEqualTo(Refusal.MALFORMED);

@@ -50,7 +50,7 @@ public final class EventCursor {
     idOffset = in.skip(idLength);
     deviceLength = hasDevice() ? in.count() : 0;
     deviceOffset = in.skip(deviceLength);
-    amount = isSignal() ? 0 : in.zigzag();
+    amount = in.zigzagIf(~flags & EventWriter.SIGNAL);
     return true;
   }
 

@@ -64,6 +64,26 @@ public final class Reader {
     throw new MalformedException("A number is longer than 10 bytes.");
   }
 
+  /**
+   * A zigzag if {@code present} is 1, and nothing if it is 0. Whether an event has an amount, and
+   * how long it is, follow no pattern, so the usual case does without a branch on either.
+   */
+  public long zigzagIf(int present) {
+    if (end - position >= Long.BYTES) {
+      long word = (long) LONG.get(bytes, position) & -present;
+      int lastBit = Long.numberOfTrailingZeros(~word & 0x8080808080808080L);
+      long digits = word & (1L << lastBit) - 1 & 0x7F7F7F7F7F7F7F7FL;
+      if (lastBit < Long.SIZE & (digits | 0x7F) >>> lastBit - 7 != 0) {
+        position += (lastBit >>> 3) + present;
+        digits = digits & 0x007F007F007F007FL | (digits & 0x7F007F007F007F00L) >>> 1;
+        digits = digits & 0x00003FFF00003FFFL | (digits & 0x3FFF00003FFF0000L) >>> 2;
+        digits = digits & 0x000000000FFFFFFFL | (digits & 0x0FFFFFFF00000000L) >>> 4;
+        return digits >>> 1 ^ -(digits & 1);
+      }
+    }
+    return present == 0 ? 0 : zigzag();
+  }
+
   public long zigzag() {
     long value = varint();
     return value >>> 1 ^ -(value & 1);
@@ -80,6 +100,11 @@ public final class Reader {
 
   /** A number of items still to come. Each takes a byte at least, so it is safe to allocate. */
   public int count() {
+    int small = position < end ? bytes[position] : -1;
+    if (small >= 0 && small < end - position) {
+      position++;
+      return small;
+    }
     return below(remaining());
   }
 
