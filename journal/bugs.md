@@ -20,3 +20,7 @@
 | With 2 s windows, a new subscriber waited a whole window before it asked a second owner, so a dead one held its first finals for over 2 s | the simulation, 2 of 2,700 seeds | the first ask is hedged after a second at most |
 | A node that failed every few seconds made its lane stretch its time limits as if overloaded, and a takeover took 1.7 s | the simulation, 2 of 2,700 seeds | elections are forgotten sooner while the limits are short |
 | An uncommitted entry rotted on the only disk that had it, and its lane waited for ever for a repair | the simulation, 1 of 10,000 seeds | the node halts after 5 s of asking, and its next start drops the entry |
+| On a node that was cut off, a window's listing had only final lines but lacked keys: its own partitions knew of none, and so had no provisional line to show it | `check/`, cutting a node off under load | such partitions are asked again, and then the call is a 503 |
+| Damage in stored finals was repaired only from a window that somebody read; older damage stayed for good | `check/`, corrupting a stopped node's finals | each shard scrubs its archive |
+| The audit took any damage in the last 10 s of finals, even a deleted file, for a torn tail, and exited with 0 | `check/`, damaging a short run | it is reported as damage, and a mark shows an index that was cut short |
+| Beside a running node, the audit reported files that `keep` had just deleted as damage, and made them again, empty | reading the audit's code | it opens files only to read, and looks how far `keep` has come before it reports one |

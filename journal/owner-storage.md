@@ -13,6 +13,11 @@ characters and a key of 3 took 22.9 bytes each. A restart reads two horizons, an
   damage. Those two figures are a guess, and were not tuned against the lanes' syncs.
 - Damage is never mended in place. The query gets `Unavailable`, the archive is cut there, and the owner is
   fed again. The price: damage far back takes that owner away until it has recomputed all since.
+- A `Scrubber` reads each archive once after a start and then every ten minutes at most. Without it, damage
+  that nobody happened to read stayed for good.
+- The audit first excused any fault in the unsynced part as a torn tail, and so passed a deleted file. More
+  syncs would only have made that blind spot shorter. Now it excuses nothing: a killed process leaves no seal
+  without its data, and after a power cut the bytes really are wrong until the node starts.
 - On a full disk finals go on from memory, and are written when there is room.
 
 **Memory.** Pages and key tables are used again from window to window. Near the budget, stored windows leave

@@ -62,6 +62,9 @@ paths:
       operationId: getWindow
       x-right: read
       summary: A result for each key that touches the window. 503 rather than a part of them.
+      description: >-
+        If every line's totals are final, no key is missing. No lines at all mean that the window
+        was idle, or that it is not yet due to be final.
       parameters:
         - $ref: "#/components/parameters/window"
         - $ref: "#/components/parameters/wait"

@@ -44,6 +44,11 @@ final class Archive implements Closeable {
     return null;
   }
 
+  /** How far the archive says that it reaches, whatever is left of its index. */
+  long sealedUntil() throws IOException {
+    return SealedMark.read(segments);
+  }
+
   /** The seal that covers a window, which the caller knows to have been stored. */
   Seal covering(long window) throws DamagedException {
     Seal seal = firstEndingAfter(window);
@@ -126,12 +131,13 @@ final class Archive implements Closeable {
     }
   }
 
-  /** Checks all that a seal refers to. */
-  void verify(Seal seal) throws DamagedException {
-    finals(seal);
+  /** Checks all that a seal refers to, and returns how many bytes that was. */
+  long verify(Seal seal) throws DamagedException {
+    long bytes = finals(seal).bytes().length;
     for (PageView view : pages(seal)) {
-      read(view.window(), view.extent());
+      bytes += read(view.window(), view.extent()).length;
     }
+    return bytes;
   }
 
   private byte[] read(long window, Extent extent) throws DamagedException {

@@ -8,35 +8,28 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 
-/** One partition's stored finals as they stood when it was opened. Safe beside a running node. */
+/**
+ * One partition's stored finals as they stood when it was opened. Safe beside a running node, which
+ * writes a seal only after all that it refers to, and the mark only after the seal.
+ */
 public final class ArchiveReader implements Closeable {
+  private final Supplier<Archive> opener;
   private final Archive archive;
-  private final long from;
   private final long until;
-  private final boolean tornTail;
+  private final long syncedBefore;
+  private long from;
 
   public ArchiveReader(Disk disk, Settings settings, int partition) throws IOException {
-    archive = new Archive(disk, settings, partition);
+    opener = () -> new Archive(disk, settings, partition);
+    archive = opener.get();
+    long marked = archive.sealedUntil();
     Seal last = archive.last();
-    from = last == null ? Micros.BEGINNING : Math.min(last.oldest(), last.until());
-    until = last == null ? from : wholeUntil(Math.max(from, last.syncedBefore()), last.until());
-    tornTail = last != null && until < last.until();
-  }
-
-  /** What was never synced may be torn by a crash. That is no damage, and the node redoes it. */
-  private long wholeUntil(long syncedBefore, long end) {
-    long next = syncedBefore;
-    try {
-      while (next < end) {
-        Seal seal = archive.covering(next);
-        archive.verify(seal);
-        next = seal.until();
-      }
-      return end;
-    } catch (DamagedException torn) {
-      return next;
-    }
+    until = last == null ? marked : Math.max(marked, last.until());
+    from = last == null ? Micros.BEGINNING : Math.min(last.oldest(), until);
+    syncedBefore = last == null ? Micros.BEGINNING : last.syncedBefore();
   }
 
   /** The oldest window that is kept; {@link Micros#BEGINNING} if none was ever removed. */
@@ -49,40 +42,70 @@ public final class ArchiveReader implements Closeable {
     return until;
   }
 
-  public boolean hasTornTail() {
-    return tornTail;
+  /** Damage to this window or a later one may be the work of a power cut. */
+  public long syncedBefore() {
+    return syncedBefore;
   }
 
   /** The first window at or after {@code time} that has results, or else {@link #until}. */
-  public long nextWindow(long time) throws DamagedException {
+  public long nextWindow(long time) throws IOException {
     for (long next = Math.max(from, time); next < until; ) {
-      Seal seal = archive.covering(next);
-      if (seal.finals().length() > 0 && archive.windowOf(seal) >= next) {
-        return archive.windowOf(seal);
+      try {
+        Seal seal = archive.covering(next);
+        if (seal.finals().length() > 0 && archive.windowOf(seal) >= next) {
+          return archive.windowOf(seal);
+        }
+        next = seal.until();
+      } catch (DamagedException e) {
+        throwUnlessRemoved(e);
+        next = from;
       }
-      next = seal.until();
     }
     return until;
   }
 
-  /** The finals of a window in the stored range; an empty block if it was idle. */
-  public ResultBlock finals(long window) throws DamagedException {
-    return archive.finals(window);
+  /** A window's finals, in an empty block if it was idle. None if it is not in the stored range. */
+  public Optional<ResultBlock> finals(long window) throws IOException {
+    try {
+      return window < from || window >= until
+          ? Optional.empty()
+          : Optional.of(archive.finals(window));
+    } catch (DamagedException e) {
+      throwUnlessRemoved(e);
+      return Optional.empty();
+    }
   }
 
   /** Reads the whole stored range, and says what is corrupt or missing. */
-  public List<String> damage() throws DamagedException {
-    List<String> found = new ArrayList<>();
+  public List<DamagedException> damage() throws IOException {
+    List<DamagedException> found = new ArrayList<>();
     for (long next = from; next < until; ) {
       try {
         archive.verify(archive.covering(next));
       } catch (DamagedException e) {
-        found.add(e.getMessage());
+        if (!wasRemoved(e.window())) {
+          found.add(e);
+        }
       }
       Seal seal = archive.firstEndingAfter(next);
-      next = seal == null ? until : seal.from() > next ? seal.from() : seal.until();
+      next = Math.max(from, seal == null ? until : seal.from() > next ? seal.from() : seal.until());
     }
     return found;
+  }
+
+  private void throwUnlessRemoved(DamagedException damage) throws IOException {
+    if (!wasRemoved(damage.window())) {
+      throw damage;
+    }
+  }
+
+  /** Looks again how far {@code keep} has come. A node says so before it deletes a file. */
+  private boolean wasRemoved(long window) throws IOException {
+    try (Archive now = opener.get()) {
+      Seal last = now.last();
+      from = last == null ? from : Math.max(from, Math.min(last.oldest(), until));
+    }
+    return window < from;
   }
 
   @Override

@@ -46,6 +46,11 @@ final class ArchiveWriter implements Closeable {
 
   /** Drops every seal that ends after {@code time}, and a torn tail. Writing goes on from there. */
   void cutAt(long time) throws IOException {
+    dropAfter(time);
+    SealedMark.lowerTo(segments, until);
+  }
+
+  private void dropAfter(long time) throws IOException {
     until = Micros.BEGINNING;
     syncedBefore = Micros.BEGINNING;
     for (long segment : segments.all().descendingSet()) {
@@ -139,6 +144,7 @@ final class ArchiveWriter implements Closeable {
             block,
             write(window, list.array(), list.size()));
     segments.index(segments.holding(window)).write(indexAt, seal.toBytes(partition), 0, Seal.BYTES);
+    SealedMark.write(segments, seal.until());
     until = seal.until();
     indexBytes = indexAt + Seal.BYTES;
     return extents;

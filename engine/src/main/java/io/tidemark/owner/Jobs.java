@@ -18,7 +18,7 @@ final class Jobs {
     CONFIRM,
     /** Answers queries. */
     QUERY,
-    /** Searches whole horizons of the archive for an id. */
+    /** Goes through long stretches of the archive, for an id or for damage. */
     SEARCH
   }
 

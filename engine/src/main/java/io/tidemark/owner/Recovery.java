@@ -1,5 +1,6 @@
 package io.tidemark.owner;
 
+import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -25,14 +26,25 @@ final class Recovery {
   }
 
   Ledger run(long damagedFrom) throws IOException {
+    long oldest = oldestBeforeTheCut();
     for (long cut = damagedFrom; ; ) {
       writer.cutAt(cut);
       try (Archive archive = station.openArchive()) {
-        return read(archive);
+        Ledger ledger = read(archive);
+        ledger.oldest = Math.max(ledger.oldest, oldest);
+        return ledger;
       } catch (DamagedException e) {
         LOG.warn("{} It will be computed again from the lanes.", e.getMessage());
         cut = e.window();
       }
+    }
+  }
+
+  /** An earlier seal would claim windows whose files {@code keep} has deleted since. */
+  private long oldestBeforeTheCut() throws IOException {
+    try (Archive archive = station.openArchive()) {
+      Seal last = archive.last();
+      return last == null ? Micros.BEGINNING : last.oldest();
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
  */
 final class Segments implements Closeable {
   private static final Pattern NAME = Pattern.compile("(-?\\d{1,18})\\.(index|data)");
+  private static final String MARK = "sealed";
   private static final int WINDOWS = 60;
   private static final int MOST_OPEN = 16;
 
@@ -83,8 +84,21 @@ final class Segments implements Closeable {
     return file(segment + ".data");
   }
 
+  /** The file of the {@link SealedMark}. */
+  Disk.File mark() throws IOException {
+    return file(MARK);
+  }
+
   boolean hasData(long segment) throws IOException {
-    return open.containsKey(segment + ".data") || disk.list(folder()).contains(segment + ".data");
+    return has(segment + ".data");
+  }
+
+  boolean hasMark() throws IOException {
+    return has(MARK);
+  }
+
+  private boolean has(String name) throws IOException {
+    return open.containsKey(name) || disk.list(folder()).contains(name);
   }
 
   private Disk.File file(String name) throws IOException {

@@ -52,6 +52,7 @@ final class Shard {
   private Desk desk;
   private Sealer sealer;
   private Housekeeper housekeeper;
+  private Scrubber scrubber;
   private Usage nodeUsage = Usage.NONE;
   private long fedBefore;
   private boolean reportDue;
@@ -74,7 +75,9 @@ final class Shard {
         recovered -> {
           sealer = new Sealer(recovered, jobs, station.loop, writer, listener, this::advance);
           housekeeper = new Housekeeper(recovered, jobs, station, writer);
+          scrubber = new Scrubber(recovered, jobs, station.loop, this::damaged);
           open(recovered, recovered.frontier);
+          scrubber.beginPass();
         });
   }
 
@@ -215,6 +218,9 @@ final class Shard {
   void close() {
     closed = true;
     jobs.close();
+    if (scrubber != null) {
+      scrubber.stop();
+    }
     if (desk != null) {
       desk.close();
     }

@@ -9,6 +9,7 @@ import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.UnusableFolderException;
 import io.tidemark.owner.ArchiveReader;
 import io.tidemark.owner.DamagedException;
+import io.tidemark.result.ResultBlock;
 import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
@@ -126,7 +127,7 @@ final class DataFolder implements Target {
       for (long window = archive.nextWindow(Micros.BEGINNING);
           window < archive.until();
           window = archive.nextWindow(window + Settings.DEFAULTS.window())) {
-        archive.finals(window).toList();
+        archive.finals(window).ifPresent(ResultBlock::toList);
       }
     } catch (DamagedException | MalformedException declared) {
       return;

@@ -27,8 +27,8 @@ public final class CommittedLane {
   private final Findings findings;
   private final List<Copy> copies = new ArrayList<>();
   private final Copy best;
-  private final Copy oldest;
   private long number;
+  private long removedReach = Micros.BEGINNING;
 
   /** Gives every entry of the lane to the visitor, in order. Throws if one is lost or in doubt. */
   public static void forEach(DataFolders folders, int lane, Consumer<Entry> visitor)
@@ -52,7 +52,7 @@ public final class CommittedLane {
     for (int node : folders.layout().holders(lane)) {
       Optional<Disk> disk = folders.disk(node);
       if (disk.isPresent()) {
-        copies.add(new Copy(folders.name(node), JournalReader.open(disk.get())));
+        copies.add(new Copy(folders.name(node), disk.get()));
       }
     }
     best =
@@ -62,16 +62,16 @@ public final class CommittedLane {
                     .thenComparingLong(Copy::last))
             .orElse(null);
     if (best == null) {
-      oldest = null;
       findings.damage(name, "none of the data folders holds its lane");
       return;
     }
-    oldest =
+    Copy oldest =
         copies.stream()
             .filter(copy -> copy.committed() >= best.removed())
             .min(Comparator.comparingLong(Copy::removed))
             .orElse(best);
     number = Math.max(oldest.removed(), oldest.journal.seek(lane, from).after());
+    removedReach = oldest.journal.reachAt(lane, oldest.removed());
     copies.forEach(this::checkEnd);
   }
 
@@ -82,7 +82,7 @@ public final class CommittedLane {
 
   /** The highest {@code earliest} among the events that {@code keep} has removed. */
   long removedReach() {
-    return oldest == null ? Micros.BEGINNING : oldest.journal.reachAt(lane, oldest.removed());
+    return removedReach;
   }
 
   boolean hasNext() {
@@ -114,6 +114,22 @@ public final class CommittedLane {
           }
         });
     return agreed.map(Entry::new);
+  }
+
+  /**
+   * For an entry that no holder had: whether {@code keep} has just removed it. If so, the lane goes
+   * on with what is left.
+   */
+  boolean skipRemoved() throws IOException {
+    for (Copy copy : copies) {
+      if (copy.cursor != null && copy.cursor.number() == number && copy.cursor.wasRemoved()) {
+        JournalReader now = JournalReader.open(copy.disk);
+        number = Math.max(number, now.removed(lane));
+        removedReach = Math.max(removedReach, now.reachAt(lane, now.removed(lane)));
+        return true;
+      }
+    }
+    return false;
   }
 
   String place() {
@@ -150,12 +166,14 @@ public final class CommittedLane {
 
   private final class Copy {
     final String node;
+    final Disk disk;
     final JournalReader journal;
     private JournalReader.Cursor cursor;
 
-    Copy(String node, JournalReader journal) {
+    Copy(String node, Disk disk) throws IOException {
       this.node = node;
-      this.journal = journal;
+      this.disk = disk;
+      this.journal = JournalReader.open(disk);
     }
 
     long removed() {

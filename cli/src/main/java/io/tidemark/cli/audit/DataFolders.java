@@ -59,7 +59,7 @@ public final class DataFolders {
 
   /** Empty if that node's folder is absent, as after a lost disk. */
   Optional<Disk> disk(int node) {
-    return Optional.ofNullable(byNode.get(node)).map(FolderDisk::new);
+    return Optional.ofNullable(byNode.get(node)).map(FolderDisk::forReading);
   }
 
   String name(int node) {
@@ -89,7 +89,7 @@ public final class DataFolders {
   }
 
   private void add(Path folder) throws IOException {
-    Disk disk = new FolderDisk(folder);
+    Disk disk = FolderDisk.forReading(folder);
     Optional<SavedCluster> saved = SavedCluster.read(disk);
     if (saved.isEmpty()) {
       // A node that is just starting on an empty disk has written nothing but a draft of that file.

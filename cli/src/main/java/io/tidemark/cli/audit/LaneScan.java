@@ -38,6 +38,9 @@ final class LaneScan {
   void run(long end, Sink sink) throws IOException {
     while (entries.hasNext() && frontier < end) {
       Optional<Entry> entry = entries.next();
+      if (entry.isEmpty() && entries.skipRemoved()) {
+        continue;
+      }
       try {
         scan(entry.orElseThrow(() -> new MalformedException("No holder has it whole")), sink);
       } catch (MalformedException e) {

@@ -1,7 +1,9 @@
 package io.tidemark.cli.audit;
 
 import io.tidemark.owner.ArchiveReader;
+import io.tidemark.owner.DamagedException;
 import io.tidemark.result.Result;
+import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import java.io.Closeable;
@@ -19,11 +21,6 @@ final class StoredFinals implements Closeable {
     this.node = node;
     this.archive = archive;
     this.findings = findings;
-    if (archive.hasTornTail()) {
-      findings.note(
-          node
-              + " has unsynced finals that are torn, as after a crash. They were not compared; it computes them again when it starts.");
-    }
   }
 
   String node() {
@@ -40,20 +37,17 @@ final class StoredFinals implements Closeable {
       long window = archive.nextWindow(time);
       return window < archive.until() ? window : Micros.NEVER;
     } catch (IOException e) {
-      damaged(e.getMessage());
+      damaged(e);
       return Micros.NEVER;
     }
   }
 
   /** Empty if the node does not claim to have the window, or can't show it. */
   Optional<List<Result>> finals(long window) {
-    if (window < archive.from() || window >= archive.until()) {
-      return Optional.empty();
-    }
     try {
-      return Optional.of(archive.finals(window).toList());
+      return archive.finals(window).map(ResultBlock::toList);
     } catch (IOException | MalformedException e) {
-      damaged(e.getMessage());
+      damaged(e);
       return Optional.empty();
     }
   }
@@ -63,12 +57,18 @@ final class StoredFinals implements Closeable {
     try {
       archive.damage().forEach(this::damaged);
     } catch (IOException e) {
-      damaged(e.getMessage());
+      damaged(e);
     }
   }
 
-  private void damaged(String why) {
-    findings.damage(node, "stored finals are damaged. " + why);
+  private void damaged(Exception why) {
+    boolean recent = why instanceof DamagedException at && at.window() >= archive.syncedBefore();
+    findings.damage(
+        node,
+        "stored finals are damaged. "
+            + why.getMessage()
+            + (recent ? " It is recent enough for a power cut to have torn it." : "")
+            + " The node computes it again when it starts.");
   }
 
   @Override

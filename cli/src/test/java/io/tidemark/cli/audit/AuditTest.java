@@ -33,6 +33,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One real cluster runs once. Each test then audits its own copy of the data folders. */
 class AuditTest {
@@ -173,6 +175,15 @@ class AuditTest {
   }
 
   @Test
+  void catchesOwnersThatAgreeOnAllButTheDigest() throws Exception {
+    int altered = Forger.alterDigests(folders.get(2));
+    Report report = audit().run();
+    assertThat(report.ok()).isFalse();
+    assertThat(report.differences()).isGreaterThanOrEqualTo(altered);
+    assertThat(report.findings()).allMatch(finding -> finding.detail().contains("its digest"));
+  }
+
+  @Test
   void namesTheOneHolderWhoseEntryWasAlteredUnderAGoodChecksum() throws Exception {
     Forger.rewrite(folders.get(1), oneCentMore());
     assertOnlyDamage("us-west-0", "differs from another holder's");
@@ -209,14 +220,37 @@ class AuditTest {
     assertOnlyDamage("london-0", "damaged");
   }
 
-  /** It is damage if those finals had been synced, and a torn tail if not. */
   @Test
-  void aFlippedByteInStoredFinalsIsNotPassedInSilence() throws Exception {
+  void catchesAFlippedByteInTheNewestFinals() throws Exception {
     flipByteOf(TARGET.key(), folders.get(2).resolve("finals"));
-    Report report = audit().run();
-    assertThat(report.differences()).isZero();
-    assertThat(report.finalsCompared()).isLessThan(3 * report.results());
-    assertThat(report.findings() + " " + report.notes()).contains("london-0");
+    assertOnlyDamage("london-0", "stored finals are damaged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".data", ".index"})
+  void catchesTheNewestFinalsCutShortOrDeleted(String suffix) throws Exception {
+    Path file = newestFinals(suffix);
+    Files.write(file, new byte[0]);
+    assertOnlyDamage("london-0", "stored finals are damaged");
+    Files.delete(file);
+    assertOnlyDamage("london-0", "stored finals are damaged");
+    assertThat(file).as("an audit makes no files").doesNotExist();
+  }
+
+  @Test
+  void catchesAFlippedByteInTheLastSeal() throws Exception {
+    Path file = newestFinals(".index");
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(file, bytes);
+    assertOnlyDamage("london-0", "index entry is missing or corrupt");
+  }
+
+  /** The file with the target's window, of which the last seal is the newest or nearly so. */
+  private Path newestFinals(String suffix) throws IOException {
+    int partition = DataFolders.find(List.of(copy)).layout().partitionOf(TARGET.key());
+    long segment = window - window % (60 * Micros.SECOND);
+    return folders.get(2).resolve("finals/" + partition + "/" + segment + suffix);
   }
 
   @Test

@@ -9,23 +9,33 @@ import io.tidemark.lane.Sections;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.LaneLog;
+import io.tidemark.result.Result;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
 import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 
-/** Writes a node's journal afresh, with changes, so that all its checksums are right. */
+/** Changes a node's journal or its finals, such that all their checksums are right. */
 final class Forger {
   interface Change {
     /** May put other entries in this one's place, or none. */
     void copy(long term, Entry entry, LaneLog to);
   }
+
+  private static final int SEAL_BYTES = 76;
+  private static final int FINALS_EXTENT = 40;
 
   private Forger() {}
 
@@ -54,6 +64,48 @@ final class Forger {
       real.delete("lanes/" + name);
     }
     export(world.machine(original.node()).disk(), folder);
+  }
+
+  /**
+   * Changes the digest at the end of each stored block that ends with one, and makes the checksums
+   * in its seal right again. Returns how many it changed.
+   */
+  static int alterDigests(Path folder) throws IOException {
+    int altered = 0;
+    try (Stream<Path> files = Files.walk(folder.resolve("finals"))) {
+      for (Path index : files.filter(file -> file.toString().endsWith(".index")).toList()) {
+        Path dataFile = Path.of(index.toString().replace(".index", ".data"));
+        byte[] seals = Files.readAllBytes(index);
+        byte[] data = Files.readAllBytes(dataFile);
+        for (int at = 0; at < seals.length; at += SEAL_BYTES) {
+          altered += alterDigest(seals, at, data) ? 1 : 0;
+        }
+        Files.write(index, seals);
+        Files.write(dataFile, data);
+      }
+    }
+    return altered;
+  }
+
+  private static boolean alterDigest(byte[] seals, int at, byte[] data) {
+    Reader extent = new Reader(seals, at + FINALS_EXTENT, 12);
+    int from = (int) extent.int64();
+    int to = from + extent.int32();
+    List<Result> results =
+        new ResultBlock(0, 0, Stage.FINAL, true, Arrays.copyOfRange(data, from, to)).toList();
+    if (results.isEmpty() || results.get(results.size() - 1).pairs().possible() == 0) {
+      return false;
+    }
+    data[to - 1] ^= 1;
+    putChecksum(data, from, to, seals, at + FINALS_EXTENT + 12);
+    putChecksum(seals, at, at + SEAL_BYTES - 4, seals, at + SEAL_BYTES - 4);
+    return true;
+  }
+
+  private static void putChecksum(byte[] of, int from, int to, byte[] into, int at) {
+    CRC32C crc = new CRC32C();
+    crc.update(of, from, to - from);
+    System.arraycopy(new Writer(4).int32((int) crc.getValue()).toBytes(), 0, into, at, 4);
   }
 
   static void export(SimulatedDisk disk, Path folder) throws IOException {

@@ -25,13 +25,17 @@ import org.junit.jupiter.api.io.TempDir;
  * Audits a simulated run that is long enough for logs to roll, and for {@code keep} to remove some.
  */
 class TrimmedLogsTest {
-  @TempDir Path folder;
-  private static World world;
+  @TempDir static Path afterOneMinute;
+  @TempDir static Path afterThreeMinutes;
   private static int sent;
+  private static int sentInOneMinute;
+
+  @TempDir Path folder;
 
   @BeforeAll
-  static void runForAMinute() {
-    world = new World(1, Cluster.standard(3, Settings.of(Map.of("horizon", "3s", "keep", "15s"))));
+  static void runACluster() throws IOException {
+    World world =
+        new World(1, Cluster.standard(3, Settings.of(Map.of("horizon", "3s", "keep", "15s"))));
     world.boot(
         host -> {
           Node node = Node.open(host, 16 << 10);
@@ -39,20 +43,28 @@ class TrimmedLogsTest {
           return node::receive;
         });
     world.runFor(60 * Micros.SECOND);
+    sentInOneMinute = sent;
+    export(world, afterOneMinute);
+    world.runFor(120 * Micros.SECOND);
+    export(world, afterThreeMinutes);
+  }
+
+  private static void export(World world, Path to) throws IOException {
+    for (Machine machine : world.machines()) {
+      Forger.export(machine.disk(), to.resolve("node-" + machine.node()));
+    }
   }
 
   @BeforeEach
-  void export() throws IOException {
-    for (Machine machine : world.machines()) {
-      Forger.export(machine.disk(), folder.resolve("node-" + machine.node()));
-    }
+  void startAfterOneMinute() throws IOException {
+    become(afterOneMinute);
   }
 
   @Test
   void whatRemainsMatches() throws IOException {
     Report report = audit();
     assertThat(report.findings()).isEmpty();
-    assertThat(report.copies()).isBetween(1L, sent / 2L);
+    assertThat(report.copies()).isBetween(1L, sentInOneMinute / 2L);
     assertThat(report.finalsCompared()).isGreaterThan(3 * 10);
     assertThat(report.notes()).anyMatch(note -> note.contains("keep"));
   }
@@ -70,6 +82,51 @@ class TrimmedLogsTest {
     assertThat(audit().findings())
         .allMatch(finding -> finding.node().equals("us-west-0"))
         .anyMatch(finding -> finding.detail().contains("is missing"));
+  }
+
+  @Test
+  void logsThatKeepRemovesDuringTheAuditAreNoDamage() throws IOException {
+    DataFolders folders = DataFolders.find(List.of(folder));
+    Findings findings = new Findings();
+    CommittedLane lane = new CommittedLane(folders, 0, Micros.BEGINNING, findings);
+    long frontier = lane.frontier();
+
+    become(afterThreeMinutes);
+    new LaneScan(folders.layout(), "lane", lane, findings).run(Micros.NEVER, (at, copies) -> {});
+
+    assertThat(findings.report(0, 0, 0, 0).findings()).isEmpty();
+    assertThat(lane.removedReach()).as("so nothing is compared").isGreaterThan(frontier);
+  }
+
+  @Test
+  void finalsThatKeepRemovesDuringTheAuditAreNoDamage() throws IOException {
+    DataFolders folders = DataFolders.find(List.of(folder));
+    Findings findings = new Findings();
+    Comparison comparison = new Comparison(folders, folders.layout().partitionOf("m1"), findings);
+
+    become(afterThreeMinutes);
+    comparison.begin(Span.ALL, Micros.NEVER);
+
+    assertThat(comparison.finish(true)).isZero();
+    assertThat(findings.report(0, 0, 0, 0).findings()).isEmpty();
+  }
+
+  /** Puts another moment's files in the place of all that are there. */
+  private void become(Path moment) throws IOException {
+    for (Path file : filesIn(folder)) {
+      Files.delete(file);
+    }
+    for (Path file : filesIn(moment)) {
+      Path to = folder.resolve(moment.relativize(file));
+      Files.createDirectories(to.getParent());
+      Files.copy(file, to);
+    }
+  }
+
+  private static List<Path> filesIn(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      return paths.filter(Files::isRegularFile).toList();
+    }
   }
 
   /** Each id comes again and again, so its first copy is soon removed and its repeats are not. */

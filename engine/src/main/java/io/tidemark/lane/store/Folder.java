@@ -41,6 +41,12 @@ final class Folder {
     return numbers;
   }
 
+  /** The oldest segment that was not removed on purpose. */
+  static long first(List<String> names) {
+    TreeSet<Long> firsts = numbers(names, FIRST);
+    return firsts.isEmpty() ? 1 : firsts.last();
+  }
+
   /** After a crash the file has its old content or its new. */
   static void replace(Disk disk, String path, Writer content) throws IOException {
     String draft = path + ".new";

@@ -21,7 +21,9 @@ public final class JournalReader {
   private static final int READ_BYTES = 1 << 20;
   private static final int MAX_DAMAGE_LISTED = 100;
 
+  private final Disk disk;
   private final SavedCluster saved;
+  private final long firstSegment;
   private final Map<Integer, LaneIndex> lanes;
   private final ColdReader cold;
   private final List<String> damage = new ArrayList<>();
@@ -31,20 +33,26 @@ public final class JournalReader {
    * @throws UnusableFolderException if the folder does not say whose it is
    */
   public static JournalReader open(Disk disk) throws IOException {
-    return new JournalReader(
-        disk,
+    SavedCluster saved =
         SavedCluster.read(disk)
             .orElseThrow(
                 () ->
                     new UnusableFolderException(
-                        "The file lanes/cluster is missing or damaged. Is this a node's data folder?")));
+                        "The file lanes/cluster is missing or damaged. Is this a node's data folder?"));
+    JournalReader reader;
+    do {
+      reader = new JournalReader(disk, saved);
+    } while (reader.isRemoved(reader.firstSegment));
+    return reader;
   }
 
   private JournalReader(Disk disk, SavedCluster saved) throws IOException {
+    this.disk = disk;
     this.saved = saved;
     SyncedMark synced = SyncedMark.read(disk);
     Replay replay = new Replay(disk, new Layout(saved.cluster()).lanesHeldBy(saved.node()));
     lanes = replay.lanes();
+    firstSegment = replay.first();
     for (LaneIndex lane : lanes.values()) {
       if (lane.last() - lane.removed() > replay.tail() * Summary.MOST_HEADERS) {
         throw new UnusableFolderException(
@@ -127,6 +135,11 @@ public final class JournalReader {
     return List.copyOf(damage);
   }
 
+  /** Whether {@code keep} has removed a segment by now. A node says so before it deletes one. */
+  private boolean isRemoved(long segment) throws IOException {
+    return segment < Folder.first(disk.list(Folder.NAME));
+  }
+
   private void note(String what) {
     if (damage.size() < MAX_DAMAGE_LISTED && !damage.contains(what)) {
       damage.add(what);
@@ -139,6 +152,7 @@ public final class JournalReader {
     private final Deque<Entry> ahead = new ArrayDeque<>();
     private long number;
     private Entry entry;
+    private boolean removed;
 
     private Cursor(int lane, long after) {
       this.lane = lane;
@@ -158,7 +172,8 @@ public final class JournalReader {
       }
       number++;
       entry = ahead.poll();
-      if (entry == null) {
+      removed = entry == null && isRemoved(run.segment());
+      if (entry == null && !removed) {
         note(
             "entry %d of lane %s is damaged in %s"
                 .formatted(number, cluster().name(lane), Folder.segment(run.segment())));
@@ -174,7 +189,12 @@ public final class JournalReader {
       return termAt(lane, number);
     }
 
-    /** Null if it is damaged. */
+    /** Whether {@code keep} has removed the entry since the reader was opened. */
+    public boolean wasRemoved() {
+      return removed;
+    }
+
+    /** Null if it is damaged, or was removed. */
     public Entry entry() {
       return entry;
     }

@@ -25,8 +25,7 @@ final class Replay {
     List<String> names = disk.list(Folder.NAME);
     segments = Folder.numbers(names, Folder.SEGMENT);
     summaries = Folder.numbers(names, Folder.SUMMARY);
-    TreeSet<Long> firsts = Folder.numbers(names, Folder.FIRST);
-    first = firsts.isEmpty() ? 1 : firsts.last();
+    first = Folder.first(names);
     for (int lane : lanesHeld) {
       lanes.put(lane, new LaneIndex());
     }

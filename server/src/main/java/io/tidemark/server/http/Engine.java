@@ -103,7 +103,10 @@ final class Engine {
 
   /** Heeds the call's {@code wait} and {@code local}. An answer that says no is a problem. */
   CompletableFuture<Answer> ask(Call call, Query query) {
-    long wait = call.waitMicros();
+    return ask(call, query, call.waitMicros());
+  }
+
+  CompletableFuture<Answer> ask(Call call, Query query, long wait) {
     boolean local = call.flag("local");
     if (local && !layout().ownedBy(self()).contains(query.partition())) {
       List<String> owners =

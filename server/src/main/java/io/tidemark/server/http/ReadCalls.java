@@ -53,11 +53,25 @@ final class ReadCalls {
         .thenApply(body -> Reply.of(200, Reply.JSON, body));
   }
 
-  /** Nothing is sent until every partition has answered, so a 200 is always the whole window. */
+  /** Nothing is sent until every partition has answered, so a 200 is never silently partial. */
   CompletableFuture<Reply> window(Call call) {
     long window = call.window(settings);
-    return askAll(call, partition -> new Query.Window(partition, window))
+    long wait = call.waitMicros();
+    WholeWindow.Source source =
+        (partition, waitMicros) ->
+            engine
+                .ask(call, new Query.Window(partition, window), waitMicros)
+                .thenApply(Answer.Blocks.class::cast)
+                .thenApply(one -> new Computed(one.blocks().get(0), engine.name(one.owner())));
+    return engine
+        .call(service -> isOverdue(window, service.status().now(), wait))
+        .thenCompose(overdue -> new WholeWindow(source, overdue).read(layout.partitions(), wait))
         .thenApply(blocks -> Reply.stream(NDJSON, new ResultChunks(blocks, ResultJson::writeLine)));
+  }
+
+  /** Whether the window should be final once the wait is over. Without a clock, any may be. */
+  private boolean isOverdue(long window, long now, long wait) {
+    return !Engine.isKnown(now) || window < now + wait - settings.grace() - settings.window();
   }
 
   CompletableFuture<Reply> busiest(Call call) {

@@ -23,9 +23,20 @@ public final class FolderDisk implements Disk {
   private static final int TRANSFER_BYTES = 256 << 10;
 
   private final Path root;
+  private final boolean readOnly;
 
   public FolderDisk(Path root) {
+    this(root, false);
+  }
+
+  private FolderDisk(Path root, boolean readOnly) {
     this.root = root.toAbsolutePath();
+    this.readOnly = readOnly;
+  }
+
+  /** For a reader beside a running node. A file that is gone reads as empty, and is not made. */
+  public static Disk forReading(Path root) {
+    return new FolderDisk(root, true);
   }
 
   /** Claims the folder until the result is closed or the process ends. Null if another has it. */
@@ -43,6 +54,9 @@ public final class FolderDisk implements Disk {
   @Override
   public File open(String path) throws IOException {
     Path file = root.resolve(path);
+    if (readOnly) {
+      return openToRead(file);
+    }
     if (!Files.exists(file)) {
       createFolder(file.getParent());
       FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE).close();
@@ -53,6 +67,14 @@ public final class FolderDisk implements Disk {
         Files.isWritable(file)
             ? FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)
             : FileChannel.open(file, StandardOpenOption.READ));
+  }
+
+  private static File openToRead(Path file) throws IOException {
+    try {
+      return new OpenFile(FileChannel.open(file, StandardOpenOption.READ));
+    } catch (NoSuchFileException gone) {
+      return new GoneFile(file);
+    }
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.host.Disk;
 import io.tidemark.owner.ArchiveReader;
+import io.tidemark.owner.DamagedException;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
@@ -79,7 +80,7 @@ class OwnerStorageTest {
     }
   }
 
-  private static List<String> damage(OwnerRig rig) throws IOException {
+  private static List<DamagedException> damage(OwnerRig rig) throws IOException {
     try (ArchiveReader reader = reader(rig)) {
       return reader.damage();
     }
@@ -90,20 +91,69 @@ class OwnerStorageTest {
   }
 
   @Test
-  void aTornTailIsNoDamage() throws IOException {
+  void oldDamageThatNobodyAsksForIsRepairedAfterAStart() throws IOException {
+    OwnerRig rig = new OwnerRig(steady(400, 4));
+    rig.settle(ms(401_000));
+    rig.machine.kill();
+    rig.machine.disk().corrupt(file(rig, ms(0), ".data"), 30);
+    rig.machine.start();
+    assertThat(damage(rig)).isNotEmpty();
+    assertRepairedAfter(rig, Micros.SECOND, ms(401_000));
+  }
+
+  @Test
+  void damageUnderARunningNodeIsFoundByALaterPass() throws IOException {
+    OwnerRig rig = new OwnerRig(steady(200, 4));
+    rig.settle(ms(201_000));
+    rig.machine.disk().corrupt(file(rig, ms(0), ".index"), 100);
+    assertThat(damage(rig)).isNotEmpty();
+    assertRepairedAfter(rig, 610 * Micros.SECOND, ms(201_000));
+  }
+
+  @Test
+  void aRepairDoesNotMissWhatKeepHasRemoved() throws IOException {
+    OwnerRig rig = new OwnerRig(steady(600, 4));
+    rig.settle(ms(580_000));
+    rig.owner.removeBefore(ms(240_000));
+    rig.settle(ms(601_000));
+    rig.machine.kill();
+    rig.machine.disk().corrupt(file(rig, ms(360_000), ".data"), 30);
+    rig.machine.start();
+    assertRepairedAfter(rig, 5 * Micros.SECOND, ms(601_000));
+    assertThat(rig.ask(new Query.Window(rig.partitionOf(KEY), ms(239_000)), 0))
+        .isEqualTo(new Answer.Removed(ms(240_000)));
+    assertThat(rig.feed().from).isEqualTo(ms(360_000));
+  }
+
+  @Test
+  void aTornTailIsReportedAsUnsyncedAndAStartRedoesIt() throws IOException {
     OwnerRig rig = new OwnerRig(steady(5, 4));
     rig.settle(ms(5000));
-    Disk.File data =
-        rig.machine.disk().open("finals/" + rig.partitionOf(KEY) + "/" + ms(0) + ".data");
+    rig.machine.kill();
+    Disk.File data = rig.machine.disk().open(file(rig, ms(0), ".data"));
     data.truncate(data.size() - 1);
 
     try (ArchiveReader reader = reader(rig)) {
-      assertThat(reader.hasTornTail()).isTrue();
-      assertThat(reader.damage()).isEmpty();
-      assertThat(reader.until()).isEqualTo(ms(4000));
-      assertThat(reader.finals(reader.nextWindow(reader.from())).toList().get(0).totals())
-          .isEqualTo(FOUR);
+      assertThat(reader.damage()).extracting(DamagedException::window).containsExactly(ms(4000));
+      assertThat(reader.syncedBefore()).isLessThanOrEqualTo(ms(4000));
+      assertThat(reader.finals(reader.nextWindow(reader.from())).orElseThrow().toList())
+          .extracting(Result::totals)
+          .containsExactly(FOUR);
     }
+    rig.machine.start();
+    assertRepairedAfter(rig, Micros.SECOND, ms(5000));
+  }
+
+  private static void assertRepairedAfter(OwnerRig rig, long micros, long until)
+      throws IOException {
+    rig.world.runFor(micros);
+    rig.settle(until);
+    assertThat(damage(rig)).isEmpty();
+    assertThat(rig.result(KEY, until - 2 * Micros.SECOND).totals()).isEqualTo(FOUR);
+  }
+
+  private static String file(OwnerRig rig, long segment, String suffix) {
+    return "finals/" + rig.partitionOf(KEY) + "/" + segment + suffix;
   }
 
   @Test
