@@ -103,7 +103,8 @@ class Cluster:
             list(pool.map(lambda name: self.must("start", name), list(names)))
 
     def wipe(self, name):
-        shutil.rmtree(self.data(name))
+        if self.data(name).exists():  # a node that died young may not have made it yet
+            shutil.rmtree(self.data(name))
 
     def audit(self):
         """(exit code, what it said, saved copies, replayed results)"""
