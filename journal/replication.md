@@ -70,7 +70,14 @@ The last two rest on argument alone.
 
 ## Limits
 
-- A starting holder waits for every other, even with five.
+- A starting holder waits for every other, even with five. We tried three of four, which meets every
+  majority, and a story in `FencedLanesTest` lost confirmed entries: the silent fourth was the leader,
+  and still counted the acknowledgement of the disk that had been wiped. So five holders ride out two
+  that are away, but none that starts meanwhile takes part until both are back.
+- So a node counts as away until it has *heard* the others, not until its process starts. In `bench`, a
+  pause 3 s after a restart stalled finals for all its 6 s: on a crowded machine the new JVM took 3.5 s
+  to open its logs. Admission itself is quick: in the simulation, half a second after a start, with an
+  empty disk too, the holder stands in for either of the others. Wait for `ready` between restarts.
 - Two lost disks are noticed only if both come back *empty* and the third has entries. Two that are
   rolled back together look like a lane that never got further.
 - A salvage reuses entry numbers, which running relays remember. So all nodes must be stopped for it,

@@ -15,6 +15,7 @@ import io.tidemark.time.Micros;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times here are simulated. Lane 0 is held by nodes 0, 1 and 2, at 76 and 80 ms from home. */
@@ -147,6 +148,55 @@ class FencedLanesTest {
     rig.assertRecovers();
   }
 
+  /** Why three of four are not enough: the fourth may still count what the lost disk had. */
+  @Test
+  void withFiveHoldersAWipedNodeWaitsEvenForASilentLeader() {
+    LaneRig five = started(1, 5);
+    World world = five.world;
+    world.network().drop((from, to, message) -> from == 0 && to > 1);
+    world.runFor(120 * MILLI);
+
+    // Only node 1 has acknowledged the last entries. It forgets them, and hears from all but node
+    // 0.
+    world.network().heal();
+    world.network().drop((from, to, message) -> from == 0 || from == 1 && to == 0);
+    wipeAndStart(world.machine(1));
+    world.runFor(150 * MILLI);
+
+    // With node 2's acknowledgement they are confirmed. Then both who have them are gone.
+    int confirmed = five.confirmed(0);
+    world.network().heal();
+    world.network().drop((from, to, message) -> from == 0 && to != 2 || to == 0 && from != 2);
+    world.runFor(350 * MILLI);
+    assertThat(five.confirmed(0)).isGreaterThan(confirmed);
+    world.machine(0).pause();
+    world.machine(2).pause();
+    world.runFor(5 * SECOND);
+
+    world.network().heal();
+    world.machines().forEach(Machine::resume);
+    five.assertRecovers();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 2", "1, 0", "1, 2", "2, 0", "2, 1"})
+  void halfASecondAfterItsStartAHolderStandsInForAnother(int restarted, int paused) {
+    for (boolean wiped : new boolean[] {false, true}) {
+      world.machine(restarted).kill();
+      if (wiped) {
+        world.machine(restarted).disk().wipe();
+      }
+      world.runFor(4 * SECOND);
+      world.machine(restarted).start();
+      world.runFor(500 * MILLI);
+      world.machine(paused).pause();
+      world.runFor(200 * MILLI);
+      assertThat(confirmsWithin(1300 * MILLI)).as("wiped: %s", wiped).isTrue();
+      world.machine(paused).resume();
+      rig.assertRecovers();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void theWholeClusterRestartsWithOneDiskLost(int lost) {
@@ -231,9 +281,13 @@ class FencedLanesTest {
   }
 
   private void wipeAndStart(int node) {
-    world.machine(node).crash();
-    world.machine(node).disk().wipe();
-    world.machine(node).start();
+    wipeAndStart(world.machine(node));
+  }
+
+  private static void wipeAndStart(Machine machine) {
+    machine.crash();
+    machine.disk().wipe();
+    machine.start();
   }
 
   private boolean confirmsWithin(long micros) {
