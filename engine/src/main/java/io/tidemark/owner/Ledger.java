@@ -55,6 +55,14 @@ final class Ledger {
     this.ids = new IdTable(pages, reach);
   }
 
+  void settleBefore(long time) {
+    frontier = time;
+  }
+
+  void removeBefore(long window) {
+    oldest = Math.max(oldest, window);
+  }
+
   long totalsFinalBefore() {
     return Math.max(finalBefore, settings.windowOf(frontier));
   }

@@ -18,13 +18,17 @@ final class Sealer {
 
   private static final Logger LOG = LoggerFactory.getLogger(Sealer.class);
 
+  interface Listener {
+    void counted(int partition, long window, long digest);
+  }
+
   private record Counted(ResultBlock finals, long digest) {}
 
   private final Ledger ledger;
   private final Jobs jobs;
   private final Loop loop;
   private final ArchiveWriter writer;
-  private final Shard.Listener listener;
+  private final Listener listener;
   private final Runnable onProgress;
   private final WindowJoin join;
   private boolean counting;
@@ -38,7 +42,7 @@ final class Sealer {
       Jobs jobs,
       Loop loop,
       ArchiveWriter writer,
-      Shard.Listener listener,
+      Listener listener,
       Runnable onProgress) {
     this.ledger = ledger;
     this.jobs = jobs;

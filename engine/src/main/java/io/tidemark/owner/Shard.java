@@ -26,14 +26,12 @@ final class Shard {
       long oldest) {}
 
   /** Called on the shard's loop. */
-  interface Listener {
+  interface Listener extends Sealer.Listener {
     void opened(int partition, long from);
 
     void took(long bytes);
 
     void reported(int partition, Report report);
-
-    void counted(int partition, long window, long digest);
 
     void damaged(int partition, DamagedException damage);
   }
@@ -142,7 +140,7 @@ final class Shard {
     if (sealer == null) {
       ledger.expireBefore(station.settings.windowOf(fedBefore));
     } else {
-      ledger.frontier = Math.min(fedBefore, once.settledBefore());
+      ledger.settleBefore(Math.min(fedBefore, once.settledBefore()));
       sealer.advance();
     }
     desk.wake();
@@ -200,14 +198,13 @@ final class Shard {
   /** The lanes no longer have all events before {@code time}. */
   void missesEventsBefore(long time) {
     if (time > fedBefore) {
-      ledger.oldest = Math.max(ledger.oldest, ledger.reach.firstWholeWindow(time));
+      ledger.removeBefore(ledger.reach.firstWholeWindow(time));
     }
   }
 
   void removeBefore(long time) {
     if (ledger != null) {
-      ledger.oldest =
-          Math.max(ledger.oldest, Math.min(station.settings.windowOf(time), ledger.storedBefore));
+      ledger.removeBefore(Math.min(station.settings.windowOf(time), ledger.storedBefore));
     }
   }
 
