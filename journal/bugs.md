@@ -24,3 +24,12 @@
 | Damage in stored finals was repaired only from a window that somebody read; older damage stayed for good | `check/`, corrupting a stopped node's finals | each shard scrubs its archive |
 | The audit took any damage in the last 10 s of finals, even a deleted file, for a torn tail, and exited with 0 | `check/`, damaging a short run | it is reported as damage, and a mark shows an index that was cut short |
 | Beside a running node, the audit reported files that `keep` had just deleted as damage, and made them again, empty | reading the audit's code | it opens files only to read, and looks how far `keep` has come before it reports one |
+| A client could halt every owner of a key, by padding a length in a binary batch with a zero byte: ingest saved the bytes as sent, and owners take a length for one byte | Jazzer, `restart`, as a forged page; then tried from the client port by hand | a number has only its shortest form |
+| A fed or archived event with no stamp, or a backwards one, threw a stray exception in the owner or in `toEvent` | Jazzer: `peer-messages`, `restart`, `journal` | owners check that each event could have been saved |
+| An archive extent with a negative or overflowing position passed the bounds check: a read outside the file, an array of any size, or a truncation to a negative size | Jazzer: `archive`, `restart` | such seals and extents count as damage |
+| A seal whose window lay outside its segment made a start loop for ever, cutting off nothing each time | Jazzer, `restart` | such a seal counts as damage |
+| A journal header with a negative entry number halted the node by a stray exception; one far ahead made a start read up to it, entry by entry | Jazzer, `restart` | headers are checked for range, and a gap cuts the log there |
+| A feed message that could be read only in part still counted as taken, so later frontiers passed its lost events | reading `Inlet` while writing the fuzzer | the stream is opened again |
+| A subscriber's listener that threw could leave its partition with no question open | reading the client | listeners are guarded; `JavaClientTest` |
+| A `send` that got its room while `close()` ran was never answered | reading the client | room is refused once the client drains; `JavaClientTest` |
+| A fed stamp of absurd width made the owner open a window for each second of it, until memory ran out | Jazzer, `peer-messages` | it halts the node by name |

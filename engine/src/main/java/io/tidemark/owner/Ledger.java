@@ -126,6 +126,10 @@ final class Ledger {
 
   /** Tells each unfinished window that the event touches. Returns the key's row in the first. */
   private int tally(EventCursor event, long keyHash, int weight) {
+    if (event.latest() - event.earliest() > settings.maxUncertainty()) {
+      throw new IllegalStateException(
+          "A saved stamp is wider than max_uncertainty, which no node allows. Run the audit.");
+    }
     Window window = openAt(Math.max(event.earliest(), finalBefore));
     int row = tally(window, event, keyHash, weight);
     while (window.end <= event.latest()) {

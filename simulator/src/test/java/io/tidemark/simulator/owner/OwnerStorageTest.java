@@ -21,11 +21,22 @@ import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class OwnerStorageTest {
   private static final Totals FOUR = new Totals(4, 4, 4, 4, 4);
+
+  @Test
+  void aStampThatNoNodeCouldHaveSavedHaltsTheOwnerBeforeItOpensAWindowForEachSecond() {
+    OwnerRig rig = new OwnerRig(List.of(authorization("a", 5, 0, 3_600_000)));
+    List<String> reasons = new ArrayList<>();
+    rig.world.onHalt((node, reason, cause) -> reasons.add(reason));
+    rig.advanceTo(ms(1000));
+    rig.world.runFor(1_000_000);
+    assertThat(reasons).singleElement().asString().contains("wider than max_uncertainty");
+  }
 
   @Test
   void aRestartIsFedOnlyWhatTheArchiveLacksAndStillKnowsOldIds() {

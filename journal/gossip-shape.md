@@ -1,0 +1,64 @@
+# The shape of the gossip
+
+**Problem.** A window closes when every lane's frontier has passed it, so each owner needs the
+minimum of n numbers, at once and without n x n messages.
+
+**Options.** Commit 32e0206 has all three, chosen by `-Dtidemark.frontiers=everyone|random`, and
+d98482a removes those two.
+
+- *Everyone to everyone:* rows of one node, so each lane feeds every owner itself.
+- *Random peers only:* each node pushes every lane's frontier to 3 of 12 random peers each 50 ms.
+  Events still travel on the grid, and a frontier is used only once the feeds' marks cover it. A
+  full version would also gossip each lane's position, so its bytes are understated.
+- *The grid:* frontiers ride on the events' two hops, and a relay passes on its row's minimum.
+
+`./tidemark simulate --calm --seeds 1 --nodes N`: real distances, clocks within 100 ms, a batch at
+each node every 10 ms, three windows. Rates are per node and second. Gossip bytes are all but events
+and results, without framing. The simulation does not charge for processor time. The runs
+are from before da351d0, which changed when a silent feed is opened again.
+
+| | nodes | messages | of them gossip only | gossip KB | peers, mean / most | totals final, ms |
+|---|---|---|---|---|---|---|
+| everyone to everyone | 100 | 2,253 | 10 | 72 | 99 / 99 | 472 |
+| everyone to everyone | 400 | 7,754 | 10 | 230 | 399 / 399 | 482 |
+| random peers only | 100 | 1,146 | 70 | 57 | 51 / 62 | 682 |
+| random peers only | 400 | 1,208 | 70 | 113 | 84 / 111 | 849 |
+| random peers only | 1,600 | 1,944 | 70 | 348 | 135 / 197 | 909 |
+| grid | 100 | 1,087 | 10 | 39 | 44 / 53 | 473 |
+| grid | 400 | 1,148 | 10 | 42 | 75 / 98 | 483 |
+| grid | 1,600 | 1,884 | 10 | 64 | 124 / 178 | 487 |
+
+![Messages, gossip and time to final against nodes](../docs/scaling.svg)
+
+**Choice: the grid.** It is as quick as everyone to everyone, to within 2 ms, for a seventh of the
+messages at 400 nodes. Random peers take 366 ms longer there and save nothing, as the events need
+the grid anyway; their cost is bytes, which grow with n. The rivals were not run at larger sizes than
+shown: each already misses at least two of the bars at 400.
+
+| bar | measured |
+|---|---|
+| messages grow no faster than the square root of n | 1.7 times from 100 to 1,600 nodes (root: 4.0); 1.6 from 400 (root: 2.0) |
+| gossip-only messages stay flat | 10 a second at each size |
+| time to final at 4,000 within 15% of that at 400 | 0.8% more at 1,600; the run at 4,000 has not finished |
+| at 400: 1,500 messages, 100 peers, 100 KB | 1,148, 98 and 42; seeds 2 and 3 gave the same |
+
+Messages hardly grow from 100 to 400 nodes because `Pace.tick` slows to its limit of 60 ms, and 427
+of them are the lanes' own. The tick does not delay finals: a window's end is sent at once.
+
+**What missed.** The busiest of 400 nodes first had 104 peers. Gossip peers were drawn freely, so
+some nodes were drawn far more often than others. Now a region's nodes take the same random steps,
+each from its own rank, which gave 98. The grid's rows above are from after that change, and the
+rivals' from before. The margin is thin, and stand-ins for late feeds add peers: a calm simulation
+has none.
+
+## How `route` differs from the starting design
+
+- **Feeds are numbered streams that deliver at least once,** not ranges of lane entries. Owners must
+  drop repeated copies anyway, so a repeat costs only bytes. Only a gap is dangerous, and one counter
+  for each stream finds it.
+- **An owner holds one time for each row,** not a position for each lane. An unbroken stream makes
+  its frontier proof that the events before it have arrived, and any relay can resume from that time.
+  Positions stay between a relay and its own row's lanes, so no message lists all n.
+- **A late stream is doubled, not handed over.** The follower asks a stand-in as well, and lets go
+  only when one of them has done well for a while. A hand-over needs a right verdict on who has failed
+  and an agreed place to go on from. Doubling needs neither, so a follower can afford to suspect early.
