@@ -3,6 +3,8 @@ package io.tidemark.bench;
 import io.tidemark.bench.local.LocalRun;
 import io.tidemark.bench.report.Report;
 import io.tidemark.bench.workload.Workload;
+import io.tidemark.cli.local.LocalSpec;
+import io.tidemark.cluster.Settings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -118,9 +120,9 @@ public final class Main implements Callable<Integer> {
     Workload workload = scaling.read(file, nodes);
     int sharing =
         Objects.requireNonNullElse(perProcess, workload.nodes() > MOST_PROCESSES ? 25 : 1);
-    var options =
-        new LocalRun.Options(
-            sharing, wan, secure, settings, dir, port, keepData, scaling.linger(workload));
+    settings.putIfAbsent("pace", String.valueOf(LocalSpec.usualPace(workload.nodes())));
+    long linger = scaling.linger(workload, Settings.of(settings).pace());
+    var options = new LocalRun.Options(sharing, wan, secure, settings, dir, port, keepData, linger);
     Map<String, Object> flags =
         Map.of("per_process", sharing, "wan", wan, "secure", secure, "set", settings);
     return Report.print(

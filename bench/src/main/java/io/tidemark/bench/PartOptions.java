@@ -62,7 +62,7 @@ final class PartOptions {
             workload,
             file.cluster().settings(),
             startAt * Micros.SECOND,
-            scaling.linger(workload),
+            scaling.linger(workload, 1),
             startAt);
     return PartRun.run(
         plan,

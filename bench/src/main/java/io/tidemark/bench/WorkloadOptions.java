@@ -31,7 +31,8 @@ final class WorkloadOptions {
   @Option(
       names = "--linger-ms",
       paramLabel = "MS",
-      description = "How long producers gather a batch. Default: 3, rising to 8 at 400 nodes.")
+      description =
+          "How long producers gather a batch. Default: 3, rising to 8 at 400 nodes, times the pace.")
   private Integer lingerMs;
 
   /** {@code nodes} may be null. */
@@ -47,11 +48,11 @@ final class WorkloadOptions {
     return Files.readString(file);
   }
 
-  long linger(Workload workload) {
+  long linger(Workload workload, int pace) {
     if (lingerMs != null && (lingerMs < 1 || lingerMs > LONGEST_LINGER_MS)) {
       throw new IllegalArgumentException(
           "--linger-ms is " + lingerMs + "; it must be from 1 to " + LONGEST_LINGER_MS + ".");
     }
-    return lingerMs == null ? Plan.usualLinger(workload.nodes()) : lingerMs * Micros.MILLI;
+    return lingerMs == null ? pace * Plan.usualLinger(workload.nodes()) : lingerMs * Micros.MILLI;
   }
 }

@@ -31,6 +31,11 @@ public interface Host {
 
   Counters counters();
 
+  /** Notes the time. Any thread may call it. */
+  default void reached(Milestone milestone, long windowEnd) {
+    counters().milestones().reached(milestone, windowEnd, loop().now());
+  }
+
   /** What the owner may hold in memory before it spills. */
   long memoryBudget();
 

@@ -14,7 +14,7 @@ public final class Milestones {
   private final Map<Milestone, TreeMap<Long, Long>> reachedAt = new EnumMap<>(Milestone.class);
 
   /** {@code now} is loop time. Of several times for one window, the last stands. */
-  public synchronized void reached(Milestone milestone, long windowEnd, long now) {
+  synchronized void reached(Milestone milestone, long windowEnd, long now) {
     TreeMap<Long, Long> times = reachedAt.computeIfAbsent(milestone, first -> new TreeMap<>());
     times.put(windowEnd, now);
     if (times.size() > WINDOWS) {

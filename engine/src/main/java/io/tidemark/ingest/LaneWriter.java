@@ -49,6 +49,7 @@ final class LaneWriter {
   private final LongSupplier wantedFrontier;
 
   private final Alarm alarm;
+  private final int pace;
   private final Deque<Unconfirmed> unconfirmed = new ArrayDeque<>();
   private long appendedAt = Micros.BEGINNING;
   private long unconfirmedBytes;
@@ -58,6 +59,7 @@ final class LaneWriter {
     this.host = host;
     this.lane = lane;
     this.draft = draft;
+    this.pace = host.layout().settings().pace();
     this.wantedFrontier = wantedFrontier;
 
     this.alarm = new Alarm(host.loop(), this::run);
@@ -69,7 +71,7 @@ final class LaneWriter {
   boolean isBackedUp() {
     return unconfirmedBytes > MOST_UNCONFIRMED_BYTES
         || unconfirmedBytes > MOST_UNCONFIRMED_BYTES / 4 / host.layout().cluster().size()
-            && host.loop().now() - unconfirmed.getFirst().appendedAt() > LONGEST_QUEUE;
+            && host.loop().now() - unconfirmed.getFirst().appendedAt() > pace * LONGEST_QUEUE;
   }
 
   /** To be called when the draft has grown. */
@@ -77,7 +79,9 @@ final class LaneWriter {
     if (draft.bytes() >= FULL_ENTRY_BYTES) {
       run();
     } else {
-      alarm.ringBy(appendedAt + (commitTook > SLOW_COMMIT ? BUSY_PERIOD / 2 : BUSY_PERIOD));
+      alarm.ringBy(
+          appendedAt
+              + (pace == 1 && commitTook > SLOW_COMMIT ? BUSY_PERIOD / 2 : pace * BUSY_PERIOD));
     }
   }
 
@@ -96,7 +100,7 @@ final class LaneWriter {
     appendedAt = now;
     Settings settings = host.layout().settings();
     long untilWindowEnd = settings.windowOf(wanted) + settings.window() - wanted;
-    alarm.ringBy(now + (moving ? Math.min(untilWindowEnd, Lane.IDLE_PERIOD) : Lane.IDLE_PERIOD));
+    alarm.ringBy(now + Math.min(moving ? untilWindowEnd : Micros.NEVER, pace * Lane.IDLE_PERIOD));
   }
 
   private void append(long frontier) {

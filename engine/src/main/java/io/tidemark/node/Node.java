@@ -10,6 +10,7 @@ import io.tidemark.gossip.Progress;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
+import io.tidemark.host.PacedHost;
 import io.tidemark.host.Topic;
 import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.Lane;
@@ -63,8 +64,8 @@ public final class Node implements Service {
     Progress progress = new Progress(host.layout());
     clock = new CheckedClock(host, seats);
     gossip = new Gossip(host, seats, clock, progress);
-    lanes = new FencedLanes(host, store);
-    routes = new Routes(host, clock, lanes, progress);
+    lanes = new FencedLanes(PacedHost.of(host), store);
+    routes = new Routes(PacedHost.of(host), clock, lanes, progress);
     ingest = new Ingest(host, clock, lanes, routes::ownersStrained);
     owner = Owner.open(host, clock, routes);
     queries = new Queries(host, owner::ask);

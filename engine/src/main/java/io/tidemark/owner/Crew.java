@@ -99,13 +99,14 @@ final class Crew implements FeedSink {
     Settings settings = host.layout().settings();
     boolean endsWindow = settings.endsWindow(frontier, fed);
     if (endsWindow) {
-      host.counters()
-          .milestones()
-          .reached(Milestone.FED, settings.windowOf(fed), host.loop().now());
+      host.reached(Milestone.FED, settings.windowOf(fed));
     }
     frontier = Math.max(frontier, fed);
     long early = passedOnAt + GATHER_MICROS - host.loop().now();
-    if (endsWindow || early <= 0) {
+    // What is gathered just before a window ends would be computed while its finals wait.
+    if (endsWindow
+        || settings.endsWindow(fed, fed + 2 * GATHER_MICROS) && stations.size() > 1
+        || early <= 0) {
       passOn();
     } else if (!timerSet) {
       timerSet = true;

@@ -145,11 +145,7 @@ final class Shard {
     }
     desk.wake();
     if (ledger.totalsFinalBefore() > totalsFinalBefore) {
-      station
-          .host
-          .counters()
-          .milestones()
-          .reached(Milestone.COMPUTED, ledger.totalsFinalBefore(), station.loop.now());
+      station.host.reached(Milestone.COMPUTED, ledger.totalsFinalBefore());
     }
     if (!reportDue) {
       reportDue = true;

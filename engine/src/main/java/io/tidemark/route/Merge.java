@@ -154,7 +154,7 @@ final class Merge {
   }
 
   private Mark mark() {
-    long farBehind = clock.passed() - host.layout().settings().grace() - FAR_BEHIND;
+    long due = clock.passed() - host.layout().settings().grace();
     boolean settledIn = flushedAt - openedAt > FAR_BEHIND;
     boolean current = true;
     boolean stale = false;
@@ -165,7 +165,8 @@ final class Merge {
       current &= source.current || silent && source.position == Follow.NOWHERE;
       stale |= silent;
       rest = Math.min(rest, source.rest);
-      if (source.frontier < farBehind - source.rest && (silent || source.current)) {
+      if (source.frontier < due - Pace.of(host, FAR_BEHIND + source.rest)
+          && (silent || source.current)) {
         laggards = Arrays.copyOf(laggards, laggards.length + 1);
         laggards[laggards.length - 1] = source.lane;
       }

@@ -71,7 +71,7 @@ final class Relay implements Merge.Drain {
     since =
         passed == Micros.BEGINNING
             ? Micros.NEVER
-            : Math.max(firstFrom - SPREAD, passed - LOOK_BACK);
+            : Math.max(firstFrom - Pace.of(host, SPREAD), passed - Pace.of(host, LOOK_BACK));
     flushed = Merge.nowhere(host.layout(), row);
     shared = merge(host.layout().column(column), since, flushed, this);
   }
@@ -118,7 +118,7 @@ final class Relay implements Merge.Drain {
     long windowEnd = host.layout().settings().windowOf(round.mark().frontier());
     if (windowEnd > timedEnd && row == host.layout().rowOf(host.self())) {
       timedEnd = windowEnd;
-      host.counters().milestones().reached(Milestone.RELAYED, windowEnd, round.madeAt());
+      host.reached(Milestone.RELAYED, windowEnd);
     }
   }
 

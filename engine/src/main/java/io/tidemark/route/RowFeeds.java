@@ -40,7 +40,7 @@ final class RowFeeds implements Feeds {
     this.progress = progress;
     this.from = from;
     this.sink = sink;
-    this.strain = new Strain(host.loop(), sink);
+    this.strain = new Strain(host, sink);
     Layout layout = host.layout();
     for (int number = 0; number < layout.rows(); number++) {
       Row row = new Row(number);
@@ -152,14 +152,14 @@ final class RowFeeds implements Feeds {
       long all = RowFeeds.this.frontier;
       return new Credit(
           bytes,
-          Math.max(from, all) + Math.max(LEAST_LEAD, sink.lead()),
+          Math.max(from, all) + Math.max(Pace.of(host, LEAST_LEAD), sink.lead()),
           sink.storedBefore(),
           strain.isStrained(all));
     }
 
     @Override
     public long expectedFrontier() {
-      return progress.rowFrontier(number) - BEHIND_GOSSIP;
+      return progress.rowFrontier(number) - Pace.of(host, BEHIND_GOSSIP);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.route;
 
+import io.tidemark.host.Host;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 
@@ -17,6 +18,7 @@ final class Strain {
   /** An owner that works through time this fast will soon be rid of its queue. */
   private static final double GAINING = 1.15;
 
+  private final Host host;
   private final Loop loop;
   private final FeedSink sink;
   private long checkedAt;
@@ -29,8 +31,9 @@ final class Strain {
   private boolean wasQueued;
   private boolean strained;
 
-  Strain(Loop loop, FeedSink sink) {
-    this.loop = loop;
+  Strain(Host host, FeedSink sink) {
+    this.host = host;
+    this.loop = host.loop();
     this.sink = sink;
     checkedAt = earlierAt = loop.now();
   }
@@ -39,8 +42,10 @@ final class Strain {
     long now = loop.now();
     if (now - checkedAt >= PERIOD) {
       long newDone = sink.workedBefore();
-      boolean queued = fed - newDone > LONG_QUEUE || sink.backlogBytes() > LONG_QUEUE_BYTES;
-      strained = queued && wasQueued && newDone - earlierDone < GAINING * (now - earlierAt);
+      boolean queued =
+          fed - newDone > Pace.of(host, LONG_QUEUE) || sink.backlogBytes() > LONG_QUEUE_BYTES;
+      strained =
+          queued && wasQueued && newDone - earlierDone < GAINING * Pace.of(host, now - earlierAt);
       wasQueued = queued;
       earlierAt = checkedAt;
       earlierDone = done;

@@ -11,6 +11,7 @@ import java.util.Set;
  *
  * @param keep how long logs and finals are kept; 0 keeps them for ever
  * @param memoryBytes what a node's owner may hold before it spills; 0 derives it from the heap
+ * @param pace how many times longer nodes batch, and wait for each other: for nodes short of a core
  */
 public record Settings(
     long window,
@@ -23,7 +24,8 @@ public record Settings(
     String authorizationKind,
     String signalKind,
     long keep,
-    long memoryBytes) {
+    long memoryBytes,
+    int pace) {
 
   public static final Settings DEFAULTS =
       new Settings(
@@ -37,10 +39,11 @@ public record Settings(
           "authorization",
           "signal",
           0,
-          0);
+          0,
+          1);
 
   /** These change only timing and space, so they may differ between nodes and between starts. */
-  private static final Set<String> FREE = Set.of("grace", "keep", "memory_mb");
+  private static final Set<String> FREE = Set.of("grace", "keep", "memory_mb", "pace");
 
   public Settings {
     require(
@@ -59,6 +62,7 @@ public record Settings(
             && !signalKind.isBlank()
             && !authorizationKind.equals(signalKind),
         "authorization_kind and signal_kind must be two different names");
+    require(pace >= 1 && pace <= 10, "pace must be from 1 to 10");
     require(keep >= 0 && memoryBytes >= 0, "keep and memory_mb can't be negative");
   }
 
@@ -82,7 +86,8 @@ public record Settings(
         all.get("authorization_kind"),
         all.get("signal_kind"),
         duration(all, "keep"),
-        (long) number(all, "memory_mb") << 20);
+        (long) number(all, "memory_mb") << 20,
+        number(all, "pace"));
   }
 
   public Map<String, String> toMap() {
@@ -98,6 +103,7 @@ public record Settings(
     map.put("signal_kind", signalKind);
     map.put("keep", Micros.format(keep));
     map.put("memory_mb", String.valueOf(memoryBytes >> 20));
+    map.put("pace", String.valueOf(pace));
     return map;
   }
 

@@ -89,6 +89,7 @@ record Scenario(
         Settings.DEFAULTS.authorizationKind(),
         Settings.DEFAULTS.signalKind(),
         !tolerable && dice.oneIn(5) ? dice.between(1, 5) * Micros.SECOND : 0,
-        0);
+        0,
+        1);
   }
 }

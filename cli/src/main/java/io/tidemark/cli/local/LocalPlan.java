@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -72,7 +73,9 @@ final class LocalPlan {
       throw new SetupException(
           "There is no cluster in " + dir + " yet. Give its size with --nodes.");
     }
-    return Cluster.standard(spec.nodes, Settings.of(spec.settings));
+    Map<String, String> settings = new HashMap<>(spec.settings);
+    settings.putIfAbsent("pace", String.valueOf(LocalSpec.usualPace(spec.nodes)));
+    return Cluster.standard(spec.nodes, Settings.of(settings));
   }
 
   private Cluster sameCluster() {

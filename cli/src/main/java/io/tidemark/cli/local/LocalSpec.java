@@ -82,4 +82,11 @@ public final class LocalSpec {
     }
     return value;
   }
+
+  /** The {@code pace} at which this machine can carry so many nodes' messages and syncs. */
+  public static int usualPace(int nodes) {
+    return nodes <= 24
+        ? 1
+        : Math.min(10, 1 + nodes / (5 * Runtime.getRuntime().availableProcessors()));
+  }
 }

@@ -59,7 +59,7 @@ final class Leader {
 
   private void time(Milestone milestone, long reachedBy) {
     if (timed != null && timed.next() == milestone && reachedBy >= timed.number()) {
-      host.counters().milestones().reached(milestone, timed.windowEnd(), host.loop().now());
+      host.reached(milestone, timed.windowEnd());
       timed =
           new Timed(timed.number(), timed.windowEnd(), Milestone.values()[milestone.ordinal() + 1]);
     }

@@ -144,7 +144,7 @@ public final class Follower {
       if (inlet != null
           && inlet.isHeard()
           && !isLate(inlet, now)
-          && inlet.mark().frontier() >= best.frontier() - NEAR) {
+          && inlet.mark().frontier() >= best.frontier() - NEAR * host.layout().settings().pace()) {
         if (inlet != favourite) {
           favourite = inlet;
           favouriteSince = now;

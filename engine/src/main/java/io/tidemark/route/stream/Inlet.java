@@ -109,7 +109,8 @@ final class Inlet {
         listener.credit(listener.hasRoom() ? receivedBytes + windowBytes : credit.bytes());
     if (now - creditedAt >= (silence(now) > PROBE_PERIOD ? PROBE_PERIOD : CREDIT_PERIOD)
         || next.bytes() - credit.bytes() >= windowBytes / 2
-        || next.limit() > credit.limit() && mark.frontier() > credit.limit() - NEAR_LIMIT
+        || next.limit() > credit.limit()
+            && mark.frontier() > credit.limit() - NEAR_LIMIT * host.layout().settings().pace()
         || next.strained() != credit.strained()) {
       credit = next;
       creditedAt = now;
