@@ -101,10 +101,7 @@ public final class Main implements Callable<Integer> {
   }
 
   static CommandLine commandLine() {
-    return new CommandLine(new Main())
-        .setExpandAtFiles(false)
-        .setExecutionExceptionHandler(
-            (failure, command, parsed) -> io.tidemark.cli.Main.explain(failure, command));
+    return io.tidemark.cli.Main.commandLine(new Main());
   }
 
   @Override

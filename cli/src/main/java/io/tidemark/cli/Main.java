@@ -43,6 +43,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
     },
     footer = {
+      "%nAlso:",
       "  bench     Runs a workload on a new cluster, and checks every answer.",
       "  simulate  Runs the deterministic simulation.",
       "%nStart with: tidemark demo"
@@ -60,13 +61,19 @@ public final class Main {
   }
 
   public static CommandLine commandLine() {
-    return new CommandLine(new Main())
+    return commandLine(new Main());
+  }
+
+  /** Parses and fails as every command does. */
+  public static CommandLine commandLine(Object root) {
+    return new CommandLine(root)
+        .setUsageHelpWidth(100)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command));
   }
 
   /** The user's mistakes get their message alone. Ours get a stack trace. */
-  public static int explain(Exception failure, CommandLine command) throws Exception {
+  private static int explain(Exception failure, CommandLine command) throws Exception {
     if (failure instanceof SetupException || failure instanceof IllegalArgumentException) {
       command.getErr().println(failure.getMessage());
     } else if (failure instanceof IOException || failure instanceof UncheckedIOException) {

@@ -7,12 +7,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Holds the node's own clock against what a majority of seats last agreed on, at every reading. So
  * a jump is caught before it can stamp or promise anything, and a mended clock serves at once.
  */
 public final class CheckedClock implements Clock {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckedClock.class);
   private static final long SAMPLE_LIFE = 5 * Micros.SECOND;
 
   /** A slower answer says too little about the time. */
@@ -24,6 +27,8 @@ public final class CheckedClock implements Clock {
 
   /** Outlives its samples: while no majority agrees, the last agreement is carried forward. */
   private Band agreed;
+
+  private boolean doubtLogged;
 
   public CheckedClock(Host host, Seats seats) {
     this.host = host;
@@ -40,6 +45,7 @@ public final class CheckedClock implements Clock {
       samples.put(peer, Band.of(reading, askedAt, now));
     }
     reconsider();
+    logChange();
   }
 
   /** Whether a majority has agreed on the time lately. */
@@ -101,6 +107,16 @@ public final class CheckedClock implements Clock {
 
   private boolean isUsable(Stamp reading) {
     return reading != null && reading.uncertainty() <= host.layout().settings().maxUncertainty();
+  }
+
+  private void logChange() {
+    boolean doubted = agreed != null && trusted() == null;
+    if (doubted && !doubtLogged) {
+      LOG.warn("{}. Events are refused until it is good.", doubt());
+    } else if (!doubted && doubtLogged) {
+      LOG.info("This node's clock is trusted again.");
+    }
+    doubtLogged = doubted;
   }
 
   private void reconsider() {

@@ -26,6 +26,9 @@ public interface Lane {
   /** Whether this copy has caught up since the node started, and votes. */
   boolean caughtUp();
 
+  /** Whether this copy can never catch up by itself, because most of the lane's disks are lost. */
+  boolean stranded();
+
   /** While leading: the frontier of the log's last entry, committed or not. */
   long promised();
 

@@ -149,8 +149,14 @@ public final class Node implements Service {
       reasons.add(obstacle.detail());
     }
     for (Lane lane : lanes.all()) {
-      if (!lane.caughtUp()) {
-        reasons.add("Its copy of " + name(lane.id()) + "'s lane is catching up.");
+      if (lane.stranded()) {
+        reasons.add(
+            name(lane.id()) + "'s lane has lost most of its disks. See 'tidemark salvage --help'.");
+      } else if (!lane.caughtUp()) {
+        reasons.add(
+            "Its copy of "
+                + name(lane.id())
+                + "'s lane is catching up, or waits to hear from its other holders.");
       }
     }
     if (!owner.caughtUp()) {

@@ -27,7 +27,6 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "tidemark simulate",
-    mixinStandardHelpOptions = true,
     sortOptions = false,
     description = {
       "Runs the production nodes in a seeded world of faults, and checks every promise.",
@@ -70,6 +69,12 @@ public final class Main implements Callable<Integer> {
       names = "--verbose",
       description = "Show the faults and the nodes' logs, in simulated time.")
   private boolean verbose;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Shows this help.")
+  private boolean help;
 
   public static void main(String[] args) {
     // Chosen by name, because the launcher's class path has the server's provider too.

@@ -16,6 +16,7 @@ import io.tidemark.bench.report.Outcome;
 import io.tidemark.bench.traffic.Traffic;
 import io.tidemark.bench.workload.Plan;
 import io.tidemark.bench.workload.Workload;
+import io.tidemark.cli.local.Folders;
 import io.tidemark.cli.local.LocalCluster;
 import io.tidemark.cli.local.LocalSpec;
 import io.tidemark.cli.operate.Progress;

@@ -6,6 +6,7 @@ import io.tidemark.bench.record.Failure;
 import io.tidemark.bench.record.Verdict;
 import io.tidemark.bench.workload.Fault;
 import io.tidemark.bench.workload.Plan;
+import io.tidemark.cli.local.Folders;
 import io.tidemark.cli.local.LocalCluster;
 import io.tidemark.cli.local.LocalFaults;
 import io.tidemark.server.runtime.SetupException;

@@ -68,7 +68,7 @@ final class Mischief {
 
   private String jump(int node) {
     local.faults().jumpClock(node, HOUR_MS);
-    return "The clock of %s is an hour ahead. It will notice, and send events elsewhere."
+    return "The clock of %s is an hour ahead. It will notice and refuse events, which then go to other nodes."
         .formatted(cluster.name(node));
   }
 

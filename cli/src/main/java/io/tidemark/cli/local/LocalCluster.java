@@ -9,11 +9,9 @@ import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +20,6 @@ import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 
 /**
@@ -185,12 +182,8 @@ public final class LocalCluster implements AutoCloseable {
   /** Kills the node's process, and deletes the node's data. */
   public void wipe(int node) {
     kill(node);
-    try (Stream<Path> files = Files.walk(dataFolder(node))) {
-      for (Path path : files.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
-    } catch (NoSuchFileException e) {
-      return;
+    try {
+      Folders.delete(dataFolder(node));
     } catch (IOException e) {
       throw new SetupException("Can't delete " + dataFolder(node) + ": " + e, e);
     }

@@ -10,6 +10,7 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import javax.net.ssl.HttpsURLConnection;
 
@@ -63,6 +64,11 @@ final class NodeHttp {
       }
     }
     throw new SetupException("No node could answer. Is the cluster running? " + first);
+  }
+
+  /** Reads from that node alone. */
+  NodeHttp only(String url) {
+    return new NodeHttp(new ClusterOptions.Access(List.of(url), access.token(), access.tls()));
   }
 
   void moveOn() {

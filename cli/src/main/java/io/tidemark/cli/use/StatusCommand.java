@@ -2,12 +2,14 @@ package io.tidemark.cli.use;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,8 +24,9 @@ import picocli.CommandLine.Option;
       "%nExits with 0 if every node is ready; 3 if not; " + Exit.USUAL
     })
 public final class StatusCommand implements Callable<Integer> {
-  private static final String ROW = "%-16s %-16s %-22s %13s %10s  %s%n";
+  private static final String ROW = "%-16s %-16s %-28s %11s %10s  %s%n";
   private static final int MOST_LISTED = 24;
+  private static final int MOST_ASKED_WHY = 6;
 
   @Mixin private ClusterOptions options;
 
@@ -46,6 +49,7 @@ public final class StatusCommand implements Callable<Integer> {
               .valueStream()
               .filter(n -> all || nodes.size() <= MOST_LISTED || !isReady(n))
               .toList());
+      printReasons(node, status, nodes);
     }
     return ready == nodes.size() ? Exit.OK : Exit.NO;
   }
@@ -59,9 +63,8 @@ public final class StatusCommand implements Callable<Integer> {
     if (!frontier.isNull() && !status.get("now").isNull()) {
       out.printf("Behind by    %s%n", Text.millis(status.get("now").asLong() - frontier.asLong()));
     }
-    List<String> names = status.get("held_back_by").valueStream().map(JsonNode::asText).toList();
+    List<String> names = waitedFor(status);
     out.printf("Waiting for  %s%n", names.isEmpty() ? "nobody" : String.join(", ", names));
-    status.get("not_ready").forEach(why -> out.printf("Not ready    %s%n", why.asText()));
   }
 
   private void printNodes(List<JsonNode> nodes) {
@@ -80,6 +83,47 @@ public final class StatusCommand implements Callable<Integer> {
               node.has("refused") ? Text.count(node.get("refused").asLong()) : "",
               node.get("http").asText());
     }
+  }
+
+  /** Only a node itself knows why it is not ready, and which holds keep its frontier back. */
+  private void printReasons(NodeHttp cluster, JsonNode status, JsonNode nodes) {
+    List<String> waitedFor = waitedFor(status);
+    List<String> reasons =
+        nodes
+            .valueStream()
+            .filter(node -> node.get("answered").asBoolean())
+            .filter(node -> !isReady(node) || waitedFor.contains(node.get("name").asText()))
+            .limit(MOST_ASKED_WHY)
+            .flatMap(
+                node ->
+                    reasonsOf(cluster.only(node.get("http").asText()))
+                        .map(why -> node.get("name").asText() + ": " + why))
+            .toList();
+    if (!reasons.isEmpty()) {
+      options.out().println();
+      reasons.forEach(options.out()::println);
+    }
+  }
+
+  private static Stream<String> reasonsOf(NodeHttp node) {
+    try {
+      JsonNode status = node.get("/v1/status");
+      return Stream.concat(
+          status.get("not_ready").valueStream().map(JsonNode::asText),
+          status
+              .get("holds")
+              .propertyStream()
+              .map(
+                  hold ->
+                      "The hold '%s' keeps its frontier at %s."
+                          .formatted(hold.getKey(), Text.instant(hold.getValue().asLong()))));
+    } catch (IOException | SetupException e) {
+      return Stream.of("It can't be reached from here, to ask why.");
+    }
+  }
+
+  private static List<String> waitedFor(JsonNode status) {
+    return status.get("held_back_by").valueStream().map(JsonNode::asText).toList();
   }
 
   private static boolean isReady(JsonNode node) {

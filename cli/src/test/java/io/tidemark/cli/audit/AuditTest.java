@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.cli.Main;
+import io.tidemark.cli.local.Folders;
 import io.tidemark.cli.local.LocalCluster;
 import io.tidemark.cli.local.LocalSpec;
 import io.tidemark.client.ClientConfig;
@@ -90,11 +91,7 @@ class AuditTest {
     for (Path from : ORIGINAL_FOLDERS) {
       Path to = copy.resolve("backup-" + folders.size());
       folders.add(to);
-      try (Stream<Path> paths = Files.walk(from)) {
-        for (Path path : paths.toList()) {
-          Files.copy(path, to.resolve(from.relativize(path)));
-        }
-      }
+      Folders.copy(from, to);
     }
   }
 

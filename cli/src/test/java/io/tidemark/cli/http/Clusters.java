@@ -1,13 +1,12 @@
 package io.tidemark.cli.http;
 
+import io.tidemark.cli.local.Folders;
 import io.tidemark.cli.local.LocalCluster;
 import io.tidemark.cli.local.LocalSpec;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
@@ -77,9 +76,7 @@ final class Clusters implements BeforeAllCallback {
   private static synchronized void stop() throws IOException {
     for (LocalCluster cluster : Stream.of(plain, secure).filter(Objects::nonNull).toList()) {
       cluster.stop();
-      try (Stream<Path> files = Files.walk(cluster.dir())) {
-        files.sorted(Comparator.reverseOrder()).forEach(path -> path.toFile().delete());
-      }
+      Folders.delete(cluster.dir());
     }
   }
 }

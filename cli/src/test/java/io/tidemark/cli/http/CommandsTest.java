@@ -96,6 +96,20 @@ class CommandsTest {
   }
 
   @Test
+  void statusNamesTheHoldThatFinalsWaitFor() {
+    Http node = Clusters.node(1);
+    try {
+      Clusters.await(
+          () ->
+              node.call("PUT", "/v1/holds/backfill", "{\"from\": " + Clusters.now() + "}").status()
+                  == 200);
+      Clusters.await(() -> run("status").out().contains("us-west-0: The hold 'backfill' keeps"));
+    } finally {
+      node.call("DELETE", "/v1/holds/backfill", "");
+    }
+  }
+
+  @Test
   void aSecureClusterWantsItsAuthorityAndAToken() {
     var secure = Clusters.secure();
     String url = "--url=" + secure.address(0);

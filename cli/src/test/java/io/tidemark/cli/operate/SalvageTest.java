@@ -36,6 +36,10 @@ class SalvageTest {
       assertThat(salvage(0, "--yes")).contains("Nothing was changed");
 
       cluster.wipe(1);
+      IntStream.range(0, 3).forEach(cluster::startNode);
+      Calls.until(
+          () -> status().contains("us-west-0: virginia-0's lane has lost most of its disks"));
+      IntStream.range(0, 3).forEach(cluster::kill);
       assertThat(salvage(1))
           .contains("lost its copies on virginia-0 and us-west-0", "May be lost", "--yes");
       assertThat(cluster.dataFolder(2).resolve("salvage")).doesNotExist();
@@ -48,6 +52,13 @@ class SalvageTest {
             .isInstanceOf(Receipt.Saved.class);
       }
     }
+  }
+
+  private String status() {
+    StringWriter text = new StringWriter();
+    PrintWriter out = new PrintWriter(text);
+    Main.commandLine().setOut(out).setErr(out).execute("status", "--dir", dir.toString());
+    return text.toString();
   }
 
   private String salvage(int exitCode, String... options) {

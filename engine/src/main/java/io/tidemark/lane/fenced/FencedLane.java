@@ -77,6 +77,11 @@ final class FencedLane implements Lane {
   }
 
   @Override
+  public boolean stranded() {
+    return admission.stranded();
+  }
+
+  @Override
   public long promised() {
     long resumeAt = admission.resumeAt();
     return Math.max(log.frontierAt(log.last()), resumeAt > 0 ? resumeAt : Micros.BEGINNING);

@@ -1,0 +1,99 @@
+package io.tidemark;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.cli.local.Ports;
+import io.tidemark.server.runtime.ClusterFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the README's commands through the launcher. The first of them may have to build it. */
+@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ReadmeTest {
+  private static final Path ROOT = Path.of("..");
+  private static final int README_PORT = 7400;
+
+  @TempDir private Path dir;
+  private Process shell;
+
+  @AfterEach
+  void stop() {
+    if (shell != null) {
+      shell.descendants().forEach(ProcessHandle::destroyForcibly);
+      shell.destroyForcibly();
+    }
+    if (Files.exists(dir.resolve(ClusterFile.NAME))) {
+      LocalCluster.open(dir).stop();
+    }
+  }
+
+  @Test
+  void theFirstCommandShowsFinalsAndTheSecondIsTheOneThatCiRuns() throws Exception {
+    List<String> commands =
+        blocks("sh").get(0).lines().map(line -> line.replaceFirst(" +#.*", "")).toList();
+    assertThat(commands).hasSize(2);
+    assertThat(Files.readAllLines(ROOT.resolve(".ci/run"))).contains(commands.get(1));
+
+    start(commands.get(0));
+    StringBuilder screen = new StringBuilder();
+    boolean quit = false;
+    for (String line; (line = shell.inputReader(UTF_8).readLine()) != null; ) {
+      screen.append(line).append('\n');
+      if (!quit && line.contains("FINAL")) {
+        quit = true;
+        shell.outputWriter().append("q\n").flush();
+      }
+    }
+
+    assertThat(shell.waitFor()).as("%s", screen).isZero();
+    assertThat(screen).contains("FINAL", "The audit matches to the cent.");
+  }
+
+  @Test
+  void theCurlSessionPrintsWhatIsShown() throws Exception {
+    int shift = Ports.findFree(12) - README_PORT;
+    String session =
+        Pattern.compile("\\b740\\d\\b")
+            .matcher(blocks("sh").get(1))
+            .replaceAll(port -> String.valueOf(Integer.parseInt(port.group()) + shift))
+            .replace("/tmp/six", dir.toString());
+
+    start(session);
+    String screen = new String(shell.getInputStream().readAllBytes(), UTF_8);
+
+    assertThat(shell.waitFor()).as(screen).isZero();
+    assertThat(withoutWhatVaries(screen)).contains(withoutWhatVaries(blocks("json").get(0)));
+    assertThat(screen).contains("match to the cent", "Stopped.");
+  }
+
+  /** The window, the owner that answers and all that follows from the stamp differ between runs. */
+  private static String withoutWhatVaries(String text) {
+    return text.replaceAll("\\s", "")
+        .replaceAll("\"(window|computed_by|sum_low|certain|digest)\":[^,}]*", "$1");
+  }
+
+  private void start(String script) throws IOException {
+    shell =
+        new ProcessBuilder("bash", "-eo", "pipefail", "-c", script)
+            .directory(ROOT.toFile())
+            .redirectErrorStream(true)
+            .start();
+  }
+
+  private static List<String> blocks(String language) throws IOException {
+    return Pattern.compile("```" + language + "\n(.*?)```", Pattern.DOTALL)
+        .matcher(Files.readString(ROOT.resolve("README.md")))
+        .results()
+        .map(block -> block.group(1))
+        .toList();
+  }
+}

@@ -1,0 +1,25 @@
+# The journal
+
+One file for each decision: the problem, the options, what was measured, and what we guessed wrong.
+Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the current ones.
+
+| File | Question |
+|---|---|
+| [straddle-rule.md](straddle-rule.md) | Which window gets an event whose stamp lies across an edge? |
+| [meaning-of-a-pair.md](meaning-of-a-pair.md) | What is "within 10 ms" for wide stamps, and how are billions of pairs counted? |
+| [late-events-and-the-horizon.md](late-events-and-the-horizon.md) | Who decides that an event is too late? |
+| [counting-once.md](counting-once.md) | How are repeats dropped exactly, in any order? |
+| [trusting-a-clock.md](trusting-a-clock.md) | How does a node find out that its own clock is wrong? |
+| [replication-library.md](replication-library.md) | Which consensus library, and what did it take to use it? |
+| [replication.md](replication.md) | Why did a log for one writer replace that library? |
+| [journal-format.md](journal-format.md) | How do lanes lie on disk, and how is a torn tail told from damage? |
+| [owner-storage.md](owner-storage.md) | What does an owner store, and what if memory is short? |
+| [reads-by-long-poll.md](reads-by-long-poll.md) | How does a subscriber get each final once while owners fail? |
+| [http.md](http.md) | How can a result stream resume on any node? |
+| [peer-transport.md](peer-transport.md) | How do nodes connect, and notice a dead connection? |
+| [starting-nodes.md](starting-nodes.md) | How are hundreds of nodes started and stopped on one machine? |
+| [audit.md](audit.md) | How is any length of history replayed on a fixed heap? |
+| [checking-every-answer.md](checking-every-answer.md) | How does `bench` check every final without slowing the run? |
+| [simulation.md](simulation.md) | What does the seeded simulation show, and what not? |
+| [independent-check.md](independent-check.md) | Who checks the promises without knowing the code? |
+| [bugs.md](bugs.md) | Which bugs were found, and by what? |
