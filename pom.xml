@@ -22,6 +22,8 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Test JVMs live for seconds: the optimising compiler would only take cores from them. -->
+    <argLine>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Dslf4j.internal.verbosity=ERROR</argLine>
   </properties>
 
   <dependencyManagement>
@@ -116,6 +118,9 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
+          <environmentVariables>
+            <TIDEMARK_JAVA_OPTS>-XX:TieredStopAtLevel=1</TIDEMARK_JAVA_OPTS>
+          </environmentVariables>
           <properties>
             <configurationParameters>
               jqwik.reporting.onlyFailures=true

@@ -42,7 +42,6 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <systemPropertyVariables>
-            <slf4j.internal.verbosity>WARN</slf4j.internal.verbosity>
             <slf4j.provider>io.tidemark.fuzz.LoggedFailures</slf4j.provider>
           </systemPropertyVariables>
         </configuration>

@@ -11,12 +11,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * The simulation is only worth its silence if it speaks up about bugs that are known to be there.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class PlantsTest {
   private static final int MOST_SEEDS = 1_000;
 

@@ -40,7 +40,7 @@ final class Recount {
         (serial, copy) ->
             singlesBySecond
                 .computeIfAbsent(copy.earliest() / Micros.SECOND, second -> new LongArrayList())
-                .add((long) serial));
+                .add(serial));
   }
 
   /** Shows each merchant once, with all its events that can bear on the window. */
