@@ -23,7 +23,7 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Test JVMs live for seconds: the optimising compiler would only take cores from them. -->
-    <argLine>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Dslf4j.internal.verbosity=ERROR</argLine>
+    <argLine>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -XX:+UseSerialGC -Dslf4j.internal.verbosity=ERROR</argLine>
   </properties>
 
   <dependencyManagement>
@@ -124,7 +124,7 @@
           <properties>
             <configurationParameters>
               jqwik.reporting.onlyFailures=true
-              jqwik.database=
+              jqwik.database=target/jqwik-database
             </configurationParameters>
           </properties>
         </configuration>

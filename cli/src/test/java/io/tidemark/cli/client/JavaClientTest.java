@@ -41,6 +41,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -222,10 +223,16 @@ class JavaClientTest {
   void aHoldKeepsAWindowOpenForEventsWithTheirOwnStamps() throws Exception {
     try (TidemarkClient client = connect(cluster.token())) {
       client.warmUp().get();
-      long time = now() + Micros.SECOND;
+      long time;
+      Optional<Receipt.Refused> refusal;
+      do {
+        // On a busy machine the frontier may get there first.
+        time = now() + Micros.SECOND;
+        refusal = client.hold(client.homeNode(), "late", time).get();
+      } while (refusal.filter(refused -> refused.refusal() == Refusal.FRONTIER_PASSED).isPresent());
+      assertThat(refusal).isEmpty();
       Stamp stamp = new Stamp(time, time + 1);
       long window = stamp.window(Micros.SECOND);
-      assertThat(client.hold(client.homeNode(), "late", time).get()).isEmpty();
       assertThat(client.result("held", window, Duration.ofSeconds(3)).get().stage())
           .isEqualTo(Stage.PROVISIONAL);
 

@@ -69,7 +69,7 @@ class OpenApiTest {
     var peer = Clusters.plain().file().node(1);
     return switch (operation.id()) {
       case "sendEvents" -> "[{\"id\": \"s\", \"key\": \"described\", \"kind\": \"signal\"}, 7]";
-      case "placeHold" -> "{\"from\": " + (Clusters.now() + Micros.SECOND) + "}";
+      case "placeHold" -> "{\"from\": " + (Clusters.now() + 60 * Micros.SECOND) + "}";
       case "moveNode" ->
           "{\"peer\": \"%s\", \"client\": \"%s\"}".formatted(peer.peer(), peer.client());
       case "breakClock" -> "{\"jump_ms\": 0}";

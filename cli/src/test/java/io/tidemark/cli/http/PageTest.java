@@ -3,6 +3,9 @@ package io.tidemark.cli.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -19,7 +22,7 @@ class PageTest {
   private static ChromeDriver browser;
 
   @BeforeAll
-  static void openBrowser() {
+  static void openBrowser() throws IOException {
     var options =
         new ChromeOptions()
             .setBinary(Tool.find("chromium", "chromium-browser", "google-chrome"))
@@ -29,6 +32,10 @@ class PageTest {
                 "--disable-background-networking",
                 "--disable-component-update",
                 "--window-size=1400,1100");
+    // With a profile of its own the browser is closed gently, and removes its temporary files.
+    options.addArguments(
+        "--user-data-dir="
+            + Files.createTempDirectory(Path.of("target").toAbsolutePath(), "browser"));
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
     }

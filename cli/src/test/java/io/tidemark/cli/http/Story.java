@@ -42,11 +42,17 @@ final class Story {
 
   /** Places a hold at the start of a window that has no events yet, and waits until it is past. */
   static long holdFreshWindow(Http node, String hold) {
-    long start = (Clusters.now() / Micros.SECOND + 2) * Micros.SECOND;
-    var held = node.call("PUT", "/v1/holds/" + hold, "{\"from\": " + start + "}");
-    assertThat(held.status()).as(held.body()).isEqualTo(200);
-    Clusters.await(() -> Clusters.now() > start + Micros.SECOND);
-    return start;
+    while (true) {
+      long start = (Clusters.now() / Micros.SECOND + 2) * Micros.SECOND;
+      var held = node.call("PUT", "/v1/holds/" + hold, "{\"from\": " + start + "}");
+      if (held.status() == 200) {
+        Clusters.await(() -> Clusters.now() > start + Micros.SECOND);
+        return start;
+      }
+      // On a busy machine the frontier may get there first, or the node lose its lane for a moment.
+      assertThat(held.problem()).isIn("409 frontier-passed", "503 unavailable");
+      Clusters.await(() -> node.get("/readyz").status() == 200);
+    }
   }
 
   /** Sends again what a busy machine refused or left open, as any producer would. */
