@@ -10,6 +10,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [late-events-and-the-horizon.md](late-events-and-the-horizon.md) | Who decides that an event is too late? |
 | [counting-once.md](counting-once.md) | How are repeats dropped exactly, in any order? |
 | [trusting-a-clock.md](trusting-a-clock.md) | How does a node find out that its own clock is wrong? |
+| [gossip-shape.md](gossip-shape.md) | How do frontiers reach every owner without n x n messages? |
 | [replication-library.md](replication-library.md) | Which consensus library, and what did it take to use it? |
 | [replication.md](replication.md) | Why did a log for one writer replace that library? |
 | [journal-format.md](journal-format.md) | How do lanes lie on disk, and how is a torn tail told from damage? |
@@ -21,5 +22,6 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [audit.md](audit.md) | How is any length of history replayed on a fixed heap? |
 | [checking-every-answer.md](checking-every-answer.md) | How does `bench` check every final without slowing the run? |
 | [simulation.md](simulation.md) | What does the seeded simulation show, and what not? |
+| [fuzzing.md](fuzzing.md) | What is fuzzed, and what counts as a finding? |
 | [independent-check.md](independent-check.md) | Who checks the promises without knowing the code? |
 | [bugs.md](bugs.md) | Which bugs were found, and by what? |

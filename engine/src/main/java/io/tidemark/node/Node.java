@@ -40,6 +40,7 @@ public final class Node implements Service {
   private final Host host;
   private final CheckedClock clock;
   private final Gossip gossip;
+  private final LaneStore store;
   private final Lanes lanes;
   private final Ingest ingest;
   private final Routes routes;
@@ -60,6 +61,7 @@ public final class Node implements Service {
   /** As {@link #open}, on a store that is already open. */
   public Node(Host host, LaneStore store) throws IOException {
     this.host = host;
+    this.store = store;
     Seats seats = new Seats(host.layout());
     Progress progress = new Progress(host.layout());
     clock = new CheckedClock(host, seats);
@@ -147,6 +149,9 @@ public final class Node implements Service {
     Receipt.Refused obstacle = ingest.obstacle();
     if (obstacle != null) {
       reasons.add(obstacle.detail());
+    }
+    if (store.diskFull()) {
+      reasons.add("Its own disk is full.");
     }
     for (Lane lane : lanes.all()) {
       if (lane.stranded()) {
