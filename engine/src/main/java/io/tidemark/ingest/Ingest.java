@@ -32,6 +32,7 @@ public final class Ingest {
   private final Clock clock;
   private final Lanes lanes;
   private final Lane home;
+  private final BooleanSupplier ownersStrained;
   private final Rules rules;
   private final Holds holds;
   private final Draft draft;
@@ -43,6 +44,7 @@ public final class Ingest {
     this.clock = clock;
     this.lanes = lanes;
     this.home = lanes.get(host.self());
+    this.ownersStrained = ownersStrained;
     Settings settings = host.layout().settings();
     rules = new Rules(settings);
     holds = new Holds(host.loop(), settings.horizon());
@@ -60,7 +62,7 @@ public final class Ingest {
         new Throttle(
             host.loop(),
             host.layout().cluster().size(),
-            () -> writer.isBackedUp() || ownersStrained.getAsBoolean());
+            this::congestion);
     for (Lane lane : lanes.all()) {
       if (lane != home) {
         new LaneWriter(host, lane, new Draft(0), () -> clock.passed() - settings.grace());
@@ -148,6 +150,13 @@ public final class Ingest {
               .formatted((home.promised() - now.latest()) / Micros.MILLI));
     }
     return lanes.diskFull() ? DISK_FULL : null;
+  }
+
+  private String congestion() {
+    if (writer.isBackedUp()) {
+      return "The lane's disks or links can't keep up";
+    }
+    return ownersStrained.getAsBoolean() ? "Some keys' owners can't keep up" : null;
   }
 
   /** Without a stamp the clock is not trusted, and then no time rule is applied. */

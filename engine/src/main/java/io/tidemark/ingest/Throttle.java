@@ -2,7 +2,9 @@ package io.tidemark.ingest;
 
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds the rate at which a node can take events in. There is no limit until the cluster is
@@ -11,6 +13,7 @@ import java.util.function.BooleanSupplier;
  * congestion comes late, so a door that is only open or shut would let in a flood and then starve.
  */
 final class Throttle {
+  private static final Logger LOG = LoggerFactory.getLogger(Throttle.class);
   private static final long PERIOD = 100 * Micros.MILLI;
 
   /** Two ticks in a row this late are a busy loop. One may be a pause. */
@@ -33,7 +36,7 @@ final class Throttle {
   private static final double UNLIMITED = Double.POSITIVE_INFINITY;
 
   private final Loop loop;
-  private final BooleanSupplier congested;
+  private final Supplier<String> congestion;
   private final double floor;
 
   /** In bytes per microsecond, as are the floor and the usual rate. */
@@ -46,11 +49,13 @@ final class Throttle {
   private long tickedAt;
   private long congestedAt = Micros.BEGINNING;
   private long refusedAt = Micros.BEGINNING;
+  private long loggedAt = Micros.BEGINNING;
   private boolean wasLate;
 
-  Throttle(Loop loop, int nodes, BooleanSupplier congested) {
+  /** {@code congestion} gives what is congested beyond this loop, in words, or null. */
+  Throttle(Loop loop, int nodes, Supplier<String> congestion) {
     this.loop = loop;
-    this.congested = congested;
+    this.congestion = congestion;
     floor = LEAST_CLUSTER_BYTES_PER_S / Math.min(nodes, 16) / Micros.SECOND;
     tickedAt = loop.now();
     loop.every(PERIOD, this::tick);
@@ -80,7 +85,12 @@ final class Throttle {
     // Under a limit, a lull says nothing of what the cluster could take.
     double sample = limit == UNLIMITED ? rate : Math.max(rate, Math.min(limit, usual));
     usual += (sample - usual) * elapsed / (elapsed + MEMORY);
-    if (usual > floor && (late && wasLate || congested.getAsBoolean())) {
+    String cause = late && wasLate ? "This node is short of processor time" : congestion.get();
+    if (usual > floor && cause != null) {
+      if (now - loggedAt > LONG_CALM) {
+        LOG.warn("{}. Events beyond about {} KB/s are refused as overloaded.", cause, Math.round(usual * 1000));
+        loggedAt = now;
+      }
       congestedAt = now;
       limit = Math.max(floor, WHILE_DRAINING * usual);
     } else if (now - congestedAt > LONG_CALM && now - refusedAt > Micros.SECOND) {

@@ -18,16 +18,15 @@ final class Strain {
   /** An owner that works through time this fast will soon be rid of its queue. */
   private static final double GAINING = 1.15;
 
+  /** A catch-up goes in fits and starts, so ground that was gained excuses a pause this long. */
+  private static final long MOST_GAIN = 3 * Micros.SECOND;
+
   private final Host host;
   private final Loop loop;
   private final FeedSink sink;
   private long checkedAt;
-
-  /** Progress comes in steps, so it is judged over the last two periods. */
-  private long earlierAt;
-
   private long done = Micros.BEGINNING;
-  private long earlierDone = Micros.BEGINNING;
+  private long gain;
   private boolean wasQueued;
   private boolean strained;
 
@@ -35,20 +34,18 @@ final class Strain {
     this.host = host;
     this.loop = host.loop();
     this.sink = sink;
-    checkedAt = earlierAt = loop.now();
+    checkedAt = loop.now();
   }
 
   boolean isStrained(long fed) {
     long now = loop.now();
     if (now - checkedAt >= PERIOD) {
       long newDone = sink.workedBefore();
-      boolean queued =
-          fed - newDone > Pace.of(host, LONG_QUEUE) || sink.backlogBytes() > LONG_QUEUE_BYTES;
-      strained =
-          queued && wasQueued && newDone - earlierDone < GAINING * Pace.of(host, now - earlierAt);
+      boolean queued = fed - newDone > Pace.of(host, LONG_QUEUE) || sink.backlogBytes() > LONG_QUEUE_BYTES;
+      long gained = newDone - done - (long) (GAINING * (now - checkedAt));
+      gain = Math.max(0, Math.min(MOST_GAIN, (queued ? gain : gain / 2) + gained));
+      strained = queued && wasQueued && gain == 0;
       wasQueued = queued;
-      earlierAt = checkedAt;
-      earlierDone = done;
       checkedAt = now;
       done = newDone;
     }
