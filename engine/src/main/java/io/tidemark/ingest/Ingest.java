@@ -58,11 +58,7 @@ public final class Ingest {
               long passed = clock.passed();
               return Math.min(passed - settings.grace(), holds.limit(passed));
             });
-    throttle =
-        new Throttle(
-            host.loop(),
-            host.layout().cluster().size(),
-            this::congestion);
+    throttle = new Throttle(host.loop(), host.layout().cluster().size(), this::congestion);
     for (Lane lane : lanes.all()) {
       if (lane != home) {
         new LaneWriter(host, lane, new Draft(0), () -> clock.passed() - settings.grace());

@@ -88,7 +88,10 @@ final class Throttle {
     String cause = late && wasLate ? "This node is short of processor time" : congestion.get();
     if (usual > floor && cause != null) {
       if (now - loggedAt > LONG_CALM) {
-        LOG.warn("{}. Events beyond about {} KB/s are refused as overloaded.", cause, Math.round(usual * 1000));
+        LOG.warn(
+            "{}. Events beyond about {} KB/s are refused as overloaded.",
+            cause,
+            Math.round(usual * 1000));
         loggedAt = now;
       }
       congestedAt = now;

@@ -77,7 +77,10 @@ final class Once {
       ledger.add(slot, event, keyHash, identity);
       return;
     }
-    if (isPlainResend(event)) {
+    if (isDeliveredTwice(event)) {
+      ledger.ids.remove(identity, slot.locator(slot.count));
+      counters.add(Counter.REPEATED_COPIES, 1);
+    } else if (isPlainResend(event)) {
       slot.marks.set(slot.count, Marks.DROPPED);
       slot.append(event, keyHash, identity, -1);
       counters.add(Counter.REPEATED_COPIES, 1);
@@ -85,6 +88,22 @@ final class Once {
       takeSuspect(event, keyHash, identity, slot);
     }
     matches.clear();
+  }
+
+  /** Whether this very copy is in memory. While a feed is doubled, half of all events are. */
+  private boolean isDeliveredTwice(EventCursor event) {
+    for (int i = 0; i < matches.size(); i++) {
+      PageSlot there = ledger.pages.find(matches.getInt(i));
+      int index = PageSlot.indexOf(matches.getInt(i));
+      if (there.page != null
+          && index < there.count
+          && there.page.earliest[index] == event.earliest()
+          && there.page.latest[index] == event.latest()
+          && there.page.hasContent(index, event)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -109,11 +128,6 @@ final class Once {
   private void takeSuspect(EventCursor event, long keyHash, long identity, PageSlot slot) {
     Copy copy = new Copy(event.toEvent(), slot, slot.count);
     List<Copy> others = inMemory(copy.event(), matches);
-    if (others.stream().anyMatch(other -> Copy.ORDER.compare(other.event(), copy.event()) == 0)) {
-      ledger.ids.remove(identity, slot.locator(copy.index()));
-      counters.add(Counter.REPEATED_COPIES, 1);
-      return;
-    }
     ledger.add(slot, event, keyHash, identity);
     others.forEach(other -> settle(copy, other));
     for (int locator : matches) {

@@ -41,7 +41,8 @@ final class Strain {
     long now = loop.now();
     if (now - checkedAt >= PERIOD) {
       long newDone = sink.workedBefore();
-      boolean queued = fed - newDone > Pace.of(host, LONG_QUEUE) || sink.backlogBytes() > LONG_QUEUE_BYTES;
+      boolean queued =
+          fed - newDone > Pace.of(host, LONG_QUEUE) || sink.backlogBytes() > LONG_QUEUE_BYTES;
       long gained = newDone - done - (long) (GAINING * (now - checkedAt));
       gain = Math.max(0, Math.min(MOST_GAIN, (queued ? gain : gain / 2) + gained));
       strained = queued && wasQueued && gain == 0;

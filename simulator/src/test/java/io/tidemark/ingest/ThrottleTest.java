@@ -17,7 +17,8 @@ class ThrottleTest {
 
   private final World world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
   private boolean congested;
-  private final Throttle throttle = new Throttle(world.loop(), 6, () -> congested ? "A queue" : null);
+  private final Throttle throttle =
+      new Throttle(world.loop(), 6, () -> congested ? "A queue" : null);
   private int capacity = CAPACITY_PER_MILLI;
   private long queued;
   private long longestQueueMillis;

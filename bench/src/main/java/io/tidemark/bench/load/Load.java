@@ -83,7 +83,10 @@ public final class Load implements AutoCloseable {
     return subscribers.stream().mapToLong(Subscriber::completeBefore).min().orElseThrow();
   }
 
-  /** Returns when all is answered and final, and {@code alsoDone} holds, or at the deadline. That is asked all along, so that it can do its work before {@code keep} removes what it needs. */
+  /**
+   * Returns when all is answered and final, and {@code alsoDone} holds, or at the deadline. That is
+   * asked all along, so that it can do its work before {@code keep} removes what it needs.
+   */
   public void await(BooleanSupplier alsoDone, PrintWriter log) throws InterruptedException {
     long settled = 0;
     for (long nextLine = plan.start() + BETWEEN_LINES;
