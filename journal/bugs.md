@@ -33,3 +33,4 @@
 | A subscriber's listener that threw could leave its partition with no question open | reading the client | listeners are guarded; `JavaClientTest` |
 | A `send` that got its room while `close()` ran was never answered | reading the client | room is refused once the client drains; `JavaClientTest` |
 | A fed stamp of absurd width made the owner open a window for each second of it, until memory ran out | Jazzer, `peer-messages` | it halts the node by name |
+| An honest node cut its stamps off at a frontier that a slightly fast stand-in had promised, so they could miss the true time | reasoning about what the simulation's stamp check left out | it refuses until its own clock has passed that frontier |

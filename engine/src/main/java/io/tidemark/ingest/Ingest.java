@@ -23,6 +23,10 @@ public final class Ingest {
       new Receipt.Refused(
           Refusal.DISK_FULL,
           "This node's disk, or a replica's, is full. Send to another node; free some space, or set 'keep'.");
+  private static final Receipt.Refused FRONTIER_AHEAD =
+      new Receipt.Refused(
+          Refusal.UNAVAILABLE,
+          "Another clock has moved this node's frontier ahead of its own, for a moment. Send to another node.");
   private static final Receipt.Refused OVERLOADED =
       new Receipt.Refused(
           Refusal.OVERLOADED,
@@ -37,6 +41,10 @@ public final class Ingest {
   private final Holds holds;
   private final Draft draft;
   private final LaneWriter writer;
+
+  /** The trusted reading that has moved the frontier furthest. */
+  private Stamp furthest = new Stamp(Micros.BEGINNING, Micros.BEGINNING);
+
   private final Throttle throttle;
 
   public Ingest(Host host, Clock clock, Lanes lanes, BooleanSupplier ownersStrained) {
@@ -49,15 +57,7 @@ public final class Ingest {
     rules = new Rules(settings);
     holds = new Holds(host.loop(), settings.horizon());
     draft = new Draft(host.layout().partitions());
-    writer =
-        new LaneWriter(
-            host,
-            home,
-            draft,
-            () -> {
-              long passed = clock.passed();
-              return Math.min(passed - settings.grace(), holds.limit(passed));
-            });
+    writer = new LaneWriter(host, home, draft, this::wantedFrontier);
     throttle = new Throttle(host.loop(), host.layout().cluster().size(), this::congestion);
     for (Lane lane : lanes.all()) {
       if (lane != home) {
@@ -145,6 +145,9 @@ public final class Ingest {
           "This node's clock is %d ms behind its own frontier. Send to another node."
               .formatted((home.promised() - now.latest()) / Micros.MILLI));
     }
+    if (home.promised() > now.earliest() && !vouchesForFrontier(now)) {
+      return FRONTIER_AHEAD;
+    }
     return lanes.diskFull() ? DISK_FULL : null;
   }
 
@@ -153,6 +156,24 @@ public final class Ingest {
       return "The lane's disks or links can't keep up";
     }
     return ownersStrained.getAsBoolean() ? "Some keys' owners can't keep up" : null;
+  }
+
+  /**
+   * A stamp is cut off at the frontier, and must still hold the true time if this clock is honest.
+   * So the frontier must have come from this clock, which has since only widened, and not from
+   * another.
+   */
+  private boolean vouchesForFrontier(Stamp now) {
+    return home.promised() <= furthest.earliest() && now.latest() >= furthest.latest();
+  }
+
+  private long wantedFrontier() {
+    Stamp own = clock.trusted();
+    if (own != null && own.earliest() > furthest.earliest()) {
+      furthest = own;
+    }
+    long passed = own != null ? own.earliest() : clock.passed();
+    return Math.min(passed - host.layout().settings().grace(), holds.limit(passed));
   }
 
   /** Without a stamp the clock is not trusted, and then no time rule is applied. */

@@ -87,6 +87,6 @@ public final class LocalSpec {
   public static int usualPace(int nodes) {
     return nodes <= 24
         ? 1
-        : Math.min(10, 1 + nodes / (5 * Runtime.getRuntime().availableProcessors()));
+        : Math.min(10, 1 + nodes / (3 * Runtime.getRuntime().availableProcessors()));
   }
 }

@@ -8,9 +8,9 @@ import java.util.List;
 /** Writes and syncs batches at the journal's end. It belongs to the writing worker. */
 final class SegmentWriter {
   private static final int BUFFER_BYTES = 1 << 20;
-  private static final int SMALL_BATCH_BYTES = 16 << 10;
+  private static final int SMALL_BATCH_BYTES = 48 << 10;
   private static final int MARK_BYTES = 4 << 10;
-  private static final byte[] ZEROS = new byte[256 << 10];
+  private static final byte[] ZEROS = new byte[1 << 20];
 
   private final Disk disk;
   private final Writer buffer = new Writer();
@@ -60,7 +60,7 @@ final class SegmentWriter {
    * spare the next small batches that. For large ones, writing twice would cost more.
    */
   private void writeAhead() throws IOException {
-    int length = (int) Math.min(ZEROS.length, size / 8);
+    int length = (int) Math.min(ZEROS.length, size / 4);
     file.write(size, ZEROS, 0, length);
     size += length;
   }

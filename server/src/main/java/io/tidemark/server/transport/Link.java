@@ -5,7 +5,7 @@ import io.tidemark.time.Loop;
 
 /** The way to one peer. It dials when there is something to send, and uses the peer's call too. */
 final class Link {
-  private static final int IDLE_SECONDS = 10;
+  private static final int IDLE_SECONDS = 5;
   private static final int SPARE_IDLE_SECONDS = 2;
 
   private final PeerNetwork network;
