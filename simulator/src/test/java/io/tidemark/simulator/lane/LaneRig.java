@@ -48,6 +48,7 @@ final class LaneRig {
   private final List<Map<Long, byte[]>> history = new ArrayList<>();
   private final List<Set<Long>> confirmed = new ArrayList<>();
   private long serial;
+  private boolean removing;
 
   LaneRig(long seed, int nodes, int replicas, BiFunction<Host, LaneStore, Lanes> replication) {
     this.replication = replication;
@@ -78,6 +79,7 @@ final class LaneRig {
   /** As {@code keep} would, on every node. */
   void removeAllSoFar() {
     long time = serial;
+    removing = true;
     world.machines().stream()
         .filter(Machine::isUp)
         .forEach(
@@ -152,7 +154,9 @@ final class LaneRig {
   }
 
   private void check(int node, Lane lane) {
-    long after = Math.max(checked[node][lane.id()], lane.seek(Micros.BEGINNING).after());
+    // A holder is believed to have removed entries only once it was told to.
+    long removed = removing ? lane.seek(Micros.BEGINNING).after() : 0;
+    long after = Math.max(checked[node][lane.id()], removed);
     if (after >= lane.committed()) {
       return;
     }
