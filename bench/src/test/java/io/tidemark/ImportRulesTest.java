@@ -27,6 +27,18 @@ class ImportRulesTest {
   }
 
   @Test
+  void theOwnersPartsImportOneWay() {
+    slices().matching("io.tidemark.owner.(*)").should().beFreeOfCycles().check(CLASSES);
+    noClasses()
+        .that()
+        .resideInAPackage("io.tidemark.owner.*")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.tidemark.owner")
+        .check(CLASSES);
+  }
+
+  @Test
   void theEngineImportsOnlyLowerLayers() {
     for (int layer = 0; layer < ENGINE_LAYERS.size() - 1; layer++) {
       noClasses()
@@ -65,7 +77,7 @@ class ImportRulesTest {
         .resideInAnyPackage(packages("bench cli.audit"))
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage(packages("window join"))
+        .resideInAnyPackage(packages("window join owner.pairs owner.ledger"))
         .check(CLASSES);
   }
 

@@ -2,6 +2,19 @@ package io.tidemark.owner;
 
 import io.tidemark.host.Counters;
 import io.tidemark.host.Milestone;
+import io.tidemark.owner.answers.Desk;
+import io.tidemark.owner.answers.Question;
+import io.tidemark.owner.archive.ArchiveWriter;
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.ledger.Housekeeper;
+import io.tidemark.owner.ledger.Jobs;
+import io.tidemark.owner.ledger.Ledger;
+import io.tidemark.owner.ledger.Once;
+import io.tidemark.owner.ledger.Recovery;
+import io.tidemark.owner.ledger.Scrubber;
+import io.tidemark.owner.ledger.Sealer;
+import io.tidemark.owner.ledger.Station;
+import io.tidemark.owner.ledger.Usage;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Writer;
 import java.util.List;
@@ -74,7 +87,7 @@ final class Shard {
           sealer = new Sealer(recovered, jobs, station.loop, writer, listener, this::advance);
           housekeeper = new Housekeeper(recovered, jobs, station, writer);
           scrubber = new Scrubber(recovered, jobs, station.loop, this::damaged);
-          open(recovered, recovered.frontier);
+          open(recovered, recovered.frontier());
           scrubber.beginPass();
         });
   }
@@ -166,7 +179,7 @@ final class Shard {
     boolean behind =
         exact
             && sealer.isBusy()
-            && ledger.totalsFinalBefore() - ledger.storedBefore > 2 * station.settings.window();
+            && ledger.totalsFinalBefore() - ledger.storedBefore() > 2 * station.settings.window();
     long owed =
         once.doubtBytes()
             + (behind && nodeUsage.unfinished() > station.host.memoryBudget() / 4
@@ -178,9 +191,9 @@ final class Shard {
             usage,
             owed,
             exact ? sealer.workedBefore() : Micros.NEVER,
-            ledger.finalBefore,
+            ledger.finalBefore(),
             exact ? sealer.syncedBefore() : Micros.BEGINNING,
-            ledger.oldest));
+            ledger.oldest()));
   }
 
   void ask(Question question) {
@@ -200,7 +213,7 @@ final class Shard {
 
   void removeBefore(long time) {
     if (ledger != null) {
-      ledger.removeBefore(Math.min(station.settings.windowOf(time), ledger.storedBefore));
+      ledger.removeBefore(Math.min(station.settings.windowOf(time), ledger.storedBefore()));
     }
   }
 

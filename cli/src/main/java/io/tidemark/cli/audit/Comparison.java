@@ -1,7 +1,7 @@
 package io.tidemark.cli.audit;
 
 import io.tidemark.host.Disk;
-import io.tidemark.owner.ArchiveReader;
+import io.tidemark.owner.archive.ArchiveReader;
 import io.tidemark.result.PairCounts;
 import io.tidemark.result.Result;
 import io.tidemark.result.Totals;

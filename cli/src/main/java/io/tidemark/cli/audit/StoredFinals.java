@@ -1,7 +1,7 @@
 package io.tidemark.cli.audit;
 
-import io.tidemark.owner.ArchiveReader;
-import io.tidemark.owner.DamagedException;
+import io.tidemark.owner.archive.ArchiveReader;
+import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;

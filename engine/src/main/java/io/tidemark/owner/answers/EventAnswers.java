@@ -1,0 +1,211 @@
+package io.tidemark.owner.answers;
+
+import io.tidemark.cluster.Keys;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.Page;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.archive.Scope;
+import io.tidemark.owner.ledger.Copy;
+import io.tidemark.owner.ledger.Jobs;
+import io.tidemark.owner.ledger.Ledger;
+import io.tidemark.owner.ledger.PageSlot;
+import io.tidemark.owner.pairs.KeyJoin;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+
+/** Answers the queries that are about single events. */
+final class EventAnswers {
+  private static final int MOST_EVENTS = 10_000;
+  private static final Comparator<Event> LISTING_ORDER =
+      Comparator.<Event>comparingLong(event -> event.stamp().earliest())
+          .thenComparingLong(event -> event.stamp().latest())
+          .thenComparing(Event::id)
+          .thenComparing(Event::kind);
+
+  private record Candidate(PageView view, int index) {}
+
+  private final Desk desk;
+  private final Ledger ledger;
+  private final Settings settings;
+
+  EventAnswers(Desk desk, Ledger ledger) {
+    this.desk = desk;
+    this.ledger = ledger;
+    this.settings = ledger.settings;
+  }
+
+  void find(Question question, Query.FindEvent query) {
+    Event wanted = new Event(query.id(), query.key(), query.kind(), 0, null, null, null);
+    long identity = Page.identity(Copy.cursorAt(wanted));
+    List<Candidate> candidates = candidates(identity);
+    long frontier = ledger.frontier();
+    Long sent =
+        query.sent() == null
+            ? null
+            : Math.max(Micros.BEGINNING / 2, Math.min(query.sent(), Micros.NEVER / 2));
+    // A preview stores nothing, so what it has forgotten is in no archive.
+    long searchUntil = Math.min(ledger.expiredBefore(), ledger.storedBefore());
+    long oldest = ledger.oldest();
+    boolean searches = sent != null && sent - settings.horizon() < searchUntil;
+    desk.compute(
+        question,
+        searches ? Jobs.Line.SEARCH : Jobs.Line.QUERY,
+        archive -> {
+          Event recent = choose(archive, candidates, wanted, sent);
+          if (!searches
+              || recent != null
+                  && distance(recent.stamp().earliest(), sent) <= settings.horizon()) {
+            return recent;
+          }
+          Event old = search(archive, wanted, identity, sent, oldest, searchUntil);
+          return old != null ? old : recent;
+        },
+        event -> {
+          if (event != null) {
+            found(question, event, frontier);
+          } else if (searches && sent + settings.horizon() < frontier
+              || !desk.putOff(
+                  question,
+                  () ->
+                      ledger.frontier() > frontier
+                          && candidates(identity).size() > candidates.size())) {
+            question.answer(new Answer.NotFound());
+          }
+        });
+  }
+
+  /** The counted copies that may have this identity. */
+  private List<Candidate> candidates(long identity) {
+    List<Candidate> candidates = new ArrayList<>();
+    for (int locator : ledger.ids.find(identity)) {
+      PageSlot slot = ledger.pages.find(locator);
+      int index = PageSlot.indexOf(locator);
+      if (slot.window >= ledger.expiredBefore()
+          && index < slot.count()
+          && slot.marks.counts(index)) {
+        candidates.add(new Candidate(slot.view(), index));
+      }
+    }
+    return candidates;
+  }
+
+  /**
+   * An id counts again after two horizons. Picks the copy nearest to {@code sent}, or the newest.
+   */
+  private static Event choose(Archive archive, List<Candidate> candidates, Event wanted, Long sent)
+      throws DamagedException {
+    List<Event> events = new ArrayList<>();
+    for (Candidate candidate : candidates) {
+      events.add(archive.load(candidate.view()).event(candidate.index()));
+    }
+    long near = sent == null ? Micros.NEVER : sent;
+    return events.stream()
+        .filter(event -> Copy.sameIdentity(event, wanted))
+        .min(Comparator.comparingLong(event -> distance(event.stamp().earliest(), near)))
+        .orElse(null);
+  }
+
+  /** Reads the pages within a horizon of {@code sent}, nearest first. */
+  private Event search(
+      Archive archive, Event wanted, long identity, long sent, long oldest, long until)
+      throws DamagedException {
+    List<PageView> views =
+        archive.pages(
+            Math.max(
+                oldest - ledger.reach.roundUp(settings.maxUncertainty()),
+                settings.windowOf(sent - settings.horizon())),
+            Math.min(until, sent + settings.horizon() + 1));
+    views.sort(Comparator.comparingLong(view -> distance(view.earliest(), sent)));
+    for (PageView view : views) {
+      Page page = archive.load(view);
+      for (int i = 0; i < view.count(); i++) {
+        if (page.identities[i] == identity
+            && view.marks().counts(i)
+            && distance(page.earliest[i], sent) <= settings.horizon()
+            && Copy.sameIdentity(page.event(i), wanted)) {
+          return page.event(i);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** {@code frontier} is the one at which the copy was seen to count. */
+  private void found(Question question, Event event, long frontier) {
+    Stamp stamp = event.stamp();
+    long window = stamp.window(settings.window());
+    boolean signal = event.kind() == Kind.SIGNAL;
+    long finalAt = 1 + (signal ? stamp.earliest() : stamp.latest() + settings.within());
+    boolean isFinal = frontier >= finalAt;
+    if (desk.rejects(question, window) || !isFinal && desk.putOffUntil(question, finalAt)) {
+      return;
+    }
+    if (signal) {
+      question.answer(new Answer.Found(event, isFinal, null));
+      return;
+    }
+    Scope scope =
+        ledger.scope(stamp.earliest() - settings.within(), stamp.latest() + settings.within());
+    desk.answerBy(
+        question,
+        archive ->
+            new Answer.Found(
+                event,
+                isFinal,
+                new KeyJoin(settings, archive, event.key())
+                    .of(event, scope.pages(archive))
+                    .pairs()
+                    .counts()));
+  }
+
+  void list(Question question, Query.Events query) {
+    long start = query.window();
+    long end = start + settings.window();
+    if (desk.rejects(question, start)
+        || ledger.frontier() < end && desk.putOffUntil(question, end)) {
+      return;
+    }
+    Scope scope = ledger.scope(start, end - 1);
+    desk.answerBy(question, archive -> new Answer.Events(first(archive, scope, query)));
+  }
+
+  private List<Event> first(Archive archive, Scope scope, Query.Events query)
+      throws DamagedException {
+    int limit = Math.max(1, Math.min(query.limit(), MOST_EVENTS));
+    byte[] key = query.key().getBytes(StandardCharsets.UTF_8);
+    int keyHash = (int) Keys.hash(query.key());
+    TreeSet<Event> first = new TreeSet<>(LISTING_ORDER);
+    for (PageView view : scope.pages(archive)) {
+      long bound = first.size() < limit ? Micros.NEVER : first.last().stamp().earliest();
+      if (view.earliest() <= bound && view.latest() >= query.window()) {
+        Page page = archive.load(view);
+        for (int i = 0; i < view.count(); i++) {
+          if (page.hasKey(i, keyHash, key)
+              && view.marks().counts(i)
+              && settings.windowOf(page.midpoint(i)) == query.window()) {
+            first.add(page.event(i));
+          }
+          if (first.size() > limit) {
+            first.pollLast();
+          }
+        }
+      }
+    }
+    return List.copyOf(first);
+  }
+
+  private static long distance(long time, long other) {
+    return Math.abs(time - other);
+  }
+}

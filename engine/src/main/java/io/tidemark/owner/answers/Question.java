@@ -1,0 +1,53 @@
+package io.tidemark.owner.answers;
+
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.time.Cancellable;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** A query from when it reaches a shard until it is answered or withdrawn, on that shard's loop. */
+public final class Question {
+  final Query query;
+  final long waitMicros;
+
+  /** Whether the owner had caught up, so that what is not final here is worth telling. */
+  final boolean ownerIsCurrent;
+
+  /** Once the wait is over, a provisional answer will do. */
+  boolean waitIsOver;
+
+  /** While it waits: whether it is worth trying again. */
+  BooleanSupplier ready;
+
+  Cancellable timer = Cancellable.NOTHING;
+  Runnable onEnd = () -> {};
+
+  private final Consumer<Answer> reply;
+  private boolean ended;
+
+  public Question(Query query, long waitMicros, boolean ownerIsCurrent, Consumer<Answer> reply) {
+    this.query = query;
+    this.waitMicros = waitMicros;
+    this.ownerIsCurrent = ownerIsCurrent;
+    this.reply = reply;
+    this.waitIsOver = waitMicros <= 0;
+  }
+
+  public void answer(Answer answer) {
+    if (!ended) {
+      end();
+      reply.accept(answer);
+    }
+  }
+
+  public void end() {
+    ended = true;
+    timer.cancel();
+    onEnd.run();
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+}

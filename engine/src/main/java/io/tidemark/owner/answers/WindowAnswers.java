@@ -1,0 +1,174 @@
+package io.tidemark.owner.answers;
+
+import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.Scope;
+import io.tidemark.owner.archive.Seal;
+import io.tidemark.owner.ledger.Jobs;
+import io.tidemark.owner.ledger.Ledger;
+import io.tidemark.owner.ledger.Window;
+import io.tidemark.owner.pairs.WindowJoin;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.ResultCursor;
+import io.tidemark.result.Stage;
+import io.tidemark.time.Micros;
+import io.tidemark.window.WindowTotals;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.LongSupplier;
+
+/** Answers the queries that are about whole windows. */
+final class WindowAnswers {
+  /** One answer ends with the window that takes it past either of these. */
+  private static final int ENOUGH_BYTES = 2 << 20;
+
+  private static final int ENOUGH_WINDOWS = 256;
+
+  private final Desk desk;
+  private final Ledger ledger;
+  private final int self;
+
+  WindowAnswers(Desk desk, Ledger ledger, int self) {
+    this.desk = desk;
+    this.ledger = ledger;
+    this.self = self;
+  }
+
+  void finals(Question question, Query.Finals query) {
+    long from =
+        ledger.reach.roundUp(Math.max(Micros.BEGINNING, Math.min(query.from(), Micros.NEVER)));
+    LongSupplier until =
+        query.stage() == Stage.FINAL ? () -> ledger.finalBefore() : ledger::totalsFinalBefore;
+    if (from < ledger.oldest()) {
+      question.answer(new Answer.Removed(ledger.oldest()));
+    } else if (from < ledger.releasedBefore()) {
+      long stored = ledger.storedBefore();
+      desk.answerBy(question, archive -> fromArchive(archive, from, stored, query.keys()));
+    } else if (from < until.getAsLong()) {
+      question.answer(fromMemory(from, until.getAsLong(), query.keys()));
+    } else if (!desk.putOff(question, () -> from < until.getAsLong())) {
+      question.answer(new Answer.Blocks(self, List.of(), from));
+    }
+  }
+
+  private Answer fromMemory(long from, long until, KeyFilter keys) {
+    List<ResultBlock> blocks = new ArrayList<>();
+    long bytes = 0;
+    int visited = 0;
+    for (Window window : ledger.windows.subMap(from, until).values()) {
+      if (bytes >= ENOUGH_BYTES || visited++ == ENOUGH_WINDOWS) {
+        return new Answer.Blocks(self, blocks, window.start);
+      }
+      ResultBlock block =
+          window.finals() != null
+              ? window.finals().filter(keys)
+              : new ResultBlock(
+                  ledger.partition,
+                  window.start,
+                  Stage.TOTALS_FINAL,
+                  false,
+                  window.totals().encode(keys, WindowTotals.PairWriter.NONE));
+      bytes += (window.finals() != null ? window.finals() : block).bytes().length;
+      addUnlessEmpty(blocks, block);
+    }
+    return new Answer.Blocks(self, blocks, until);
+  }
+
+  private Answer fromArchive(Archive archive, long from, long until, KeyFilter keys)
+      throws DamagedException {
+    List<ResultBlock> blocks = new ArrayList<>();
+    long next = from;
+    for (long bytes = 0, visited = 0;
+        next < until && bytes < ENOUGH_BYTES && visited < ENOUGH_WINDOWS;
+        visited++) {
+      Seal seal = archive.covering(next);
+      addUnlessEmpty(blocks, archive.finals(seal).filter(keys));
+      bytes += seal.finals().length();
+      next = seal.until();
+    }
+    return new Answer.Blocks(self, blocks, next);
+  }
+
+  private static void addUnlessEmpty(List<ResultBlock> blocks, ResultBlock block) {
+    if (block.bytes().length > 0) {
+      blocks.add(block);
+    }
+  }
+
+  void window(Question question, Query.Window query) {
+    long start = query.window();
+    if (desk.rejects(question, start)) {
+      return;
+    }
+    if (start < ledger.finalBefore()) {
+      Jobs.Reading<ResultBlock> finals = finalsOf(ledger, start);
+      desk.answerBy(question, archive -> only(finals.from(archive)));
+    } else if (!desk.putOff(question, () -> start < ledger.finalBefore())) {
+      unfinished(question, start);
+    }
+  }
+
+  private void unfinished(Question question, long start) {
+    Window window = ledger.windows.get(start);
+    WindowTotals totals = window == null ? new WindowTotals(start, start) : window.totals().copy();
+    Stage stage = start < ledger.totalsFinalBefore() ? Stage.TOTALS_FINAL : Stage.PROVISIONAL;
+    Scope scope = ledger.scopeOf(start);
+    desk.answerBy(
+        question,
+        archive -> {
+          byte[] bytes =
+              totals.encode(
+                  KeyFilter.ALL, new WindowJoin(ledger.settings).count(totals, scope, archive));
+          return only(new ResultBlock(ledger.partition, start, stage, true, bytes));
+        });
+  }
+
+  void busiest(Question question, Query.Busiest query) {
+    long start = ledger.finalBefore() - ledger.settings.window();
+    if (!question.ownerIsCurrent) {
+      question.answer(Desk.CATCHING_UP);
+    } else if (start < ledger.oldest()) {
+      question.answer(new Answer.Blocks(self, List.of(), ledger.finalBefore()));
+    } else {
+      Jobs.Reading<ResultBlock> finals = finalsOf(ledger, start);
+      desk.answerBy(question, archive -> only(busiest(finals.from(archive), query.limit())));
+    }
+  }
+
+  private static ResultBlock busiest(ResultBlock block, int limit) {
+    record Ranked(long events, String key) {}
+    PriorityQueue<Ranked> top = new PriorityQueue<>(Comparator.comparingLong(Ranked::events));
+    for (ResultCursor result = block.cursor(); limit > 0 && result.next(); ) {
+      long events = result.count() + result.signals();
+      if (top.size() < limit || events > top.peek().events()) {
+        top.add(new Ranked(events, result.key()));
+      }
+      if (top.size() > limit) {
+        top.poll();
+      }
+    }
+    return block.filter(KeyFilter.only(top.stream().map(Ranked::key).toList()));
+  }
+
+  /** How a job gets the block of a final window. */
+  static Jobs.Reading<ResultBlock> finalsOf(Ledger ledger, long start) {
+    if (start < ledger.releasedBefore()) {
+      return archive -> archive.finals(start);
+    }
+    Window window = ledger.windows.get(start);
+    ResultBlock block =
+        window != null
+            ? window.finals()
+            : new ResultBlock(ledger.partition, start, Stage.FINAL, true, new byte[0]);
+    return archive -> block;
+  }
+
+  private Answer only(ResultBlock block) {
+    return new Answer.Blocks(self, List.of(block), block.window() + ledger.settings.window());
+  }
+}

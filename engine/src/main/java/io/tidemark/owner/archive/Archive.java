@@ -1,0 +1,191 @@
+package io.tidemark.owner.archive;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Disk;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+
+/**
+ * Reads a partition's stored finals and events, for the length of one job. Everything is checked,
+ * and whatever goes wrong is a {@link DamagedException}.
+ */
+public final class Archive implements Closeable {
+  private final Segments segments;
+  private final int partition;
+  private final long windowMicros;
+  private TreeSet<Long> indexed;
+  private long loadedSegment = Micros.NEVER;
+  private List<Seal> loadedSeals;
+  private Page scratch;
+
+  public Archive(Disk disk, Settings settings, int partition) {
+    this.segments = new Segments(disk, settings, partition);
+    this.partition = partition;
+    this.windowMicros = settings.window();
+  }
+
+  /** The newest whole seal, or null. */
+  public Seal last() throws IOException {
+    for (long segment : indexed().descendingSet()) {
+      List<Seal> seals = sealsOf(segment);
+      if (!seals.isEmpty()) {
+        return seals.get(seals.size() - 1);
+      }
+    }
+    return null;
+  }
+
+  /** How far the archive says that it reaches, whatever is left of its index. */
+  long sealedUntil() throws IOException {
+    return SealedMark.read(segments);
+  }
+
+  /** The seal that covers a window, which the caller knows to have been stored. */
+  public Seal covering(long window) throws DamagedException {
+    Seal seal = firstEndingAfter(window);
+    if (seal == null || seal.from() > Math.max(window, Micros.BEGINNING)) {
+      throw damaged(window, "its index entry is missing or corrupt");
+    }
+    return seal;
+  }
+
+  Seal firstEndingAfter(long window) throws DamagedException {
+    try {
+      for (long segment : indexed().tailSet(segments.holding(window))) {
+        for (Seal seal : sealsOf(segment)) {
+          if (seal.until() > window) {
+            return seal;
+          }
+        }
+      }
+      return null;
+    } catch (IOException e) {
+      throw damaged(window, e.toString());
+    }
+  }
+
+  /** The only window of a seal that may hold anything. */
+  public long windowOf(Seal seal) {
+    return seal.until() - windowMicros;
+  }
+
+  public ResultBlock finals(Seal seal) throws DamagedException {
+    return block(windowOf(seal), read(windowOf(seal), seal.finals()));
+  }
+
+  public ResultBlock finals(long window) throws DamagedException {
+    Seal seal = covering(window);
+    return windowOf(seal) == window ? finals(seal) : block(window, new byte[0]);
+  }
+
+  private ResultBlock block(long window, byte[] bytes) {
+    return new ResultBlock(partition, window, Stage.FINAL, true, bytes);
+  }
+
+  public List<PageView> pages(Seal seal) throws DamagedException {
+    List<PageView> pages = new ArrayList<>();
+    try {
+      for (Reader in = new Reader(read(windowOf(seal), seal.pages())); in.remaining() > 0; ) {
+        pages.add(PageView.read(windowOf(seal), in));
+      }
+    } catch (MalformedException e) {
+      throw damaged(windowOf(seal), e.getMessage());
+    }
+    return pages;
+  }
+
+  /** The pages of the windows from {@code from} up to {@code until}. */
+  public List<PageView> pages(long from, long until) throws DamagedException {
+    List<PageView> pages = new ArrayList<>();
+    for (long next = from; next < until; ) {
+      Seal seal = covering(next);
+      if (windowOf(seal) < until) {
+        pages.addAll(pages(seal));
+      }
+      next = seal.until();
+    }
+    return pages;
+  }
+
+  /** The page's events, from memory if they are there. Valid until the next call. */
+  public Page load(PageView view) throws DamagedException {
+    if (view.page() != null) {
+      return view.page();
+    }
+    if (scratch == null || scratch.capacity() < view.count()) {
+      scratch = Page.forReading(view.count());
+    }
+    try {
+      return scratch.decode(read(view.window(), view.extent()), view.count());
+    } catch (MalformedException e) {
+      throw damaged(view.window(), e.getMessage());
+    }
+  }
+
+  /** Checks all that a seal refers to, and returns how many bytes that was. */
+  public long verify(Seal seal) throws DamagedException {
+    long bytes = finals(seal).bytes().length;
+    for (PageView view : pages(seal)) {
+      bytes += read(view.window(), view.extent()).length;
+    }
+    return bytes;
+  }
+
+  private byte[] read(long window, Extent extent) throws DamagedException {
+    byte[] bytes = new byte[0];
+    long segment = segments.holding(window);
+    try {
+      // Opening a file that is gone would make it again.
+      if (extent.isPossible()
+          && extent.length() > 0
+          && segments.hasData(segment)
+          && extent.end() <= segments.data(segment).size()) {
+        bytes = new byte[extent.length()];
+        segments.data(segment).read(extent.position(), bytes, 0, bytes.length);
+      }
+    } catch (IOException e) {
+      throw damaged(window, e.toString());
+    }
+    if (bytes.length != extent.length()
+        || Extent.checksum(bytes, 0, bytes.length) != extent.checksum()) {
+      throw damaged(
+          window,
+          "the bytes at " + extent.position() + " of " + segment + ".data are missing or corrupt");
+    }
+    return bytes;
+  }
+
+  private TreeSet<Long> indexed() throws IOException {
+    if (indexed == null) {
+      indexed = segments.indexed();
+    }
+    return indexed;
+  }
+
+  private List<Seal> sealsOf(long segment) throws IOException {
+    if (segment != loadedSegment) {
+      loadedSeals = segments.seals(segment).stream().filter(Objects::nonNull).toList();
+      loadedSegment = segment;
+    }
+    return loadedSeals;
+  }
+
+  private DamagedException damaged(long window, String what) {
+    return new DamagedException(
+        window, "Window " + window + " in " + segments.folder() + " can't be read: " + what + ".");
+  }
+
+  @Override
+  public void close() throws IOException {
+    segments.close();
+  }
+}

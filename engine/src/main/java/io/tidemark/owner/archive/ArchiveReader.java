@@ -1,0 +1,115 @@
+package io.tidemark.owner.archive;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Disk;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.time.Micros;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * One partition's stored finals as they stood when it was opened. Safe beside a running node, which
+ * writes a seal only after all that it refers to, and the mark only after the seal.
+ */
+public final class ArchiveReader implements Closeable {
+  private final Supplier<Archive> opener;
+  private final Archive archive;
+  private final long until;
+  private final long syncedBefore;
+  private long from;
+
+  public ArchiveReader(Disk disk, Settings settings, int partition) throws IOException {
+    opener = () -> new Archive(disk, settings, partition);
+    archive = opener.get();
+    long marked = archive.sealedUntil();
+    Seal last = archive.last();
+    until = last == null ? marked : Math.max(marked, last.until());
+    from = last == null ? Micros.BEGINNING : Math.min(last.oldest(), until);
+    syncedBefore = last == null ? Micros.BEGINNING : last.syncedBefore();
+  }
+
+  /** The oldest window that is kept; {@link Micros#BEGINNING} if none was ever removed. */
+  public long from() {
+    return from;
+  }
+
+  /** All windows from {@link #from} up to this are stored. The two are equal if none is. */
+  public long until() {
+    return until;
+  }
+
+  /** Damage to this window or a later one may be the work of a power cut. */
+  public long syncedBefore() {
+    return syncedBefore;
+  }
+
+  /** The first window at or after {@code time} that has results, or else {@link #until}. */
+  public long nextWindow(long time) throws IOException {
+    for (long next = Math.max(from, time); next < until; ) {
+      try {
+        Seal seal = archive.covering(next);
+        if (seal.finals().length() > 0 && archive.windowOf(seal) >= next) {
+          return archive.windowOf(seal);
+        }
+        next = seal.until();
+      } catch (DamagedException e) {
+        throwUnlessRemoved(e);
+        next = from;
+      }
+    }
+    return until;
+  }
+
+  /** A window's finals, in an empty block if it was idle. None if it is not in the stored range. */
+  public Optional<ResultBlock> finals(long window) throws IOException {
+    try {
+      return window < from || window >= until
+          ? Optional.empty()
+          : Optional.of(archive.finals(window));
+    } catch (DamagedException e) {
+      throwUnlessRemoved(e);
+      return Optional.empty();
+    }
+  }
+
+  /** Reads the whole stored range, and says what is corrupt or missing. */
+  public List<DamagedException> damage() throws IOException {
+    List<DamagedException> found = new ArrayList<>();
+    for (long next = from; next < until; ) {
+      try {
+        archive.verify(archive.covering(next));
+      } catch (DamagedException e) {
+        if (!wasRemoved(e.window())) {
+          found.add(e);
+        }
+      }
+      Seal seal = archive.firstEndingAfter(next);
+      next = Math.max(from, seal == null ? until : seal.from() > next ? seal.from() : seal.until());
+    }
+    return found;
+  }
+
+  private void throwUnlessRemoved(DamagedException damage) throws IOException {
+    if (!wasRemoved(damage.window())) {
+      throw damage;
+    }
+  }
+
+  /** Looks again how far {@code keep} has come. A node says so before it deletes a file. */
+  private boolean wasRemoved(long window) throws IOException {
+    try (Archive now = opener.get()) {
+      Seal last = now.last();
+      from = last == null ? from : Math.max(from, Math.min(last.oldest(), until));
+    }
+    return window < from;
+  }
+
+  @Override
+  public void close() throws IOException {
+    archive.close();
+  }
+}

@@ -1,0 +1,33 @@
+package io.tidemark.owner.archive;
+
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.zip.CRC32C;
+
+/**
+ * Where some bytes lie in a segment's data file. The checksum is kept apart from what it covers.
+ */
+public record Extent(long position, int length, int checksum) {
+  static int checksum(byte[] bytes, int offset, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, offset, length);
+    return (int) crc.getValue();
+  }
+
+  static Extent read(Reader in) {
+    return new Extent(in.int64(), in.int32(), in.int32());
+  }
+
+  void write(Writer out) {
+    out.int64(position).int32(length).int32(checksum);
+  }
+
+  /** Whether it could lie in a file at all. If so, its end does not overflow. */
+  boolean isPossible() {
+    return position >= 0 && position < 1L << 60 && length >= 0;
+  }
+
+  long end() {
+    return position + length;
+  }
+}

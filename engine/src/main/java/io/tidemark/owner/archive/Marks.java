@@ -1,0 +1,48 @@
+package io.tidemark.owner.archive;
+
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.Arrays;
+
+/** Two bits for each copy of a page. They may change after its bytes have gone to the disk. */
+public final class Marks {
+  /** The copy does not count. */
+  public static final int DROPPED = 0;
+
+  /** The copy can't affect any other, so its id need not be remembered. */
+  public static final int FORGOTTEN = 1;
+
+  private final long[] words;
+
+  public Marks(int copies) {
+    words = new long[(copies + 31) / 32];
+  }
+
+  static Marks read(int copies, Reader in) {
+    Marks marks = new Marks(copies);
+    Arrays.setAll(marks.words, word -> in.varint());
+    return marks;
+  }
+
+  void write(int copies, Writer out) {
+    for (int word = 0; word < (copies + 31) / 32; word++) {
+      out.varint(words[word]);
+    }
+  }
+
+  public void set(int copy, int mark) {
+    words[copy >> 5] |= 1L << 2 * copy + mark;
+  }
+
+  public void clear(int copy, int mark) {
+    words[copy >> 5] &= ~(1L << 2 * copy + mark);
+  }
+
+  public boolean has(int copy, int mark) {
+    return (words[copy >> 5] >>> 2 * copy + mark & 1) != 0;
+  }
+
+  public boolean counts(int copy) {
+    return !has(copy, DROPPED);
+  }
+}

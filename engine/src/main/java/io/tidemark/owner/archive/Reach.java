@@ -1,0 +1,34 @@
+package io.tidemark.owner.archive;
+
+import io.tidemark.cluster.Settings;
+
+/** How far in time one event can affect another, under a cluster's settings. */
+public record Reach(Settings settings) {
+  public long window() {
+    return settings.window();
+  }
+
+  /** A copy that follows another by this or less does not count. */
+  public long repeats() {
+    return 2 * settings.horizon();
+  }
+
+  /** No event whose {@code earliest} is further than this from a window bears on its results. */
+  public long neighbours() {
+    return 2 * settings.maxUncertainty() + settings.within();
+  }
+
+  /** How long before the first unfinished window events are still needed, in whole windows. */
+  public long remembered() {
+    return roundUp(Math.max(repeats(), neighbours()));
+  }
+
+  /** The first window that is right without any of the events before {@code time}. */
+  public long firstWholeWindow(long time) {
+    return roundUp(time + repeats() + neighbours());
+  }
+
+  public long roundUp(long time) {
+    return settings.windowOf(time + window() - 1);
+  }
+}

@@ -1,0 +1,44 @@
+package io.tidemark.owner.archive;
+
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * How far an archive has been sealed. It is kept in a file of its own, so that an audit can tell an
+ * index that was cut short from one that merely lags. A mark that is torn or absent only says less.
+ */
+final class SealedMark {
+  private static final int VERSION = 1;
+  private static final int BYTES = 16;
+
+  private SealedMark() {}
+
+  static long read(Segments segments) throws IOException {
+    if (!segments.hasMark() || segments.mark().size() < BYTES) {
+      return Micros.BEGINNING;
+    }
+    byte[] bytes = new byte[BYTES];
+    segments.mark().read(0, bytes, 0, BYTES);
+    long until = new Reader(bytes, Integer.BYTES, Long.BYTES).int64();
+    return Micros.isTime(until) && Arrays.equals(bytes, toBytes(until)) ? until : Micros.BEGINNING;
+  }
+
+  static void write(Segments segments, long until) throws IOException {
+    segments.mark().write(0, toBytes(until), 0, BYTES);
+  }
+
+  /** For an archive that is about to go on from an earlier place. It takes no room on the disk. */
+  static void lowerTo(Segments segments, long until) throws IOException {
+    if (read(segments) > until) {
+      write(segments, until);
+    }
+  }
+
+  private static byte[] toBytes(long until) {
+    Writer out = new Writer(BYTES).int32(VERSION).int64(until);
+    return out.int32(Extent.checksum(out.array(), 0, out.size())).toBytes();
+  }
+}

@@ -1,0 +1,266 @@
+package io.tidemark.owner.ledger;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventCursor;
+import io.tidemark.owner.archive.Page;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.archive.Reach;
+import io.tidemark.owner.archive.Scope;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import io.tidemark.window.WindowTotals;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A partition's recent windows and copies, and how far they have come. The marks are in order:
+ * {@code expiredBefore <= releasedBefore <= storedBefore <= finalBefore <= frontier}.
+ */
+public final class Ledger {
+  public final Settings settings;
+  public final Reach reach;
+  public final int partition;
+  public final Pages pages = new Pages();
+  public final IdTable ids;
+
+  /** Only those that some event touches. */
+  public final TreeMap<Long, Window> windows = new TreeMap<>();
+
+  /** Every copy with a lower {@code earliest} is here, and it is settled whether it counts. */
+  long frontier = Micros.BEGINNING;
+
+  long finalBefore = Micros.BEGINNING;
+  long storedBefore = Micros.BEGINNING;
+
+  /** The finals of earlier windows are only in the archive. */
+  long releasedBefore = Micros.BEGINNING;
+
+  /** The pages of earlier windows are known only to the archive. */
+  long expiredBefore = Micros.BEGINNING;
+
+  /** Earlier windows were removed by {@code keep}, or lack events that were. */
+  long oldest = Micros.BEGINNING;
+
+  /** Rises with every delivery of events. */
+  long version = 1;
+
+  private Window recent = new Window(0, 0);
+  private Window lessRecent = recent;
+  private WindowTotals spareTotals;
+
+  public Ledger(Settings settings, int partition) {
+    this.settings = settings;
+    this.reach = new Reach(settings);
+    this.partition = partition;
+    this.ids = new IdTable(pages, reach);
+  }
+
+  public long finalBefore() {
+    return finalBefore;
+  }
+
+  public long oldest() {
+    return oldest;
+  }
+
+  public long releasedBefore() {
+    return releasedBefore;
+  }
+
+  public long storedBefore() {
+    return storedBefore;
+  }
+
+  public long frontier() {
+    return frontier;
+  }
+
+  public long version() {
+    return version;
+  }
+
+  public long expiredBefore() {
+    return expiredBefore;
+  }
+
+  public void settleBefore(long time) {
+    frontier = time;
+  }
+
+  public void removeBefore(long window) {
+    oldest = Math.max(oldest, window);
+  }
+
+  public long totalsFinalBefore() {
+    return Math.max(finalBefore, settings.windowOf(frontier));
+  }
+
+  /**
+   * Whether every copy that bears on a window's pairs is here. That it is final is not enough: a
+   * restart keeps its finals, but may lose the next window's signals until they are fed again.
+   */
+  public boolean hasAllThatDecides(long start) {
+    Window window = windows.get(start);
+    return window != null && window.finals != null
+        || frontier > start + settings.window() + reach.neighbours();
+  }
+
+  /** The window that holds a time that is not yet final, made if need be. */
+  Window openAt(long time) {
+    if (!recent.holds(time)) {
+      Window found = lessRecent.holds(time) ? lessRecent : lookUp(settings.windowOf(time));
+      lessRecent = recent;
+      recent = found;
+    }
+    return recent;
+  }
+
+  private Window lookUp(long start) {
+    Window window = windows.get(start);
+    if (window == null) {
+      window = new Window(start, start + settings.window());
+      if (spareTotals == null) {
+        window.totals = new WindowTotals(window.start, window.end);
+      } else {
+        window.totals = spareTotals;
+        window.totals.reuseFor(window.start, window.end);
+        spareTotals = null;
+      }
+      windows.put(start, window);
+    }
+    return window;
+  }
+
+  /** The page in which a copy with this {@code earliest} belongs next. */
+  PageSlot pageFor(long earliest) {
+    Window window = openAt(earliest);
+    if (window.filling == null || window.filling.page.isFull()) {
+      window.filling = pages.open(window.start, window.pages.size());
+      window.pages.add(window.filling);
+    }
+    return window.filling;
+  }
+
+  /** Keeps a copy, and counts it until it is shown to be a repeat. */
+  void add(PageSlot slot, EventCursor event, long keyHash, long identity) {
+    slot.append(event, keyHash, identity, tally(event, keyHash, 1));
+  }
+
+  /** Counts, or with a weight of -1 no longer counts, a copy that is already kept. */
+  void recount(Event copy, int weight) {
+    EventCursor event = Copy.cursorAt(copy);
+    tally(event, Page.keyHash(event), weight);
+  }
+
+  /** Tells each unfinished window that the event touches. Returns the key's row in the first. */
+  private int tally(EventCursor event, long keyHash, int weight) {
+    if (event.latest() - event.earliest() > settings.maxUncertainty()) {
+      throw new IllegalStateException(
+          "A saved stamp is wider than max_uncertainty, which no node allows. Run the audit.");
+    }
+    Window window = openAt(Math.max(event.earliest(), finalBefore));
+    int row = tally(window, event, keyHash, weight);
+    while (window.end <= event.latest()) {
+      window = openAt(window.end);
+      tally(window, event, keyHash, weight);
+    }
+    return row;
+  }
+
+  private int tally(Window window, EventCursor event, long keyHash, int weight) {
+    long earliest = event.earliest();
+    long latest = event.latest();
+    int row = window.totals.row(keyHash, event.array(), event.keyOffset(), event.keyLength());
+    window.totals.add(
+        row, earliest, latest, event.isSignal() ? 1 : 0, event.amount(), weight, version);
+    window.version = version;
+    if ((earliest < window.firstEarliest || latest > window.lastLatest)
+        && !event.isSignal()
+        && window.holds(Stamp.midpoint(earliest, latest))) {
+      window.firstEarliest = Math.min(window.firstEarliest, earliest);
+      window.lastLatest = Math.max(window.lastLatest, latest);
+    }
+    return row;
+  }
+
+  /** The window that was last added to, and so is likely to be next. */
+  Window recent() {
+    return recent;
+  }
+
+  Window lessRecent() {
+    return lessRecent;
+  }
+
+  void finish(Window window, ResultBlock finals) {
+    spareTotals = window.totals.isOversized() ? null : window.totals;
+    window.totals = null;
+    window.finals = finals;
+    finalBefore = window.end;
+  }
+
+  /** Takes in a stored page at start. */
+  PageSlot adopt(PageView stored) {
+    PageSlot slot = pages.adopt(stored);
+    windows
+        .computeIfAbsent(stored.window(), start -> new Window(start, start + settings.window()))
+        .pages
+        .add(slot);
+    return slot;
+  }
+
+  /** Forgets all about earlier windows. */
+  public void expireBefore(long time) {
+    if (time <= expiredBefore) {
+      return;
+    }
+    Map<Long, Window> expired = windows.headMap(time);
+    for (Window window : expired.values()) {
+      window.pages.stream().filter(slot -> slot.page != null).forEach(pages::evict);
+    }
+    expired.clear();
+    expiredBefore = time;
+    releasedBefore = Math.max(releasedBefore, time);
+    pages.expireBefore(time);
+    ids.shrink();
+    if (windows.isEmpty()) {
+      spareTotals = null;
+      pages.recycle(List.of());
+    }
+  }
+
+  /** The pages that may hold a stamp that touches the time from {@code from} to {@code to}. */
+  public Scope scope(long from, long to) {
+    long first = settings.windowOf(from - settings.maxUncertainty());
+    List<PageView> views = new ArrayList<>();
+    for (Window window : windows.subMap(first, true, Math.max(first, to), true).values()) {
+      for (PageSlot slot : window.pages) {
+        if (slot.overlaps(from, to)) {
+          views.add(slot.view());
+        }
+      }
+    }
+    // A ledger that stores nothing has nothing to look for in the archive.
+    return new Scope(first, Math.min(to + 1, Math.min(expiredBefore, storedBefore)), views);
+  }
+
+  /** The pages that may bear on a window's pairs. */
+  public Scope scopeOf(long window) {
+    long margin = settings.maxUncertainty() + settings.within();
+    return scope(window - margin, window + settings.window() + margin);
+  }
+
+  /** What the windows from {@code from} up to {@code until} hold in totals and finals. */
+  long resultBytes(long from, long until) {
+    long bytes = 0;
+    for (Window window : windows.subMap(from, Math.max(from, until)).values()) {
+      bytes += window.totals == null ? 0 : window.totals.memoryBytes();
+      bytes += window.finals == null ? 0 : window.finals.bytes().length;
+    }
+    return bytes;
+  }
+}

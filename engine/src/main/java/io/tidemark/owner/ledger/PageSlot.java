@@ -1,0 +1,66 @@
+package io.tidemark.owner.ledger;
+
+import io.tidemark.event.EventCursor;
+import io.tidemark.owner.archive.Extent;
+import io.tidemark.owner.archive.Marks;
+import io.tidemark.owner.archive.Page;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.time.Micros;
+
+/** A numbered page in a shard's care: in memory, on the disk, or both. Used on the shard's loop. */
+public final class PageSlot {
+  final int number;
+  public final long window;
+  public final Marks marks;
+  Page page;
+  Extent extent;
+  int count;
+
+  private long earliest = Micros.NEVER;
+  private long latest = Micros.BEGINNING;
+
+  PageSlot(int number, long window, Page page) {
+    this.number = number;
+    this.window = window;
+    this.marks = new Marks(page.capacity());
+    this.page = page;
+  }
+
+  PageSlot(int number, PageView stored) {
+    this.number = number;
+    this.window = stored.window();
+    this.marks = stored.marks();
+    this.extent = stored.extent();
+    this.count = stored.count();
+    this.earliest = stored.earliest();
+    this.latest = stored.latest();
+  }
+
+  public int count() {
+    return count;
+  }
+
+  /** Names one copy in 32 bits. Locators wrap around, long after they have expired. */
+  int locator(int index) {
+    return number << Page.INDEX_BITS | index;
+  }
+
+  public static int indexOf(int locator) {
+    return locator & Page.MOST_EVENTS - 1;
+  }
+
+  void append(EventCursor event, long keyHash, long identity, int row) {
+    page.append(event, keyHash, identity, row);
+    count++;
+    earliest = Math.min(earliest, event.earliest());
+    latest = Math.max(latest, event.latest());
+  }
+
+  boolean overlaps(long from, long to) {
+    return earliest <= to && latest >= from;
+  }
+
+  public PageView view() {
+    return new PageView(window, count, earliest, latest, marks, page, extent);
+  }
+}

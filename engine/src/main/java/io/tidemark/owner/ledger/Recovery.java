@@ -1,0 +1,110 @@
+package io.tidemark.owner.ledger;
+
+import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.ArchiveWriter;
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.Marks;
+import io.tidemark.owner.archive.Page;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.archive.Seal;
+import io.tidemark.time.Micros;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a ledger from the last two horizons of an archive, in one job. Whatever is damaged is cut
+ * off with all that follows it, to be fed again.
+ */
+public final class Recovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
+  private final Station station;
+  private final ArchiveWriter writer;
+  private final long idBudget;
+  private final IntArrayList matches = new IntArrayList();
+
+  public Recovery(Station station, ArchiveWriter writer, long idBudget) {
+    this.station = station;
+    this.writer = writer;
+    this.idBudget = idBudget;
+  }
+
+  public Ledger run(long damagedFrom) throws IOException {
+    long oldest = oldestBeforeTheCut();
+    for (long cut = damagedFrom; ; ) {
+      writer.cutAt(cut);
+      try (Archive archive = station.openArchive()) {
+        Ledger ledger = read(archive);
+        ledger.oldest = Math.max(ledger.oldest, oldest);
+        return ledger;
+      } catch (DamagedException e) {
+        LOG.warn("{} It will be computed again from the lanes.", e.getMessage());
+        cut = e.window();
+      }
+    }
+  }
+
+  /** An earlier seal would claim windows whose files {@code keep} has deleted since. */
+  private long oldestBeforeTheCut() throws IOException {
+    try (Archive archive = station.openArchive()) {
+      Seal last = archive.last();
+      return last == null ? Micros.BEGINNING : last.oldest();
+    }
+  }
+
+  private Ledger read(Archive archive) throws IOException {
+    Ledger ledger = new Ledger(station.settings, station.partition);
+    Seal last = archive.last();
+    if (last == null) {
+      return ledger;
+    }
+    ledger.oldest = last.oldest();
+    ledger.frontier = last.until();
+    ledger.finalBefore = last.until();
+    ledger.storedBefore = last.until();
+    ledger.releasedBefore = last.until();
+    ledger.expiredBefore = last.until() - ledger.reach.remembered();
+    long next = Math.min(ledger.expiredBefore, Math.max(last.syncedBefore(), last.oldest()));
+    while (next < last.until()) {
+      Seal seal = archive.covering(next);
+      if (archive.windowOf(seal) < ledger.expiredBefore) {
+        archive.verify(seal);
+      } else {
+        archive.finals(seal);
+        for (PageView view : archive.pages(seal)) {
+          remember(ledger, view, archive.load(view));
+        }
+        spillIds(ledger.ids);
+      }
+      next = seal.until();
+    }
+    return ledger;
+  }
+
+  private void remember(Ledger ledger, PageView view, Page page) {
+    PageSlot slot = ledger.adopt(view);
+    for (int i = 0; i < view.count(); i++) {
+      if (!view.marks().has(i, Marks.FORGOTTEN)) {
+        ledger.ids.add(page.identities[i], slot.locator(i), matches);
+        matches.clear();
+      }
+      if (page.latest[i] >= ledger.finalBefore && view.marks().counts(i)) {
+        ledger.recount(page.event(i), 1);
+      }
+    }
+  }
+
+  private void spillIds(IdTable ids) {
+    while (ids.heapBytes() > idBudget) {
+      int table = ids.nextToSpill();
+      ByteBuffer place = table < 0 ? null : writer.scratch(ids.spillBytes(table));
+      if (place == null) {
+        return;
+      }
+      ids.spill(table, place);
+    }
+  }
+}

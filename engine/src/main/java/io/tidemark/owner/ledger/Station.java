@@ -1,0 +1,43 @@
+package io.tidemark.owner.ledger;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Host;
+import io.tidemark.host.Worker;
+import io.tidemark.owner.archive.Archive;
+import io.tidemark.time.Loop;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * Where one partition is computed. It outlasts a rebuild, so that a new shard's jobs queue behind
+ * the old one's writes. Used on that partition's loop.
+ */
+public final class Station {
+  public final Host host;
+  public final Settings settings;
+  public final int partition;
+  public final Loop loop;
+
+  private final Map<Jobs.Line, Worker> workers = new EnumMap<>(Jobs.Line.class);
+
+  public Station(Host host, int partition, Loop loop) {
+    this.host = host;
+    this.settings = host.layout().settings();
+    this.partition = partition;
+    this.loop = loop;
+    for (Jobs.Line line : Jobs.Line.values()) {
+      workers.put(
+          line,
+          host.worker("owner-" + line.name().toLowerCase(Locale.ROOT) + "-" + partition, loop));
+    }
+  }
+
+  Worker worker(Jobs.Line line) {
+    return workers.get(line);
+  }
+
+  Archive openArchive() {
+    return new Archive(host.disk(), settings, partition);
+  }
+}

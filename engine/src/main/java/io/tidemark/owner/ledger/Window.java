@@ -1,0 +1,56 @@
+package io.tidemark.owner.ledger;
+
+import io.tidemark.result.ResultBlock;
+import io.tidemark.time.Micros;
+import io.tidemark.window.WindowTotals;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a shard holds of one window: its totals, and the copies whose {@code earliest} is in it. */
+public final class Window {
+  public final long start;
+  final long end;
+  public final List<PageSlot> pages = new ArrayList<>(2);
+
+  /** Null once the window is final. */
+  WindowTotals totals;
+
+  /** Set once the window is final, and dropped again a little after it has been stored. */
+  ResultBlock finals;
+
+  /** The page that is being filled, if any. */
+  PageSlot filling;
+
+  /** The span of the authorizations that are filed here. */
+  long firstEarliest = Micros.NEVER;
+
+  long lastLatest = Micros.BEGINNING;
+
+  /** The ledger's version when the totals last changed. */
+  long version;
+
+  Window(long start, long end) {
+    this.start = start;
+    this.end = end;
+  }
+
+  public ResultBlock finals() {
+    return finals;
+  }
+
+  public WindowTotals totals() {
+    return totals;
+  }
+
+  public long version() {
+    return version;
+  }
+
+  boolean isTouchedBy(long earliest, long latest) {
+    return earliest < end & latest >= start;
+  }
+
+  boolean holds(long time) {
+    return time >= start && time < end;
+  }
+}

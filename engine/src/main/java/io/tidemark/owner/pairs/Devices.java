@@ -1,0 +1,42 @@
+package io.tidemark.owner.pairs;
+
+import io.tidemark.cluster.Keys;
+import io.tidemark.cluster.Settings;
+import io.tidemark.owner.archive.Page;
+import io.tidemark.window.Names;
+import io.tidemark.wire.Writer;
+
+/** Sorts events into the groups that can pair: keys, or with {@code match_device} their devices. */
+final class Devices {
+  private final boolean matched;
+  private final Names groups = new Names();
+  private final Writer name = new Writer();
+
+  Devices(Settings settings) {
+    matched = settings.matchDevice();
+  }
+
+  /** All that matters to a pair, apart from the stamp. */
+  long hash(Page page, int i) {
+    return page.identities[i]
+        + (matched ? Keys.hash(page.bytes(), page.deviceOffset(i), page.deviceLength(i)) : 0);
+  }
+
+  int group(int key, Page page, int i) {
+    if (!matched) {
+      return key;
+    }
+    name.clear();
+    name.int32(key).raw(page.bytes(), page.deviceOffset(i), page.deviceLength(i));
+    return groups.intern(
+        (int) Keys.hash(name.array(), 0, name.size()), name.array(), 0, name.size());
+  }
+
+  int groups(int keys) {
+    return matched ? groups.size() : keys;
+  }
+
+  void clear() {
+    groups.clear();
+  }
+}

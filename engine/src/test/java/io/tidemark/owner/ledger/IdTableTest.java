@@ -1,0 +1,71 @@
+package io.tidemark.owner.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.owner.archive.Page;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.time.Micros;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class IdTableTest {
+  private static final int PAGES_A_WINDOW = 4;
+
+  private final Ledger ledger = new Ledger(Settings.of(Map.of("horizon", "5s")), 0);
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Map<Long, Map<Long, Integer>> locatorsByWindow = new TreeMap<>();
+
+  @Test
+  void findsJustTheIdsThatHaveNotExpiredWhetherOnTheHeapOrNot() {
+    for (int second = 0; second < 40; second++) {
+      fill(second);
+      for (int i = 0, table; i < 20 && (table = ledger.ids.nextToSpill()) >= 0; i++) {
+        ledger.ids.spill(table, ByteBuffer.allocate(ledger.ids.spillBytes(table)));
+      }
+    }
+
+    locatorsByWindow.forEach(
+        (window, locators) ->
+            locators.forEach(
+                (identity, locator) ->
+                    assertThat(ledger.ids.find(identity).toIntArray())
+                        .isEqualTo(
+                            window < ledger.expiredBefore ? new int[0] : new int[] {locator})));
+  }
+
+  @Test
+  void memoryStaysFlatUnderASteadyLoadAndIsGivenBackAfterIt() {
+    IntStream.range(0, 40).forEach(this::fill);
+    long steady = ledger.ids.heapBytes();
+    IntStream.range(40, 120).forEach(this::fill);
+    assertThat(ledger.ids.heapBytes()).isLessThan(steady * 3 / 2);
+
+    for (int second = 120; second < 200; second++) {
+      ledger.expireBefore(second * Micros.SECOND);
+    }
+    assertThat(ledger.ids.heapBytes()).isLessThan(steady / 4);
+  }
+
+  private void fill(int second) {
+    long window = second * Micros.SECOND;
+    Map<Long, Integer> locators = new HashMap<>();
+    for (int page = 0; page < PAGES_A_WINDOW; page++) {
+      PageSlot slot =
+          ledger.adopt(new PageView(window, Page.MOST_EVENTS, window, window, null, null, null));
+      for (int i = 0; i < Page.MOST_EVENTS; i++) {
+        long identity = random.nextLong();
+        ledger.ids.add(identity, slot.locator(i), new IntArrayList());
+        locators.put(identity, slot.locator(i));
+      }
+    }
+    locatorsByWindow.put(window, locators);
+    ledger.expireBefore(window - ledger.reach.remembered());
+  }
+}
