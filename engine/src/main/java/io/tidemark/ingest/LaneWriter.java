@@ -28,11 +28,9 @@ final class LaneWriter {
   /**
    * An entry's messages and syncs cost as much as hundreds of events, so events wait for company.
    */
-  private static final long BUSY_PERIOD = 12 * Micros.MILLI;
+  private static final long LONG_WAIT = 20 * Micros.MILLI;
 
-  /**
-   * They wait half as long where commits take more than this, and receipts have no time to spare.
-   */
+  private static final long SHORT_WAIT = 6 * Micros.MILLI;
   private static final long SLOW_COMMIT = 50 * Micros.MILLI;
 
   private static final int FULL_ENTRY_BYTES = 1 << 20;
@@ -54,6 +52,7 @@ final class LaneWriter {
   private long appendedAt = Micros.BEGINNING;
   private long unconfirmedBytes;
   private long commitTook;
+  private int lastCompany;
 
   LaneWriter(Host host, Lane lane, Draft draft, LongSupplier wantedFrontier) {
     this.host = host;
@@ -79,10 +78,18 @@ final class LaneWriter {
     if (draft.bytes() >= FULL_ENTRY_BYTES) {
       run();
     } else {
-      alarm.ringBy(
-          appendedAt
-              + (pace == 1 && commitTook > SLOW_COMMIT ? BUSY_PERIOD / 2 : pace * BUSY_PERIOD));
+      alarm.ringBy(appendedAt + waitForCompany());
     }
+  }
+
+  /**
+   * Short where receipts have no time to spare, and for a lone producer, who would gain nothing.
+   */
+  private long waitForCompany() {
+    if (pace > 1) {
+      return 2 * pace * SHORT_WAIT;
+    }
+    return commitTook > SLOW_COMMIT || lastCompany <= 1 ? SHORT_WAIT : LONG_WAIT;
   }
 
   private void run() {
@@ -106,6 +113,7 @@ final class LaneWriter {
   private void append(long frontier) {
     Entry entry = draft.toEntry(frontier, lane.reach());
     List<Draft.Waiting> waiting = draft.clear();
+    lastCompany = waiting.size();
     unconfirmed.add(new Unconfirmed(host.loop().now(), entry.bytes().length));
     unconfirmedBytes += entry.bytes().length;
     lane.append(
