@@ -3,6 +3,7 @@ package io.tidemark.server.runtime;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
@@ -17,13 +18,23 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Linux's epoll where it can be had, and Java's own sockets elsewhere. */
 public final class Sockets {
+  private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
   private static final boolean NATIVE = Epoll.isAvailable();
+
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_CONGESTION = 13;
 
   private Sockets() {}
 
@@ -34,7 +45,8 @@ public final class Sockets {
   public static Bootstrap dialer(EventLoop loop) {
     return new Bootstrap()
         .group(loop)
-        .channelFactory(() -> NATIVE ? new EpollSocketChannel() : new NioSocketChannel())
+        .channelFactory(
+            () -> NATIVE ? withoutBbr(new EpollSocketChannel()) : new NioSocketChannel())
         .option(ChannelOption.TCP_NODELAY, true);
   }
 
@@ -46,7 +58,10 @@ public final class Sockets {
         new ServerBootstrap()
             .group(loop)
             .channelFactory(
-                () -> NATIVE ? new EpollServerSocketChannel() : new NioServerSocketChannel())
+                () ->
+                    NATIVE
+                        ? withoutBbr(new EpollServerSocketChannel())
+                        : new NioServerSocketChannel())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
@@ -83,5 +98,27 @@ public final class Sockets {
     if (NATIVE) {
       channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, millis);
     }
+  }
+
+  /**
+   * BBR paces a burst, and every ten seconds holds a connection to four packets for a round trip.
+   * Each window waits for thousands of connections, so one of them is always doing that. Accepted
+   * connections inherit the choice. Reno is the one that every user may choose.
+   */
+  private static <C extends Channel> C withoutBbr(C channel) {
+    for (String name : List.of("cubic", "reno")) {
+      byte[] bytes = name.getBytes(StandardCharsets.US_ASCII);
+      try {
+        channel
+            .config()
+            .setOption(
+                new RawUnixChannelOption(name, IPPROTO_TCP, TCP_CONGESTION, bytes.length),
+                ByteBuffer.allocateDirect(bytes.length).put(bytes).flip());
+        break;
+      } catch (ChannelException notAllowed) {
+        LOG.debug("Can't use {}: {}", name, notAllowed.getMessage());
+      }
+    }
+    return channel;
   }
 }
