@@ -19,6 +19,8 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [http.md](http.md) | How can a result stream resume on any node? |
 | [peer-transport.md](peer-transport.md) | How do nodes connect, and notice a dead connection? |
 | [starting-nodes.md](starting-nodes.md) | How are hundreds of nodes started and stopped on one machine? |
+| [four-hundred-on-one-machine.md](four-hundred-on-one-machine.md) | How do 400 nodes fit on 32 cores and one disk? |
+| [where-the-cpu-goes.md](where-the-cpu-goes.md) | What does an event cost, and what made it cheaper? |
 | [audit.md](audit.md) | How is any length of history replayed on a fixed heap? |
 | [checking-every-answer.md](checking-every-answer.md) | How does `bench` check every final without slowing the run? |
 | [simulation.md](simulation.md) | What does the seeded simulation show, and what not? |

@@ -28,6 +28,10 @@ timing.
 On real processes, `failures.json --nodes 6 --rate 20000 --wan` had every answer right and a slowest
 window of 1,130 ms (one run, on a busy machine).
 
+At 6 nodes and 2 million events a second both took the same CPU, about 4.1 s per million
+([where-the-cpu-goes.md](where-the-cpu-goes.md)). The adapter is in the baseline, 4d41e30, and
+e4a5caf removes it.
+
 ## How it works
 
 There are two messages. The leader streams `Append`s. Everything else is a `Report` of the sender's
