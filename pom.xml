@@ -123,7 +123,7 @@
           </environmentVariables>
           <properties>
             <configurationParameters>
-              jqwik.reporting.onlyFailures=true
+              jqwik.reporting.onlyfailures=true
               jqwik.database=target/jqwik-database
             </configurationParameters>
           </properties>
