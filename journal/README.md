@@ -15,6 +15,8 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [replication.md](replication.md) | Why did a log for one writer replace that library? |
 | [journal-format.md](journal-format.md) | How do lanes lie on disk, and how is a torn tail told from damage? |
 | [owner-storage.md](owner-storage.md) | What does an owner store, and what if memory is short? |
+| [overload.md](overload.md) | What happens when more is sent than the cluster can take? |
+| [stalls-and-memory.md](stalls-and-memory.md) | Does memory stay bounded in a long stall, a long run and under a hot merchant? |
 | [reads-by-long-poll.md](reads-by-long-poll.md) | How does a subscriber get each final once while owners fail? |
 | [http.md](http.md) | How can a result stream resume on any node? |
 | [peer-transport.md](peer-transport.md) | How do nodes connect, and notice a dead connection? |

@@ -34,3 +34,7 @@
 | A `send` that got its room while `close()` ran was never answered | reading the client | room is refused once the client drains; `JavaClientTest` |
 | A fed stamp of absurd width made the owner open a window for each second of it, until memory ran out | Jazzer, `peer-messages` | it halts the node by name |
 | An honest node cut its stamps off at a frontier that a slightly fast stand-in had promised, so they could miss the true time | reasoning about what the simulation's stamp check left out | it refuses until its own clock has passed that frontier |
+| Overload collapsed the cluster: clients' tries grew with their backlog, and nodes refused only when it was too late | `bench` with six nodes on three cores | [overload.md](overload.md) |
+| `bench` in parts asked about copies without a receipt only after the load, when `keep` had removed them, and then called right finals wrong | a 20-minute run with `keep` and restarts | it asks all along |
+| One owner's `Removed` ended a subscription although another still had the window | reading the code | all owners are asked first |
+| The web page's fault buttons failed on a secure cluster | reading the code | the node that passes a fault on trusts the cluster's authority |

@@ -40,7 +40,7 @@ final class RowFeeds implements Feeds {
     this.progress = progress;
     this.from = from;
     this.sink = sink;
-    this.strain = new Strain(host, sink);
+    this.strain = new Strain(host, sink::workedBefore, sink::backlogBytes);
     Layout layout = host.layout();
     for (int number = 0; number < layout.rows(); number++) {
       Row row = new Row(number);

@@ -3,6 +3,7 @@ package io.tidemark.route;
 import io.tidemark.host.Host;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
+import java.util.function.LongSupplier;
 
 /**
  * Tells overload from a stall or a catch-up: the owner has a queue of work that it has been fed,
@@ -23,26 +24,28 @@ final class Strain {
 
   private final Host host;
   private final Loop loop;
-  private final FeedSink sink;
+  private final LongSupplier workedBefore;
+  private final LongSupplier backlogBytes;
   private long checkedAt;
   private long done = Micros.BEGINNING;
   private long gain;
   private boolean wasQueued;
   private boolean strained;
 
-  Strain(Host host, FeedSink sink) {
+  Strain(Host host, LongSupplier workedBefore, LongSupplier backlogBytes) {
     this.host = host;
     this.loop = host.loop();
-    this.sink = sink;
+    this.workedBefore = workedBefore;
+    this.backlogBytes = backlogBytes;
     checkedAt = loop.now();
   }
 
   boolean isStrained(long fed) {
     long now = loop.now();
     if (now - checkedAt >= PERIOD) {
-      long newDone = sink.workedBefore();
+      long newDone = workedBefore.getAsLong();
       boolean queued =
-          fed - newDone > Pace.of(host, LONG_QUEUE) || sink.backlogBytes() > LONG_QUEUE_BYTES;
+          fed - newDone > Pace.of(host, LONG_QUEUE) || backlogBytes.getAsLong() > LONG_QUEUE_BYTES;
       long gained = newDone - done - (long) (GAINING * (now - checkedAt));
       gain = Math.max(0, Math.min(MOST_GAIN, (queued ? gain : gain / 2) + gained));
       strained = queued && wasQueued && gain == 0;

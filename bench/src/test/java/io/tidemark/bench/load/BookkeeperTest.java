@@ -72,6 +72,14 @@ class BookkeeperTest {
   }
 
   @Test
+  void onlyEventsThatEndAsOverloadedAreShed() {
+    account.ended(refusingFirst(Refusal.UNAVAILABLE, new Receipt.Refused(Refusal.OVERLOADED, "")));
+
+    assertThat(books.tally().shed).isEqualTo(batch.size() - 1);
+    assertThat(books.unsettled()).isEqualTo(1);
+  }
+
+  @Test
   void anAttemptWithoutAReplyIsInDoubtAndUnsettled() {
     account.attempted(0, null, null, due + 100);
 

@@ -1,0 +1,68 @@
+# Overload
+
+The bar: at twice the highest sustained rate, the cluster still saves 80% of that rate.
+
+To have a capacity that can be exceeded, the six node processes of a `bench` run were pinned to three
+cores (`taskset -acp`), with the generator on others. The machine was busy with other work, and the
+JVMs' compilers still took 0.8 of the three cores after 50 s, so the rates say nothing about speed.
+
+## The collapse
+
+`bench workloads/steady.json --nodes 6 --rate 300000 --seconds 30` saved 91,000 events/s, refused 50
+million copies and lost its lanes' leaders again and again. Finals took 25 s, and two million events
+were still waiting 30 s after the load had ended. There were three causes.
+
+- **Tries grew with the backlog.** Each waiting batch was sent again every 100 ms, so the further
+  behind the cluster was, the more it was sent. A back-off for each batch only changes the factor.
+- **Owners complained too late.** They went by how far their *feed* lagged, and a feed lags only
+  once 16 MB are queued behind it, which was seconds of work.
+- **The door was open or shut.** News of congestion takes most of a second to come back, and in that
+  time an open door lets in a client's whole backlog.
+
+## What we built
+
+- `client.Gate` limits the bytes that each node owes a client: halved on a refusal or a late
+  receipt, grown with each save. The rest waits in the client in one line, oldest first. An ordinary
+  failure still follows the resend rule, because the other nodes have room.
+- `route.Strain` goes by time: over 300 ms of fed work is queued, and the owner is not gaining on the clock.
+- `ingest.Throttle` is a token bucket that exists only after congestion. Its rate is 0.7 of what the
+  node has lately taken while queues drain, and from 1.05 of it upwards afterwards.
+- A batch that is refused as `overloaded` is counted, but not judged event by event.
+- `bench` counts what the client gave up as `shed`. That makes a run not sustained, and not wrong.
+
+## Figures
+
+`steady.json` with `"rate": [[0, 200000], [15, 1400000], [20, 2000000]]`, 55 s, the first 25 not
+measured, `--nodes 6`, one run each. Every answer was right in all of them.
+
+| offered | saved | sustained | totals p99 | largest process |
+|---|---|---|---|---|
+| 300,000 | 299,900 | yes | 0.4 s | 1.2 GB |
+| 350,000 | 303,100 | no | 1.6 s | 1.8 GB |
+| 400,000 | 439,600, clearing the ramp's backlog | no | 2.1 s | 2.1 GB |
+| 450,000 | 353,200 | no | 1.1 s | 2.4 GB |
+| 600,000 | 261,700 | no | 3.8 s | 2.3 GB |
+| 700,000 | 317,900 | no | 2.4 s | 1.9 GB |
+
+So at twice the highest sustained rate it saved 87% of that rate. Capacity moved with the machine's
+other work, as the third row shows. The first, fourth and fifth rows are from before owners dropped
+a copy that a doubled feed brings again without allocating.
+
+## What failed
+
+- The first throttle cut its limit by a share of the *last* 300 ms, as TCP does. But a congested node
+  takes almost nothing, so each cut went to the floor, and the climb back overshot. On four cores,
+  offered 1,000,000, the saved rate swung between 56,000 and 829,000 with a mean of 363,000. With a
+  two-second mean as the base, the mean was 574,000.
+- With one deadline for first tries and resends, a line that is always full sends each batch at its
+  last moment, so any mishap ended as `Unknown`. A first try now needs 3 s in hand.
+- The first `Strain` took each pause in a catch-up for overload, and halved intake after a stall. See
+  [stalls-and-memory.md](stalls-and-memory.md).
+
+## What is left
+
+On starved cores a collection took 200 to 450 ms, which is longer than a feed's or a lane's patience.
+The overloaded runs had over 300 detours and 33 to 43 takeovers each, and owners were fed a fifth to
+a third of their events twice. Patience that stretches with load would win that back.
+
+HTTP bodies are parsed before they are refused, and overload through HTTP has not been measured.
