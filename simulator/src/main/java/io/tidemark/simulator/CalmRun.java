@@ -30,7 +30,10 @@ import java.util.stream.IntStream;
  */
 final class CalmRun {
   private static final long BATCH_PERIOD = 10 * Micros.MILLI;
-  private static final long WARM_UP = 500 * Micros.MILLI;
+
+  /** Long enough for the stand-ins that were asked during the start to be let go. */
+  private static final long WARM_UP = 2_500 * Micros.MILLI;
+
   private static final int WINDOWS = 3;
 
   private final World world;
