@@ -42,10 +42,12 @@ measured, `--nodes 6`, one run each. Every answer was right in all of them.
 | 400,000 | 439,600, clearing the ramp's backlog | no | 2.1 s | 2.1 GB |
 | 450,000 | 353,200 | no | 1.1 s | 2.4 GB |
 | 600,000 | 261,700 | no | 3.8 s | 2.3 GB |
+| 600,000, later, on the finished code | 560,500 | no | 2.1 s | 2.8 GB |
 | 700,000 | 317,900 | no | 2.4 s | 1.9 GB |
 
-So at twice the highest sustained rate it saved 87% of that rate. Capacity moved with the machine's
-other work, as the third row shows. The first, fourth and fifth rows are from before owners dropped
+So at twice the highest rate that we saw sustained, the worse run saved 87% of that rate. Capacity
+moved a great deal with the machine's other work and with how far the compilers had come, and the
+sustained rate was not measured again for the better run. The first, fourth and fifth rows are from before owners dropped
 a copy that a doubled feed brings again without allocating.
 
 ## What failed
