@@ -96,6 +96,7 @@ public final class LocalRun {
             .settings(options.settings)
             .wan(options.wan)
             .secure(options.secure)
+            .warm(workload.idBytesPerNode(Settings.of(options.settings)))
             .clocks(clocks);
     Optional.ofNullable(options.port).ifPresent(spec::port);
     log.printf("Starting %d nodes in %s%n", workload.nodes(), dir);

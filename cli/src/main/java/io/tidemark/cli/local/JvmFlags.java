@@ -17,15 +17,20 @@ public final class JvmFlags {
   /** More processes than this, and start-up time and memory matter more than speed. */
   private static final int CROWD = 64;
 
+  /** A heap that is to hold less grows too slowly for its pauses to matter. */
+  private static final long LEAST_WARM_MIB = 256;
+
+  private static final long YOUNG_MIB = 768;
+
   private JvmFlags() {}
 
   /** Prints the flags for a node with a machine to itself, for the launcher. */
   public static void main(String[] args) {
-    System.out.println(String.join(" ", forNodes(1, 1)));
+    System.out.println(String.join(" ", forNodes(1, 1, 0)));
   }
 
   /** For a process of {@code nodes} nodes, on a machine that it shares among {@code processes}. */
-  static List<String> forNodes(int nodes, int processes) {
+  static List<String> forNodes(int nodes, int processes, long warmMib) {
     List<String> flags = new ArrayList<>();
     flags.add("-Dtidemark.processes=" + processes);
     flags.add("--enable-native-access=ALL-UNNAMED");
@@ -40,6 +45,12 @@ public final class JvmFlags {
     long heap = heapMib(nodes, processes);
     flags.add("-Xmx" + heap + "m");
     flags.addAll(processes > CROWD ? frugal() : fast(heap, processes));
+    if (warmMib >= LEAST_WARM_MIB) {
+      // A virtual machine takes up to 2.5 ms for each MB that it touches for the first time.
+      flags.removeIf(flag -> flag.startsWith("-Xms"));
+      flags.addAll(
+          List.of("-Xms" + Math.min(heap, YOUNG_MIB + warmMib) + "m", "-XX:+AlwaysPreTouch"));
+    }
     if (processes > CROWD || processes >= 3 * Runtime.getRuntime().availableProcessors()) {
       // So many optimising compilers would keep the cores from the nodes for minutes.
       flags.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1"));
