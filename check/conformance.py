@@ -6,6 +6,7 @@ import traceback
 import contract_cli as cli
 import contract_http as http
 import contract_settings as settings
+import deployment
 import operations
 from cluster import Cluster, Trouble
 from visitor import Visitor
@@ -36,6 +37,11 @@ LONG = [
     (45, "send, get, tail, pairs and status", operations.commands, (3,)),
     (46, "keep removes the past, and says so", operations.keep, (3, ("horizon=2s", "keep=8s"))),
     (47, "A lane that has lost two disks waits for salvage", operations.salvage, (3,)),
+    (48, "audit of copied folders, and of a span", deployment.copies, (3,)),
+    (49, "TLS, and what each token allows", deployment.secure, (3, (), ("--secure",))),
+    (50, "A rolling restart that changes settings", deployment.rolling_restart, (3,)),
+    (51, "An old disk and a lagging one are no majority", deployment.restart_beside_a_dead_node, (3,)),
+    (52, "A hold dies with its node", deployment.hold_dies, (3,)),
 ]
 
 

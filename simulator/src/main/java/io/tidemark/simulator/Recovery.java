@@ -18,6 +18,7 @@ import io.tidemark.simulator.client.Subscriber;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,12 +32,13 @@ import java.util.stream.IntStream;
 final class Recovery {
   private static final long PATIENCE = 30 * Micros.SECOND;
   private static final long STEP = 100 * Micros.MILLI;
-  private static final long TRY_AGAIN = 2 * Micros.SECOND;
+  private static final long TRY_AGAIN = Micros.SECOND;
   private static final int SEARCHES = 5;
 
   private final Fleet fleet;
   private final World world;
   private final Layout layout;
+  private final BitSet haveSaved = new BitSet();
 
   Recovery(Fleet fleet) {
     this.fleet = fleet;
@@ -62,12 +64,13 @@ final class Recovery {
   }
 
   void awaitReady() {
-    await(
-        "every node to be ready",
-        () ->
-            everyNode().stream()
-                .flatMap(node -> fleet.notReady(node).stream().map(why -> node + ": " + why))
-                .toList());
+    await("every node to be ready", this::notReady);
+  }
+
+  private List<String> notReady() {
+    return everyNode().stream()
+        .flatMap(node -> fleet.notReady(node).stream().map(why -> node + ": " + why))
+        .toList();
   }
 
   /**
@@ -82,13 +85,19 @@ final class Recovery {
   }
 
   private void save(int node, String key, Runnable done) {
+    if (haveSaved.get(node)) {
+      return;
+    }
     List<Event> fresh = List.of(Event.signal("last-" + world.now(), key));
     fleet.submit(
         node,
         fresh,
         receipts -> {
           if (receipts.get(0) instanceof Receipt.Saved) {
+            haveSaved.set(node);
             done.run();
+          } else {
+            world.loop().schedule(TRY_AGAIN, () -> save(node, key, done));
           }
         });
   }
@@ -140,12 +149,23 @@ final class Recovery {
         .toList();
   }
 
+  /**
+   * An attempt dies with its process, if that halts on damage that it has only now come upon. Only
+   * that earns another, so a call that a live node never answers is a violation.
+   */
   private <T> void awaitAll(String goal, List<T> subjects, BiConsumer<T, Runnable> attempt) {
     Set<T> left = new LinkedHashSet<>(subjects);
     Runnable tryAll =
         () -> List.copyOf(left).forEach(one -> attempt.accept(one, () -> left.remove(one)));
-    // An attempt dies with its process, if that halts on damage that it has only now come upon.
-    Cancellable again = world.loop().every(TRY_AGAIN, tryAll);
+    int[] starts = {fleet.starts()};
+    Runnable afterRestart =
+        () -> {
+          if (fleet.starts() > starts[0] && notReady().isEmpty()) {
+            starts[0] = fleet.starts();
+            tryAll.run();
+          }
+        };
+    Cancellable again = world.loop().every(STEP, afterRestart);
     tryAll.run();
     await("each of these " + goal, () -> left);
     again.cancel();

@@ -182,7 +182,7 @@ final class Repair {
       String reason =
           "Entry %d of lane %d is damaged, is not yet committed, and no replica gave it. Start this node again, and it goes on without it."
               .formatted(number, lane);
-      host.halt(reason, new IOException(reason));
+      host.halt(reason, new BeyondRepairException(reason));
     }
 
     private int rewrite(Map<Header, byte[]> bodies) throws IOException {

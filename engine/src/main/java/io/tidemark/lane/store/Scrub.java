@@ -130,7 +130,7 @@ final class Scrub {
       // Nothing says what belongs there. Without the summary, a start takes the disk for an old
       // one.
       disk.delete(Folder.path(number, Folder.SUMMARY));
-      throw new IOException(
+      throw new BeyondRepairException(
           Folder.segment(number)
               + " and its summary are damaged in the same place. Start this node again, and it fetches what it lacks.");
     }

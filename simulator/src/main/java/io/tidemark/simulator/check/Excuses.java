@@ -1,5 +1,6 @@
 package io.tidemark.simulator.check;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -13,6 +14,8 @@ public final class Excuses {
   }
 
   private final Map<Integer, Object> damage = new HashMap<>();
+  private final BitSet corrupted = new BitSet();
+  private final BitSet lied = new BitSet();
   private Liars liars = Liars.NONE;
 
   /** Whether the node's disk has lost synced data, and has not yet got all of it back. */
@@ -24,10 +27,33 @@ public final class Excuses {
     damage.put(node, new Object());
   }
 
+  /** Whether its damage may be flipped bytes, which even an old backup can bring back. */
+  boolean isCorrupt(int node) {
+    return isDamaged(node) && wasCorrupted(node);
+  }
+
+  /** Stored finals may stay corrupt, until they are read, long after the logs are whole again. */
+  public boolean wasCorrupted(int node) {
+    return corrupted.get(node);
+  }
+
+  public void corrupted(int node) {
+    corrupted.set(node);
+  }
+
   /** What to run once the damage so far is mended. It does nothing if more has been done since. */
   Runnable mending(int node) {
     Object soFar = damage.get(node);
     return () -> damage.remove(node, soFar);
+  }
+
+  /** Whether the node's own clock has ever left its bound. */
+  boolean hasLied(int node) {
+    return lied.get(node);
+  }
+
+  public void lied(int node) {
+    lied.set(node);
   }
 
   public Liars liars() {

@@ -9,6 +9,7 @@ import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
+import io.tidemark.lane.store.BeyondRepairException;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.node.Node;
 import io.tidemark.node.Service;
@@ -63,6 +64,11 @@ public final class Fleet {
 
   public int size() {
     return nodes.length;
+  }
+
+  /** How many processes have started so far. */
+  public int starts() {
+    return counters.size();
   }
 
   public Excuses excuses() {
@@ -194,12 +200,12 @@ public final class Fleet {
     return value -> world.loop().schedule(CLIENT_DELAY, () -> client.accept(value));
   }
 
-  /** A disk that fails is a cause, and so is damage that a read has come upon. */
+  /** A disk that fails is a cause, and so are flipped bytes that only a restart can get past. */
   private void requireCause(int node, String reason, Throwable cause) {
     LOG.info("Node {} halts: {}", node, reason);
     for (Throwable link = cause; link != null; link = link.getCause()) {
       if (link instanceof SimulatedDisk.Failure
-          || link instanceof IOException && excuses.isDamaged(node)) {
+          || link instanceof BeyondRepairException && excuses.isCorrupt(node)) {
         return;
       }
     }

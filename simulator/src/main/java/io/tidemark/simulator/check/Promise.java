@@ -10,7 +10,7 @@ public enum Promise {
   RECEIPTS_MATCH_LOGS,
   /** Each copy is saved or refused by the contract's rules. */
   FAIR_JUDGEMENT,
-  /** An honest clock's stamp holds the true time of arrival. */
+  /** An honest clock's stamp holds the true time of arrival, whatever other clocks do. */
   TRUE_STAMPS,
   /** A frontier never falls, and no event is saved behind it. */
   FRONTIER_KEPT,
@@ -24,7 +24,7 @@ public enum Promise {
   GAPLESS_SUBSCRIPTIONS,
   /** A fault that the cluster can tolerate holds finals for 2 s at most. */
   FINALS_GO_ON,
-  /** A node halts only when its disk fails. */
+  /** A node halts only when its disk fails, or its log is corrupt beyond repair. */
   NO_HALTS,
   /** No owner reports that its finals differ, and no message is unreadable. */
   NO_ALARMS,

@@ -106,7 +106,7 @@ public final class ReceiptBook {
     }
     Promise.TRUE_STAMPS.require(
         event.stamp() != null
-            || excuses.liars() != Excuses.Liars.NONE
+            || excuses.hasLied(copy.lane)
             || stamp.earliest() <= arrival && arrival <= stamp.latest(),
         "node %d stamped an arrival at %d with %s",
         copy.lane,
@@ -117,7 +117,7 @@ public final class ReceiptBook {
   private void refused(Copy copy, Receipt.Refused receipt, long arrival) {
     undecided.merge(copy.unstamped(), -1, Integer::sum);
     Promise.FAIR_JUDGEMENT.require(
-        !receipt.detail().isBlank() && mayRefuse(copy.event, receipt.refusal(), arrival),
+        !receipt.detail().isBlank() && mayRefuse(copy, receipt.refusal(), arrival),
         "%s arrived at %d and got %s",
         copy,
         arrival,
@@ -125,8 +125,9 @@ public final class ReceiptBook {
   }
 
   /** A node judges by its own clock, so the time rules hold only to within its uncertainty. */
-  private boolean mayRefuse(Event event, Refusal refusal, long arrival) {
-    long doubt = excuses.liars() == Excuses.Liars.NONE ? settings.maxUncertainty() : Micros.NEVER;
+  private boolean mayRefuse(Copy copy, Refusal refusal, long arrival) {
+    Event event = copy.event;
+    long doubt = excuses.hasLied(copy.lane) ? Micros.NEVER : settings.maxUncertainty();
     long earliest = event.stamp() == null ? arrival : event.stamp().earliest();
     long sent = event.sent() == null ? earliest : event.sent();
     long horizon = settings.horizon() - doubt;
@@ -136,7 +137,7 @@ public final class ReceiptBook {
           event.stamp() != null && event.stamp().uncertainty() > settings.maxUncertainty();
       case PAST_HORIZON -> world.now() - Math.min(earliest, sent) > horizon;
       case FRONTIER_PASSED ->
-          event.stamp() != null && (earliest < world.now() || doubt == Micros.NEVER);
+          event.stamp() != null && (earliest < world.now() || excuses.liars() != Excuses.Liars.NONE);
       case IN_THE_FUTURE -> earliest > arrival || sent - Math.min(earliest, arrival) > horizon;
       case CLOCK_UNTRUSTED, OVERLOADED, DISK_FULL, UNAVAILABLE -> true;
     };

@@ -60,12 +60,20 @@ public final class Inquirer {
   /** Looks for a saved event whose neighbourhood is final on every owner. It must be found. */
   public void findSettled(Event event, Runnable done) {
     Query.FindEvent query = find(event, event.stamp().earliest());
+    search(dice.pick(layout.owners(query.partition())), query, done);
+  }
+
+  /** An owner may decline only while it computes corrupt finals again, and must then answer. */
+  private void search(int owner, Query.FindEvent query, Runnable done) {
     ask(
+        owner,
         query,
         answer -> {
           if (!(answer instanceof Answer.Unavailable)) {
             fleet.answers().searched(query, answer);
             done.run();
+          } else if (fleet.excuses().wasCorrupted(owner)) {
+            fleet.world().loop().schedule(Micros.SECOND, () -> search(owner, query, done));
           }
         });
   }
@@ -110,7 +118,10 @@ public final class Inquirer {
   }
 
   private void ask(Query query, Consumer<Answer> reply) {
-    int owner = dice.pick(layout.owners(query.partition()));
+    ask(dice.pick(layout.owners(query.partition())), query, reply);
+  }
+
+  private void ask(int owner, Query query, Consumer<Answer> reply) {
     int via = dice.oneIn(2) ? owner : dice.below(fleet.size());
     fleet.asker(via).ask(owner, query, dice.pick(0, 2) * Micros.SECOND, reply);
   }

@@ -3,12 +3,14 @@ package io.tidemark.simulator.fault;
 import io.tidemark.clock.SimulatedClock;
 import io.tidemark.cluster.Member;
 import io.tidemark.simulator.check.Excuses;
+import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,39 +35,76 @@ final class ClockLies {
 
   /** The nodes all tell the same lie, or now and then each its own. */
   Runnable tell(int... nodes) {
+    Runnable mend = enlist(nodes);
+    // A majority that jumps an hour ahead is believed, which leaves little of the run to check.
+    long furthest = areFew() || dice.oneIn(10) ? HOUR : 3 * Micros.SECOND;
+    IntConsumer shared = dice.oneIn(4) ? null : invent(furthest);
+    for (int node : nodes) {
+      (shared == null ? invent(furthest) : shared).accept(node);
+    }
+    return mend;
+  }
+
+  /**
+   * Its whole interval is ahead of true time, by about a lane's hand-over. The others stay honest,
+   * but grow as wide as they may, so that they can't see it.
+   */
+  Runnable runSlightlyFast(int node) {
+    long widest = world.layout().settings().maxUncertainty() / 2;
+    List<Machine> others = world.machines().stream().filter(one -> one.node() != node).toList();
+    others.forEach(other -> other.clock().widen(widest));
+    long lead = dice.between(widest / 2, widest + 150 * Micros.MILLI);
+    jump(world.now() + lead - world.machine(node).clock().read().earliest()).accept(node);
+    Runnable mend = enlist(node);
+    return () -> {
+      others.forEach(other -> other.clock().reset());
+      mend.run();
+    };
+  }
+
+  /** Counts these clocks as wrong, and returns what mends them. */
+  private Runnable enlist(int... nodes) {
     List<Integer> regions =
         Arrays.stream(nodes).map(world.layout().cluster()::region).boxed().toList();
     lyingRegions.addAll(regions);
-    boolean minority = 2 * lyingRegions.stream().distinct().count() < regionCount();
-    excuses.clocksLie(minority ? Excuses.Liars.MINORITY : Excuses.Liars.MAJORITY);
-
-    // A majority that jumps an hour ahead is believed, which leaves little of the run to check.
-    long furthest = minority || dice.oneIn(10) ? HOUR : 3 * Micros.SECOND;
-    Consumer<SimulatedClock> shared = dice.oneIn(4) ? null : invent(furthest);
-    for (int node : nodes) {
-      (shared == null ? invent(furthest) : shared).accept(world.machine(node).clock());
-    }
+    excuses.clocksLie(areFew() ? Excuses.Liars.MINORITY : Excuses.Liars.MAJORITY);
     return () -> {
       Arrays.stream(nodes).forEach(node -> world.machine(node).clock().reset());
       world.loop().schedule(REMEMBERED, () -> regions.forEach(lyingRegions::remove));
     };
   }
 
-  private Consumer<SimulatedClock> invent(long furthest) {
+  private boolean areFew() {
+    return 2 * lyingRegions.stream().distinct().count() < regionCount();
+  }
+
+  private IntConsumer invent(long furthest) {
     long small = dice.roughly(10 * Micros.MILLI, 3 * Micros.SECOND);
     long jump = dice.pick(List.of(furthest, -HOUR, small, -small));
     int drift = dice.pick(500_000, -500_000, 50_000, -50_000);
     long bound = dice.roughly(150 * Micros.MILLI, 10 * Micros.SECOND);
     return switch (dice.below(6)) {
-      case 0 -> logged("freezes", SimulatedClock::freeze);
-      case 1 -> logged("drifts by " + drift + " ppm", clock -> clock.drift(drift));
-      case 2 -> logged("widens to +-" + bound + " us", clock -> clock.widen(bound));
-      default -> logged("jumps by " + jump + " us", clock -> clock.jump(jump));
+      case 0 -> lie("freezes", SimulatedClock::freeze);
+      case 1 -> lie("drifts by " + drift + " ppm", clock -> clock.drift(drift));
+      // A wider interval still holds the true time, so it excuses no stamp.
+      case 2 -> change("widens to +-" + bound + " us", clock -> clock.widen(bound));
+      default -> jump(jump);
     };
   }
 
-  private static Consumer<SimulatedClock> logged(String what, Consumer<SimulatedClock> lie) {
-    return lie.andThen(clock -> LOG.info("A clock {}", what));
+  private IntConsumer jump(long micros) {
+    return lie("jumps by " + micros + " us", clock -> clock.jump(micros));
+  }
+
+  private IntConsumer lie(String what, Consumer<SimulatedClock> how) {
+    return change(what, how).andThen(excuses::lied);
+  }
+
+  private IntConsumer change(String what, Consumer<SimulatedClock> how) {
+    return node -> {
+      LOG.info("The clock of node {} {}", node, what);
+      how.accept(world.machine(node).clock());
+    };
   }
 
   private long regionCount() {

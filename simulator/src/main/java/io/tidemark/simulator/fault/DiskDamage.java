@@ -42,18 +42,20 @@ final class DiskDamage {
   }
 
   Runnable corrupt(int node) {
-    return damage(node, this::flipBytes);
+    return damage(node, disk -> flipBytes(node));
   }
 
   /** Under a running node, whose caches may hide it. So it counts as damaged until a restart. */
   void rot(int node) {
     if (mayDamage(node)) {
       excuses.damaged(node);
-      flipBytes(world.machine(node).disk());
+      flipBytes(node);
     }
   }
 
-  private void flipBytes(SimulatedDisk disk) {
+  private void flipBytes(int node) {
+    excuses.corrupted(node);
+    SimulatedDisk disk = world.machine(node).disk();
     for (int i = dice.pick(1, 1, 2, 10); i > 0 && !disk.paths().isEmpty(); i--) {
       String path = dice.pick(disk.paths());
       long size = disk.size(path);

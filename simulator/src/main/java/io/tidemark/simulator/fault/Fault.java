@@ -25,5 +25,6 @@ public enum Fault {
   ROTTING_DISK,
   NODE_CLOCK,
   REGION_CLOCKS,
-  ALL_CLOCKS
+  ALL_CLOCKS,
+  FAST_STAND_IN
 }

@@ -104,6 +104,7 @@ public final class Nemesis {
       case NODE_CLOCK -> lies.tell(node);
       case REGION_CLOCKS -> lies.tell(region);
       case ALL_CLOCKS -> lies.tell(everyone);
+      case FAST_STAND_IN -> standInFast(machine);
     };
   }
 
@@ -115,6 +116,17 @@ public final class Nemesis {
       damage.wipe(node).run();
     }
     return restart;
+  }
+
+  /** The home comes back while a holder whose clock is a little fast leads its lane. */
+  private Runnable standInFast(Machine home) {
+    int[] holders = world.layout().holders(home.node());
+    Runnable mend = lies.runSlightlyFast(holders[Math.min(1, holders.length - 1)]);
+    home.pause();
+    return () -> {
+      home.resume();
+      world.loop().schedule(2 * Micros.SECOND, mend);
+    };
   }
 
   private Runnable cutLink(int node) {
