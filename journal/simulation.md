@@ -5,7 +5,7 @@ Real processes give a few of them a minute, and never the same one twice.
 
 **Choice.** The production `Node` runs on a `Host` whose loops, network, disk and clock come from one
 seeded thread (`simulator.world`). A seed draws a cluster of 1 to 13 nodes, its settings, and a few
-of the 24 kinds of `Fault`. `Trial` runs load under those faults, heals them, requires recovery, and
+of the 25 kinds of `Fault`. `Trial` runs load under those faults, heals them, requires recovery, and
 then holds every receipt and answer against the logs. `check.Promise` lists what is checked.
 
 - **A few faults to a seed, most of them on one lane's holders.** With all faults at once the cluster
@@ -26,7 +26,7 @@ simulated seconds, 13 faults, 600 saved copies and 1,000 checked answers. What i
 
 ## Does it find bugs?
 
-Thirteen plants are patches in `simulator/src/test/resources/plants`. `PlantsTest` compiles each into
+Fourteen plants are patches in `simulator/src/test/resources/plants`. `PlantsTest` compiles each into
 a class loader of its own, and requires a seed that fails with the plant and passes without it. A patch
 that no longer applies fails the test. Seeds that failed, of the first 40, when the plants were written:
 
@@ -42,6 +42,10 @@ that no longer applies fails the test. Seeds that failed, of the first 40, when 
 
 The last was luck: after the schedule changed, the first seed to catch it was 145. Bugs that need three
 blows in one place want thousands of seeds, and the 200 in the tests are only a tripwire.
+
+The fourteenth cuts an honest node's stamps off at a fast stand-in's promise. A fault made for it found
+it in 1 of 1,500 seeds, since a clock that leads by more than a hand-over takes is mostly noticed. With
+the honest clocks widened to the limit as well, it is 9 of 1,000.
 
 ## Scale
 
@@ -64,13 +68,16 @@ took 336 CPU seconds and 6 GB.
 - More than one damaged disk of a lane at a time, or salvage.
 - Recovery after most clocks have jumped far ahead. Their frontiers are then in the future, and only
   the answers' rightness is checked.
-- True stamps after any clock has lied. A stand-in whose clock is fast by less than its peers can see
-  leaves a frontier that may trim an honest home's next stamps.
 
 ## Wrong guesses
 
 - The first check of halts allowed only a failed write or sync. A node also halts, rightly, when one
-  header is corrupt in both of its copies; that is allowed now, and it must still recover on restart.
+  header is corrupt in both of its copies; it must still recover on restart. The first
+  allowance for that was too wide: any `IOException`, even after a wipe. Now it is one kind of exception,
+  on a disk whose bytes were flipped.
+- Calls after healing were repeated every 2 s, because a halt loses them. That would also have hidden a
+  live node that never answers. Now only a restart, a refused event, or an owner that declines because
+  its finals were corrupted earns another try. Leaving out the last failed 2 of 6,000 seeds, wrongly.
 - "A provisional result can't exceed the saved copies" looked too weak to fail. It found a bug.
 - Subscribers that asked through a node made that node a peer of every other. The Java client asks
   owners directly, and so do the calm run's.

@@ -137,7 +137,8 @@ public final class ReceiptBook {
           event.stamp() != null && event.stamp().uncertainty() > settings.maxUncertainty();
       case PAST_HORIZON -> world.now() - Math.min(earliest, sent) > horizon;
       case FRONTIER_PASSED ->
-          event.stamp() != null && (earliest < world.now() || excuses.liars() != Excuses.Liars.NONE);
+          event.stamp() != null
+              && (earliest < world.now() || excuses.liars() != Excuses.Liars.NONE);
       case IN_THE_FUTURE -> earliest > arrival || sent - Math.min(earliest, arrival) > horizon;
       case CLOCK_UNTRUSTED, OVERLOADED, DISK_FULL, UNAVAILABLE -> true;
     };
