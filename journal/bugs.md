@@ -38,3 +38,5 @@
 | `bench` in parts asked about copies without a receipt only after the load, when `keep` had removed them, and then called right finals wrong | a 20-minute run with `keep` and restarts | it asks all along |
 | One owner's `Removed` ended a subscription although another still had the window | reading the code | all owners are asked first |
 | The web page's fault buttons failed on a secure cluster | reading the code | the node that passes a fault on trusts the cluster's authority |
+| Feeds that were only queued were opened again, behind their own dead bytes, so a catch-up never ended | a power cut of 18 virtual machines under load | a feed is reopened only when its server has lost it |
+| BBR's probing delayed every second window by 30 to 300 ms | 100 virtual machines | sockets ask for Cubic |
