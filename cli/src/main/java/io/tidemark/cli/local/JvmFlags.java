@@ -50,6 +50,8 @@ public final class JvmFlags {
       flags.removeIf(flag -> flag.startsWith("-Xms"));
       flags.addAll(
           List.of("-Xms" + Math.min(heap, YOUNG_MIB + warmMib) + "m", "-XX:+AlwaysPreTouch"));
+      // What it grows by later is touched inside a pause, so it grows only when it must.
+      flags.addAll(List.of("-XX:MinHeapFreeRatio=5", "-XX:GCTimeRatio=4"));
     }
     if (processes > CROWD || processes >= 3 * Runtime.getRuntime().availableProcessors()) {
       // So many optimising compilers would keep the cores from the nodes for minutes.
@@ -84,7 +86,7 @@ public final class JvmFlags {
         new ArrayList<>(
             List.of(
                 "-XX:+UseG1GC",
-                "-XX:MaxGCPauseMillis=20",
+                "-XX:MaxGCPauseMillis=10",
                 "-Xms" + Math.min(heap, GIB) + "m",
                 "-XX:MetaspaceSize=128m",
                 // A fifth less compiling, which every node process pays for in its first minute.
