@@ -41,6 +41,13 @@ more; we had planned with 7.
 | Less inlining | Kept. Six nodes spent 40 s in the compiler in their first 30 s, and 32 s with the tightest limits that we tried. |
 | Parsing without a branch on the event's kind; checking names eight bytes at a time | Kept, but not timed apart from the rest. |
 
+**Pauses.** The slowest window of a run was nearly always a collection. The log showed 20 MB copied in
+50 ms: the time went on the machine's first touch of each page, inside the pause. `bench` now starts
+nodes with the heap that the workload will need already touched, as a server would be. That first made
+it worse, with pauses of up to 332 ms, because the heap still grew, and now touched all that it grew
+by. With growth held back, a 60 s run at 2 million a second had no pause over 35 ms. Making the id
+tables too large for the collector to copy halved the long pauses, but left one of 426 ms, and was dropped.
+
 [BENCHMARKS.md](../BENCHMARKS.md) has what they come to together.
 
 **Wrong guesses.** That the consensus library would cost CPU: lanes on MicroRaft and on our own log

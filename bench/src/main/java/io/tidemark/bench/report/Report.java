@@ -55,7 +55,10 @@ public final class Report {
     identity(flags);
     rates();
     latencies(outcome.findings());
-    breakdown(outcome.usage());
+    // A node that catches up reaches each stage late, though no final waits for it.
+    if (workload.faults().isEmpty()) {
+      breakdown(outcome.usage());
+    }
     usage(outcome.usage());
     workload.faults().forEach(fault -> fault(out.withArrayProperty("faults").addObject(), fault));
     minutes(outcome.usage());

@@ -19,6 +19,8 @@ public final class Follower {
   private static final long RELAY_PATIENCE = 1_500 * Micros.MILLI;
 
   private static final long SILENT_AFTER = 800 * Micros.MILLI;
+
+  /** In real time, whatever the pace: a stand-in costs a connection and a copy of every event. */
   private static final long PROBATION = 1_500 * Micros.MILLI;
 
   /** A stream whose frontier is this close to the best one's is as good. */
@@ -148,7 +150,7 @@ public final class Follower {
         if (inlet != favourite) {
           favourite = inlet;
           favouriteSince = now;
-        } else if (now - favouriteSince > PROBATION) {
+        } else if (now - favouriteSince > PROBATION / host.layout().settings().pace()) {
           closeFrom(rank + 1);
         }
         return;
