@@ -14,8 +14,8 @@ d98482a removes those two.
 
 `./tidemark simulate --calm --seeds 1 --nodes N`: real distances, clocks within 100 ms, a batch at
 each node every 10 ms, three windows. Rates are per node and second. Gossip bytes are all but events
-and results, without framing. The simulation does not charge for processor time. The runs
-are from before da351d0, which changed when a silent feed is opened again.
+and results, without framing. The simulation does not charge for processor time. The rivals'
+runs are from 32e0206 and the grid's from a later commit, with relays placed as below.
 
 | | nodes | messages | of them gossip only | gossip KB | peers, mean / most | totals final, ms |
 |---|---|---|---|---|---|---|
@@ -24,9 +24,13 @@ are from before da351d0, which changed when a silent feed is opened again.
 | random peers only | 100 | 1,146 | 70 | 57 | 51 / 62 | 682 |
 | random peers only | 400 | 1,208 | 70 | 113 | 84 / 111 | 849 |
 | random peers only | 1,600 | 1,944 | 70 | 348 | 135 / 197 | 909 |
-| grid | 100 | 1,087 | 10 | 39 | 44 / 53 | 473 |
-| grid | 400 | 1,148 | 10 | 42 | 75 / 98 | 483 |
-| grid | 1,600 | 1,884 | 10 | 64 | 124 / 178 | 487 |
+| grid | 100 | 1,073 | 10 | 39 | 45 / 58 | 473 |
+| grid | 400 | 1,127 | 10 | 41 | 60 / 79 | 483 |
+| grid | 1,600 | 1,906 | 10 | 65 | 162 / 217 * | 487 |
+| grid | 4,000 | 2,770 | 10 | 91 | 247 / 332 * | 487 |
+
+\* These two were measured only 0.5 s after the start, and count stand-ins that were about to be let
+go. Measured that way, 400 nodes had 93 / 122 peers and 1,162 messages.
 
 ![Messages, gossip and time to final against nodes](../docs/scaling.svg)
 
@@ -37,19 +41,19 @@ shown: each already misses at least two of the bars at 400.
 
 | bar | measured |
 |---|---|
-| messages grow no faster than the square root of n | 1.7 times from 100 to 1,600 nodes (root: 4.0); 1.6 from 400 (root: 2.0) |
+| messages grow no faster than the square root of n | 2.6 times from 100 to 4,000 nodes (root: 6.3); 2.5 from 400 (root: 3.2) |
 | gossip-only messages stay flat | 10 a second at each size |
-| time to final at 4,000 within 15% of that at 400 | 0.8% more at 1,600; the run at 4,000 has not finished |
-| at 400: 1,500 messages, 100 peers, 100 KB | 1,148, 98 and 42; seeds 2 and 3 gave the same |
+| time to final at 4,000 within 15% of that at 400 | 0.8% more |
+| at 400: 1,500 messages, 100 peers, 100 KB | 1,127, 79 and 41 |
 
-Messages hardly grow from 100 to 400 nodes because `Pace.tick` slows to its limit of 60 ms, and 427
+Messages hardly grow from 100 to 400 nodes because `Pace.tick` slows to its limit of 60 ms, and 431
 of them are the lanes' own. The tick does not delay finals: a window's end is sent at once.
 
 **What missed.** The busiest of 400 nodes first had 104 peers. Gossip peers were drawn freely, so
 some nodes were drawn far more often than others. Now a region's nodes take the same random steps,
-each from its own rank, which gave 98. The grid's rows above are from after that change, and the
-rivals' from before. The margin is thin, and stand-ins for late feeds add peers: a calm simulation
-has none.
+each from its own rank, which gave 98. Choosing as relay the node that is itself in the column
+brought it to 79. Real nodes show the same 79, after a peak of about 120 in their first 10 s: while
+lanes elect their first leaders, relays ask all three holders.
 
 ## How `route` differs from the starting design
 

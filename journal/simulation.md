@@ -53,11 +53,7 @@ the honest clocks widened to the limit as well, it is 9 of 1,000.
 100 ms, and a batch at each node every 10 ms, so that lanes and feeds tick at their busy rate. One seed
 each, over three windows. Time to final is until the last region's subscriber has its last total.
 
-| nodes | messages per node per s | only gossip | gossip KB per node per s | peers: mean, most | time to final, ms |
-|---|---|---|---|---|---|
-| 100 | 1,087 | 10 | 39 | 45, 57 | 473 |
-| 400 | 1,148 | 10 | 42 | 75, 104 | 484 |
-| 1,600 | 1,885 | 10 | 64 | 125, 187 | 488 |
+The figures from 100 to 4,000 nodes, and their plot, are in [gossip-shape.md](gossip-shape.md).
 
 Computing takes no simulated time, so these times are the protocol's own floor. The run at 1,600 nodes
 took 336 CPU seconds and 6 GB.

@@ -85,6 +85,7 @@ public final class Meter {
   /** The first reading only warms up the code that answers it. */
   private Usage measure() throws InterruptedException {
     read(nodes).join();
+    forgetConnections();
     Wall.sleepUntil(plan.measuredFrom());
     readEverything();
     zero();
@@ -131,6 +132,13 @@ public final class Meter {
       double rss = values.getOrDefault("process_resident_memory_bytes", 0.0);
       footprint.read(node, values.get("process_cpu_seconds_total"), rss, rss, minute());
     }
+  }
+
+  /**
+   * The first reading is from before the measured period, when start-up's stand-ins are still open.
+   */
+  private synchronized void forgetConnections() {
+    connections = 0;
   }
 
   private synchronized void zero() {
