@@ -36,6 +36,19 @@ At 100 nodes the best windows took 487 ms, but every second one took 30 to 300 m
   went from 29 of 80 (run 5) to 39 of 44 (run 7, before its fault). Other commits lie between those
   runs, and the generators' machines were switched to Cubic too.
 
+## What is left of the tail
+
+At 400 nodes, 266 of 300 windows were final within 520 ms, but 21 took over 600. In the next run each
+node was watched for a minute, in which three windows took over 800 ms. No machine stood still for
+60 ms, and no test sync took that long. In the long run the worst collection was 63 ms. But TCP
+retransmitted somewhere in nearly every second, and during the long run nodes logged peers that did
+not answer, while the test network reported links missing. One lost packet on any of thousands of
+streams costs 200 ms or more, and a stand-in is asked only after 350. So we blame the network, but
+have not proved it: there were also bursts of retransmissions with no late window.
+
+The next thing to try is a shorter patience for a stream that owes a window's end, or sending that one
+message by two ways. We used two cores a node because a tunnel took more CPU than the node itself.
+
 ## One broken link can stall a restarted cluster
 
 In run 6, two machines were still cut off from one region after a partition had been lifted; that was
@@ -57,6 +70,8 @@ hears both, and could pass their reports on.
 | 5 | 9163e92 | 100 x 2, 500,000, 90 | no faults, ZGC | All right. Totals 518 / 812, pairs 669 / 918, receipts 80 / 93 |
 | 6 | 9163e92 | 100 x 2, 500,000, 130 | three faults | Power cut of one 780, region cut 1,050. **No finals after the power cut of all**: the broken link |
 | 7 | c4d381c | 100 x 2, 500,000, 85 | Cubic; power cut of all | All right. Median window 482; 7,368 at the power cut, and normal 8 s later |
+| 8 | c4d381c | 400 x 2, 2,000,000, 310 | no faults | All right. Totals 479 / **827**, pairs 663 / **1,015**, receipts 80 / 88 |
+| 9 | c4d381c | 400 x 2, 2,000,000, 120 | two faults | All right. Kill 782, region cut 1,208. Windows stayed near 600 after the cut, with some links still missing |
 
 Runs 1, 3 and 6 also report wrong, lost and doubled events. They left 67,000 to 440,000 copies without
 a receipt unresolved, and `bench` can't judge a window that has such a copy, so those runs prove
