@@ -19,3 +19,21 @@ up after 1 ms was added; the next long run had 7,596.
 **What it found first.** No wrong final. But `GET /v1/windows/{window}` on a node that was cut off gave
 50 of 65 keys, all marked final; damaged finals stayed damaged unless somebody read them; and `audit`
 took a deleted file of recent finals for a torn tail.
+
+## A review of changed tests
+
+Someone who wrote none of these changes asked of each whether it is as strict as before.
+
+| change | as strict? | what was done |
+|---|---|---|
+| A torn tail of finals is damage; a flipped byte must fail the audit (9163e92) | Stricter | |
+| `bench` counts events given up as `shed` (053121e) | **No.** Such a run was never `sustained`, but it passed and exited 0, even if every event was shed | Shed events are `unacknowledged` again |
+| The client's deadline of 25 s, and the cap on open samples | Yes. Giving up sooner fails sooner, and any sample left open still fails the run | |
+| `SalvageTest` starts the nodes before the salvage (cbd3c02) | **No.** Two folders that were still empty were no longer salvaged | It runs both ways |
+| Holds that raced the frontier are tried again (62de947) | **No,** in two of three: a false `frontier-passed` was tried again too | Only once that time has really come. `Story` still retries a 503 |
+| `LaneRig` (cf6407d); stamps, halts and retries in the simulation (da9e587) | Stricter. The new fault changes what each seed draws, but `PlantsTest` searches for its seeds | |
+| `CalmRun` warms up for 2.5 s (cd62630) | **No.** It hid the peers of a start: at 400 nodes, seed 1, the busiest has 79 when steady but 122 from boot until then, against a bar of 100 | It reports both |
+
+A shed event can't have been saved unnoticed. The client ends an event as `overloaded` only if no attempt is
+open or in doubt, and a refused copy that was counted all the same would show as `doubled`. A cluster that
+stays down fails by `missing_finals`.

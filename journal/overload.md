@@ -28,7 +28,7 @@ were still waiting 30 s after the load had ended. There were three causes.
 - `ingest.Throttle` is a token bucket that exists only after congestion. Its rate is 0.7 of what the
   node has lately taken while queues drain, and from 1.05 of it upwards afterwards.
 - A batch that is refused as `overloaded` is counted, but not judged event by event.
-- `bench` counts what the client gave up as `shed`. That makes a run not sustained, and not wrong.
+- `bench` counts what the client gave up as `shed`. That fails a run, as missing and not as wrong.
 
 ## Figures
 

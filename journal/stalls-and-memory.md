@@ -63,6 +63,17 @@ and 6 of 88 took over 100 ms: the very first about 300 ms, and the others at mos
 decoding and counting the 220 ms of signals that its authorizations can reach. Totals p99 was 149 and
 271 ms while pages were being read.
 
+**Again, on a quieter machine.** One run of `hot-merchant.json --nodes 12 --rate 2000000` at 6c60d75, on
+16 cores that the generator shared. The same four pages were asked of each node in turn, from second 20 to 60.
+
+| pages | median | p90 | over 100 ms | other merchants' totals, p50 / p99 | peak resident |
+|---|---|---|---|---|---|
+| 181 | 39 ms | 63 ms | 4: 106, 110, 125 and 172 ms | 119 / 149 ms | 2,751 MB |
+
+The run was right and sustained, with nothing refused as `overloaded`. **The bar of 100 ms for every page
+is still missed.** Three of the four were among the first eight pages, each the first asked of its node, so we
+suspect code that was not yet compiled; we did not profile them. The fourth came 36 s later. Nothing was changed.
+
 ## Stuck clients
 
 At 200,000 events/s on 6 nodes, 60 subscribers to all provisional results stopped reading, and 60

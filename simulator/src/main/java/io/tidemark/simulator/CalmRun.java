@@ -18,6 +18,7 @@ import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -64,9 +65,11 @@ final class CalmRun {
       offerLoad(node);
     }
     world.runFor(start - world.now());
+    int peersAtStart = peers().getMax();
     world.network().resetTraffic();
     world.runFor(WINDOWS * window);
     Map<String, Double> figures = traffic();
+    figures.put("peers_per_node_max_at_start", (double) peersAtStart);
 
     long[] lags = new long[WINDOWS];
     Arrays.setAll(
@@ -109,10 +112,14 @@ final class CalmRun {
       String name = topic.name().toLowerCase(Locale.ROOT) + "_messages_per_node_s";
       figures.put(name, rate(traffic -> traffic.messages(topic)));
     }
-    var peers = IntStream.range(0, size).map(world.network()::peers).summaryStatistics();
+    IntSummaryStatistics peers = peers();
     figures.put("peers_per_node_mean", peers.getAverage());
     figures.put("peers_per_node_max", (double) peers.getMax());
     return figures;
+  }
+
+  private IntSummaryStatistics peers() {
+    return IntStream.range(0, size).map(world.network()::peers).summaryStatistics();
   }
 
   private double rate(ToLongFunction<Traffic> count) {

@@ -70,9 +70,20 @@ final class Bookkeeper {
     return offered - settled - shed.get();
   }
 
-  Tally tally() {
+  /** Hands in the tally. An event that was shed is as missing as one that was never answered. */
+  void close() {
     tally.shed = shed.get();
-    return tally;
+    seen.tally().add(tally);
+    seen.verdict()
+        .add(
+            Failure.UNACKNOWLEDGED,
+            unsettled(),
+            () -> "some events had no final receipt after the drain");
+    seen.verdict()
+        .add(
+            Failure.UNACKNOWLEDGED,
+            tally.shed,
+            () -> "some events were shed, because the cluster took less than it was offered");
   }
 
   private static boolean isOverloaded(Receipt receipt) {

@@ -152,12 +152,7 @@ public final class Load implements AutoCloseable {
     while (!producers.stream().allMatch(Producer::isDone) && Wall.now() < patience) {
       LockSupport.parkNanos(POLL * 1000);
     }
-    books.forEach(bookkeeper -> seen.tally().add(bookkeeper.tally()));
-    seen.verdict()
-        .add(
-            Failure.UNACKNOWLEDGED,
-            unsettled(),
-            () -> "some events had no final receipt after the drain");
+    books.forEach(Bookkeeper::close);
     seen.verdict()
         .add(
             Failure.MISSING_FINALS,

@@ -229,8 +229,7 @@ public final class Report {
   /** Receipts kept pace, so no backlog grew in front of the nodes either. */
   private boolean keptUp() {
     Workload.Shares shares = workload.shares();
-    return tally.shed == 0
-        && tally.saved >= 0.98 * tally.offered * (1 - shares.invalid() - shares.late());
+    return tally.saved >= 0.98 * tally.offered * (1 - shares.invalid() - shares.late());
   }
 
   private static void put(ObjectNode into, String name, Latency latency) {

@@ -74,9 +74,19 @@ class BookkeeperTest {
   @Test
   void onlyEventsThatEndAsOverloadedAreShed() {
     account.ended(refusingFirst(Refusal.UNAVAILABLE, new Receipt.Refused(Refusal.OVERLOADED, "")));
+    books.close();
 
-    assertThat(books.tally().shed).isEqualTo(batch.size() - 1);
+    assertThat(seen.tally().shed).isEqualTo(batch.size() - 1);
     assertThat(books.unsettled()).isEqualTo(1);
+    assertThat(seen.verdict().count(Failure.UNACKNOWLEDGED)).isEqualTo(batch.size());
+  }
+
+  @Test
+  void aRunThatOnlyShedsHasNotPassed() {
+    account.neverSent();
+    books.close();
+
+    assertThat(seen.verdict().passed()).isFalse();
   }
 
   @Test

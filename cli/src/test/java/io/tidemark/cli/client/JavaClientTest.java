@@ -229,7 +229,8 @@ class JavaClientTest {
         // On a busy machine the frontier may get there first.
         time = now() + Micros.SECOND;
         refusal = client.hold(client.homeNode(), "late", time).get();
-      } while (refusal.filter(refused -> refused.refusal() == Refusal.FRONTIER_PASSED).isPresent());
+      } while (now() >= time
+          && refusal.filter(refused -> refused.refusal() == Refusal.FRONTIER_PASSED).isPresent());
       assertThat(refusal).isEmpty();
       Stamp stamp = new Stamp(time, time + 1);
       long window = stamp.window(Micros.SECOND);

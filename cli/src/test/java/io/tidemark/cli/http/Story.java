@@ -50,7 +50,11 @@ final class Story {
         return start;
       }
       // On a busy machine the frontier may get there first, or the node lose its lane for a moment.
-      assertThat(held.problem()).isIn("409 frontier-passed", "503 unavailable");
+      if (Clusters.now() < start || held.status() != 409) {
+        assertThat(held.problem()).isEqualTo("503 unavailable");
+      } else {
+        assertThat(held.problem()).isEqualTo("409 frontier-passed");
+      }
       Clusters.await(() -> node.get("/readyz").status() == 200);
     }
   }

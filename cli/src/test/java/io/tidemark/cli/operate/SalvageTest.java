@@ -14,9 +14,10 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * That such a lane stays stopped until it is salvaged is shown in simulated time, by
@@ -26,8 +27,10 @@ import org.junit.jupiter.api.io.TempDir;
 class SalvageTest {
   @TempDir private Path dir;
 
-  @Test
-  void aClusterThatLostTwoOfThreeDisksGoesOnOnceTheOperatorAgrees() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClusterThatLostTwoOfThreeDisksGoesOnOnceTheOperatorAgrees(boolean startedMeanwhile)
+      throws Exception {
     try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(3)).awaitReady()) {
       assertThat(salvage(1, "--yes")).contains("is running");
       cluster.wipe(0);
@@ -36,10 +39,12 @@ class SalvageTest {
       assertThat(salvage(0, "--yes")).contains("Nothing was changed");
 
       cluster.wipe(1);
-      IntStream.range(0, 3).forEach(cluster::startNode);
-      Calls.until(
-          () -> status().contains("us-west-0: virginia-0's lane has lost most of its disks"));
-      IntStream.range(0, 3).forEach(cluster::kill);
+      if (startedMeanwhile) {
+        IntStream.range(0, 3).forEach(cluster::startNode);
+        Calls.until(
+            () -> status().contains("us-west-0: virginia-0's lane has lost most of its disks"));
+        IntStream.range(0, 3).forEach(cluster::kill);
+      }
       assertThat(salvage(1))
           .contains("lost its copies on virginia-0 and us-west-0", "May be lost", "--yes");
       assertThat(cluster.dataFolder(2).resolve("salvage")).doesNotExist();
