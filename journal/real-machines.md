@@ -18,8 +18,8 @@ cluster stayed at 100% CPU and closed no window until the load had ended. There 
 - **Resends.** Each small batch was tried again every 100 ms: 179 million `overloaded` and
   `unavailable` refusals. The client now keeps its backlog to itself ([overload.md](overload.md)).
 
-The first fix alone was not enough (run 3). The simulation could find neither, as its processors are
-infinitely fast and its links infinitely wide.
+The first fix alone was not enough (run 3). With both, and Cubic, the same faults at the same times
+cost 6.8 s (run 10). The simulation had found neither, and no test on one machine guards the first.
 
 ## The tail was BBR
 
@@ -72,6 +72,7 @@ hears both, and could pass their reports on.
 | 7 | c4d381c | 100 x 2, 500,000, 85 | Cubic; power cut of all | All right. Median window 482; 7,368 at the power cut, and normal 8 s later |
 | 8 | c4d381c | 400 x 2, 2,000,000, 310 | no faults | All right. Totals 479 / **827**, pairs 663 / **1,015**, receipts 80 / 88 |
 | 9 | c4d381c | 400 x 2, 2,000,000, 120 | two faults | All right. Kill 782, region cut 1,208. Windows stayed near 600 after the cut, with some links still missing |
+| 10 | 6c60d75 | 18 x 1, 60,000, 310 | run 1's faults again | All right, and the audit matches. 6,773 at the power cut of all, else at most 1,254 |
 
 Runs 1, 3 and 6 also report wrong, lost and doubled events. They left 67,000 to 440,000 copies without
 a receipt unresolved, and `bench` can't judge a window that has such a copy, so those runs prove
