@@ -5,6 +5,7 @@ import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.host.Counter;
+import io.tidemark.host.Topic;
 import io.tidemark.simulator.world.Weather;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,25 @@ class RoutesTest {
     rig.world.network().setWeather(Weather.CALM);
     rig.world.runFor(8 * SECOND);
     assertThat(rig.worstLag(SECOND, rig.allBut())).isLessThan(800 * MILLI);
+  }
+
+  @Test
+  void aFeedThatIsOnlyQueuedIsNotAskedForAgain() {
+    start(6, 24);
+    int[] requests = new int[24];
+    rig.world
+        .network()
+        .drop(
+            (from, to, message) -> {
+              boolean isFollow = message[0] == Topic.ROUTE.ordinal() && message[1] == 0;
+              requests[from] += isFollow && to == 7 ? 1 : 0;
+              return false;
+            });
+    rig.world.network().slow(7, 3 * SECOND);
+    rig.world.runFor(7 * SECOND);
+    int owner = 9;
+    assertThat(rig.world.layout().relays(1, rig.world.layout().columnOf(owner))).startsWith(7);
+    assertThat(requests[owner]).isZero();
   }
 
   private long detours() {
