@@ -29,4 +29,5 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [simulation.md](simulation.md) | What does the seeded simulation show, and what not? |
 | [fuzzing.md](fuzzing.md) | What is fuzzed, and what counts as a finding? |
 | [independent-check.md](independent-check.md) | Who checks the promises without knowing the code? |
+| [final-check.md](final-check.md) | Were the promises kept on the final code? |
 | [bugs.md](bugs.md) | Which bugs were found, and by what? |

@@ -20,9 +20,9 @@ then holds every receipt and answer against the logs. `check.Promise` lists what
 - **Timers are a wheel of wheels**, since 4,000 nodes have about a million messages in flight. No
   other scheduler was built; in profiles this one takes 3 to 4%.
 
-A seed costs about 0.2 CPU seconds once the JVM is warm (1,501 seeds in 297 s), and has about 16
-simulated seconds, 13 faults, 600 saved copies and 1,000 checked answers. What it found is in
-[bugs.md](bugs.md).
+A seed costs about 0.2 CPU seconds once the JVM is warm (1,501 seeds in 297 s, on earlier code). It has
+about 18 simulated seconds, 13 faults, 700 saved copies and 1,100 checked answers. What it found is in
+[bugs.md](bugs.md). The last 40,000 seeds [found nothing](final-check.md).
 
 ## Does it find bugs?
 
