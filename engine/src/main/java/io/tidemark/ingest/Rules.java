@@ -7,15 +7,11 @@ import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import io.tidemark.wire.Words;
 import java.util.Locale;
 
 /** The contract's reasons to refuse an event. Each method returns null if there is none. */
 final class Rules {
-  private static final VarHandle LONG =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final Settings settings;
 
@@ -118,7 +114,7 @@ final class Rules {
     int end = offset + length;
     // Eight bytes at a time: a byte's top bit ends up set if it is below ' ' or above '~'.
     for (; offset + Long.BYTES <= end; offset += Long.BYTES) {
-      long word = (long) LONG.get(bytes, offset);
+      long word = Words.getLong(bytes, offset);
       outside |= word | word - 0x2020202020202020L | word + 0x0101010101010101L;
     }
     for (; offset < end; offset++) {

@@ -1,8 +1,6 @@
 package io.tidemark.window;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import io.tidemark.wire.Words;
 import java.util.Arrays;
 
 /**
@@ -12,8 +10,6 @@ import java.util.Arrays;
  * a match costs one cache miss and no loop.
  */
 public final class Names {
-  private static final VarHandle LONG =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int HEAD_BYTES = 15;
 
   private long[] slots = new long[8];
@@ -84,7 +80,7 @@ public final class Names {
   private static long word(byte[] bytes, int offset, int length) {
     if (offset + Long.BYTES <= bytes.length) {
       // Two shifts, since one of 64 would shift by nothing.
-      return (long) LONG.get(bytes, offset) & ~(-1L << 4 * length << 4 * length);
+      return Words.getLong(bytes, offset) & ~(-1L << 4 * length << 4 * length);
     }
     long word = 0;
     for (int i = 0; i < length; i++) {

@@ -1,8 +1,5 @@
 package io.tidemark.wire;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,10 +10,6 @@ import java.util.function.Function;
  * Reads what {@link Writer} wrote. It trusts no length, and fails by {@link MalformedException}.
  */
 public final class Reader {
-  private static final VarHandle LONG =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle INT =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private final byte[] bytes;
   private final int end;
   private int position;
@@ -41,11 +34,11 @@ public final class Reader {
   }
 
   public int int32() {
-    return (int) INT.get(bytes, skip(4));
+    return Words.getInt(bytes, skip(4));
   }
 
   public long int64() {
-    return (long) LONG.get(bytes, skip(8));
+    return Words.getLong(bytes, skip(8));
   }
 
   public long varint() {
@@ -70,7 +63,7 @@ public final class Reader {
    */
   public long zigzagIf(int present) {
     if (end - position >= Long.BYTES) {
-      long word = (long) LONG.get(bytes, position) & -present;
+      long word = Words.getLong(bytes, position) & -present;
       int lastBit = Long.numberOfTrailingZeros(~word & 0x8080808080808080L);
       long digits = word & (1L << lastBit) - 1 & 0x7F7F7F7F7F7F7F7FL;
       if (lastBit < Long.SIZE & (digits | 0x7F) >>> lastBit - 7 != 0) {

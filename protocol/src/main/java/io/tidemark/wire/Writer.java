@@ -1,8 +1,5 @@
 package io.tidemark.wire;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
@@ -10,10 +7,6 @@ import java.util.function.BiConsumer;
 
 /** Appends little-endian numbers, varints and strings to a growing array. */
 public final class Writer {
-  private static final VarHandle LONG =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle INT =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private byte[] bytes;
   private int size;
 
@@ -37,14 +30,14 @@ public final class Writer {
 
   public Writer int32(int value) {
     reserve(4);
-    INT.set(bytes, size, value);
+    Words.setInt(bytes, size, value);
     size += 4;
     return this;
   }
 
   public Writer int64(long value) {
     reserve(8);
-    LONG.set(bytes, size, value);
+    Words.setLong(bytes, size, value);
     size += 8;
     return this;
   }

@@ -1,14 +1,10 @@
 package io.tidemark.bench.traffic;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import io.tidemark.wire.Words;
 import java.nio.charset.StandardCharsets;
 
 /** Ids are 16 hexadecimal digits; keys and devices are 8. */
 public final class Hex {
-  private static final VarHandle EIGHT_BYTES =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private Hex() {}
 
@@ -19,7 +15,8 @@ public final class Hex {
     x = (x | x << 8) & 0x00FF00FF00FF00FFL;
     x = (x | x << 4) & 0x0F0F0F0F0F0F0F0FL;
     long letters = (x + 0x0606060606060606L) >>> 4 & 0x0101010101010101L;
-    EIGHT_BYTES.set(out, offset, x + 0x3030303030303030L + letters * ('a' - '0' - 10));
+    long digits = x + 0x3030303030303030L + letters * ('a' - '0' - 10);
+    Words.setLong(out, offset, Long.reverseBytes(digits));
   }
 
   public static String of(int value) {
