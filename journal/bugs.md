@@ -40,3 +40,5 @@
 | The web page's fault buttons failed on a secure cluster | reading the code | the node that passes a fault on trusts the cluster's authority |
 | Feeds that were only queued were opened again, behind their own dead bytes, so a catch-up never ended | a power cut of 18 virtual machines under load | a feed is reopened only when its server has lost it |
 | BBR's probing delayed every second window by 30 to 300 ms | 100 virtual machines | sockets ask for Cubic |
+| The Kafka sink sent its first records before its hold was placed, and then placed it ahead of the frontier. Finals could flow while stamped records were still refused | `ConnectorsTest`, in one run of many | the hold stops the frontier where it is, before any record is sent |
+| The sink took its own standstill for a partition's silence, and moved its hold past a backlog | reading the code | only time spent polling counts as silence |

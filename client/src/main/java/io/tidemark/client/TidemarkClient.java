@@ -1,7 +1,6 @@
 package io.tidemark.client;
 
 import io.tidemark.binary.Frame;
-import io.tidemark.binary.ReceiptCodec;
 import io.tidemark.cluster.Layout;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
@@ -134,20 +133,19 @@ public final class TidemarkClient implements AutoCloseable {
     return room;
   }
 
-  /**
-   * Keeps a node's frontier at {@code from}, for events with their own stamps. Empty if it does.
-   */
-  public CompletableFuture<Optional<Receipt.Refused>> hold(int node, String name, long from) {
-    return onLoop(
-        () ->
-            producer
-                .connectionTo(node)
-                .call(
-                    Frame.HOLD,
-                    new Writer().string(name).int64(from),
-                    reply ->
-                        Optional.ofNullable(
-                            reply.bool() ? ReceiptCodec.readRefused(reply) : null)));
+  /** Keeps a node's frontier at {@code from}, for events with their own stamps. */
+  public CompletableFuture<Held> hold(int node, String name, long from) {
+    return hold(node, name, from, false);
+  }
+
+  /** The same, but a frontier that has already passed {@code from} is stopped where it is. */
+  public CompletableFuture<Held> holdAsFarAs(int node, String name, long from) {
+    return hold(node, name, from, true);
+  }
+
+  private CompletableFuture<Held> hold(int node, String name, long from, boolean orFrontier) {
+    Writer request = new Writer().string(name).int64(from).bool(orFrontier);
+    return onLoop(() -> producer.connectionTo(node).call(Frame.HOLD, request, Held::read));
   }
 
   /** Gives whether there was such a hold. */

@@ -51,7 +51,7 @@ public final class EventsTask extends SinkTask {
 
   @Override
   public void open(Collection<TopicPartition> partitions) {
-    partitions.forEach(partition -> progress.assigned(partition, now()));
+    partitions.forEach(progress::assigned);
   }
 
   @Override
@@ -62,6 +62,13 @@ public final class EventsTask extends SinkTask {
   @Override
   public void put(Collection<SinkRecord> records) {
     context.timeout(CALL_AGAIN_MS);
+    if (hold != null && !hold.stands()) {
+      // Before any record: once finals come, users take the hold to be as far back as they asked.
+      moveHold(Micros.BEGINNING);
+      if (!hold.stands() && !records.isEmpty()) {
+        throw new RetriableException("The hold is not in place yet.");
+      }
+    }
     List<Item> items = new ArrayList<>();
     List<DeadLetter> dead = new ArrayList<>();
     for (SinkRecord record : records) {
@@ -81,15 +88,17 @@ public final class EventsTask extends SinkTask {
       throw e;
     }
     dead.forEach(this::bury);
-    for (Item item : items) {
-      if (item.event().stamp() != null) {
-        var partition =
-            new TopicPartition(
-                item.record().originalTopic(), item.record().originalKafkaPartition());
-        progress.settled(partition, item.event().stamp().earliest(), now());
-      }
-    }
+    progress.polled(now());
+    items.forEach(this::settle);
     moveHold(progress.lowWater(now()));
+  }
+
+  private void settle(Item item) {
+    SinkRecord record = item.record();
+    Event event = item.event();
+    progress.settled(
+        new TopicPartition(record.originalTopic(), record.originalKafkaPartition()),
+        event.stamp() != null ? event.stamp().earliest() : event.sent());
   }
 
   private CompletableFuture<Receipt> send(Event event) {

@@ -1,12 +1,11 @@
 package io.tidemark.connect;
 
+import io.tidemark.client.Held;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Keys;
 import io.tidemark.event.Event;
-import io.tidemark.event.Receipt;
 import io.tidemark.time.Micros;
-import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -28,12 +27,6 @@ final class MovingHold {
   private long triedAt;
   private long failingSince = Micros.NEVER;
 
-  /**
-   * A hold can't be placed behind the frontier. So a second one first stops the frontier where it
-   * is, without moving the one that an earlier run may have left.
-   */
-  private boolean stopping;
-
   MovingHold(TidemarkClient client, String name) {
     this.client = client;
     this.name = "kafka/" + Long.toHexString(Keys.hash(name));
@@ -50,37 +43,33 @@ final class MovingHold {
     return event.stamp() != null && event.stamp().earliest() >= from;
   }
 
+  boolean stands() {
+    return from != Micros.NEVER;
+  }
+
+  /**
+   * Only ever forwards. A new hold stops the frontier where it is, or where the last run left it.
+   */
   void moveTo(long wanted, long now) {
     if (now < triedAt + PERIOD) {
       return;
     }
     triedAt = now;
-    long next = from == Micros.NEVER ? wanted : Math.max(from, wanted);
     try {
-      Optional<Receipt.Refused> refused = place(name, next);
-      if (refused.isPresent() && refused.get().refusal().tryAnotherNode()) {
-        onFailure(refused.get().detail(), now);
-      } else {
+      Held held =
+          client
+              .holdAsFarAs(node, name, stands() ? Math.max(from, wanted) : wanted)
+              .orTimeout(1, TimeUnit.SECONDS)
+              .join();
+      if (held instanceof Held.At at) {
+        from = at.from();
         failingSince = Micros.NEVER;
-        from = refused.isEmpty() ? next : Micros.NEVER;
-        keepStopping(refused.isPresent(), now);
+      } else if (held instanceof Held.Not not) {
+        onFailure(not.why().detail(), now);
       }
     } catch (CompletionException e) {
       onFailure(e.getCause().toString(), now);
     }
-  }
-
-  private void keepStopping(boolean needed, long now) {
-    if (needed && !stopping) {
-      stopping = place(name + "/start", now + PERIOD).isEmpty();
-    } else if (!needed && stopping) {
-      client.liftHold(node, name + "/start");
-      stopping = false;
-    }
-  }
-
-  private Optional<Receipt.Refused> place(String hold, long time) {
-    return client.hold(node, hold, time).orTimeout(1, TimeUnit.SECONDS).join();
   }
 
   private void onFailure(String why, long now) {
@@ -91,7 +80,6 @@ final class MovingHold {
       node = (node + 1) % cluster.size();
       from = Micros.NEVER;
       failingSince = Micros.NEVER;
-      stopping = false;
     }
   }
 }

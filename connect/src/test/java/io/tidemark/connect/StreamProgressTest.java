@@ -10,16 +10,36 @@ class StreamProgressTest {
 
   @Test
   void theSlowestPartitionDecidesUntilItFallsSilent() {
-    progress.assigned("fast", 100 * SECOND);
-    progress.assigned("slow", 100 * SECOND);
-    progress.settled("fast", 100 * SECOND, 101 * SECOND);
+    progress.assigned("fast");
+    progress.assigned("slow");
+    listen(100, 101);
+    progress.settled("fast", 100 * SECOND);
     assertThat(progress.lowWater(101 * SECOND)).isNegative();
 
-    progress.settled("slow", 90 * SECOND, 101 * SECOND);
+    progress.settled("slow", 90 * SECOND);
+    listen(101, 102);
     assertThat(progress.lowWater(102 * SECOND)).isEqualTo(88 * SECOND);
 
-    progress.settled("fast", 103 * SECOND, 104 * SECOND);
+    listen(102, 104);
+    progress.settled("fast", 103 * SECOND);
     assertThat(progress.lowWater(104 * SECOND)).isEqualTo(101 * SECOND);
+    listen(104, 110);
     assertThat(progress.lowWater(110 * SECOND)).isEqualTo(108 * SECOND);
+  }
+
+  @Test
+  void aWorkerThatStoodStillTakesNoPartitionForSilent() {
+    progress.assigned("behind");
+    listen(100, 101);
+    progress.settled("behind", 90 * SECOND);
+
+    listen(120, 120);
+    assertThat(progress.lowWater(120 * SECOND)).isEqualTo(88 * SECOND);
+  }
+
+  private void listen(int fromSecond, int toSecond) {
+    for (long now = fromSecond * SECOND; now <= toSecond * SECOND; now += SECOND / 10) {
+      progress.polled(now);
+    }
   }
 }

@@ -76,7 +76,7 @@ public final class Ingest {
       done.accept(new Receipts(OVERLOADED, Map.of()));
       return;
     }
-    long frontier = home.leads() ? home.promised() : Micros.BEGINNING;
+    long frontier = promised();
     Stamp stamp =
         now == null || frontier > now.latest()
             ? null
@@ -120,6 +120,10 @@ public final class Ingest {
       return new Receipt.Refused(Refusal.OVERLOADED, "This node has too many holds. Lift some.");
     }
     return null;
+  }
+
+  public long promised() {
+    return home.leads() ? home.promised() : Micros.BEGINNING;
   }
 
   public Holds holds() {

@@ -105,6 +105,11 @@ public final class Node implements Service {
   }
 
   @Override
+  public long promised() {
+    return ingest.promised();
+  }
+
+  @Override
   public boolean liftHold(String name) {
     return ingest.holds().lift(name);
   }

@@ -18,6 +18,9 @@ public interface Service {
   /** Places or moves a hold. Returns null, or why not. */
   Receipt.Refused hold(String name, long from);
 
+  /** This node's own frontier: the furthest back that a hold can be placed now. */
+  long promised();
+
   /** Returns whether there was such a hold. */
   boolean liftHold(String name);
 

@@ -35,7 +35,7 @@ final class BinaryRequests implements Target {
     seeds.add(call(Frame.SUBMIT, new Writer().raw(Samples.events(soon))));
     seeds.add(call(Frame.DESCRIBE, new Writer()));
     seeds.add(call(Frame.CANCEL, new Writer()));
-    seeds.add(call(Frame.HOLD, new Writer().string("h").int64(soon)));
+    seeds.add(call(Frame.HOLD, new Writer().string("h").int64(soon).bool(false)));
     seeds.add(call(Frame.LIFT, new Writer().string("h")));
     for (Query query : Samples.queries(new LiveCluster(1).world().layout())) {
       seeds.add(call(Frame.ASK, QueryCodec.write(new Writer().varint(0).varint(1_000), query)));

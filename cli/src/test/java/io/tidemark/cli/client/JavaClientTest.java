@@ -8,6 +8,7 @@ import io.tidemark.cli.local.LocalCluster;
 import io.tidemark.cli.local.LocalSpec;
 import io.tidemark.client.BatchListener;
 import io.tidemark.client.ClientConfig;
+import io.tidemark.client.Held;
 import io.tidemark.client.ResultStream;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
@@ -41,7 +42,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -223,15 +223,11 @@ class JavaClientTest {
   void aHoldKeepsAWindowOpenForEventsWithTheirOwnStamps() throws Exception {
     try (TidemarkClient client = connect(cluster.token())) {
       client.warmUp().get();
-      long time;
-      Optional<Receipt.Refused> refusal;
-      do {
-        // On a busy machine the frontier may get there first.
-        time = now() + Micros.SECOND;
-        refusal = client.hold(client.homeNode(), "late", time).get();
-      } while (now() >= time
-          && refusal.filter(refused -> refused.refusal() == Refusal.FRONTIER_PASSED).isPresent());
-      assertThat(refusal).isEmpty();
+      long past = now() - 10 * Micros.SECOND;
+      Held refused = client.hold(client.homeNode(), "late", past).get();
+      assertThat(((Held.Not) refused).why().refusal()).isEqualTo(Refusal.FRONTIER_PASSED);
+      long time = ((Held.At) client.holdAsFarAs(client.homeNode(), "late", past).get()).from();
+      assertThat(time).isGreaterThan(past);
       Stamp stamp = new Stamp(time, time + 1);
       long window = stamp.window(Micros.SECOND);
       assertThat(client.result("held", window, Duration.ofSeconds(3)).get().stage())
@@ -288,7 +284,7 @@ class JavaClientTest {
     try (RawClient client = new RawClient(cluster).greet(token(Right.READ))) {
       client.write(Frame.SUBMIT, 1, new Writer());
       assertThat(client.readError(1)).startsWith("FORBIDDEN");
-      client.write(Frame.HOLD, 2, new Writer().string("name").int64(now()));
+      client.write(Frame.HOLD, 2, new Writer().string("name").int64(now()).bool(false));
       assertThat(client.readError(2)).startsWith("FORBIDDEN");
       client.write(Frame.ASK, 3, new Writer().varint(77));
       assertThat(client.readError(3)).startsWith("MALFORMED");

@@ -78,7 +78,7 @@ final class Calls {
       case DESCRIBE -> client.send(Frame.DIRECTORY, call, directory().write(new Writer()));
       case ASK -> ask(call, body.below(cluster().size()), body.varint(), QueryCodec.read(body));
       case CANCEL -> withdraw(call);
-      case HOLD -> hold(call, body.string(), body.int64());
+      case HOLD -> hold(call, body.string(), body.int64(), body.bool());
       case LIFT ->
           client.send(
               Frame.LIFTED, call, new Writer().bool(node.service().liftHold(body.string())));
@@ -98,11 +98,14 @@ final class Calls {
             });
   }
 
-  private void hold(long call, String name, long from) {
+  private void hold(long call, String name, long wanted, boolean orFrontier) {
+    long from = orFrontier ? Math.max(wanted, node.service().promised()) : wanted;
     Receipt.Refused refused = node.service().hold(name, from);
     Writer reply = new Writer().bool(refused != null);
     client.send(
-        Frame.HELD, call, refused == null ? reply : ReceiptCodec.writeRefused(reply, refused));
+        Frame.HELD,
+        call,
+        refused == null ? reply.int64(from) : ReceiptCodec.writeRefused(reply, refused));
   }
 
   private void ask(long call, int owner, long waitMicros, Query query) {
