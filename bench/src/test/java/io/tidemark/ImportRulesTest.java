@@ -1,6 +1,7 @@
 package io.tidemark;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -18,6 +19,7 @@ class ImportRulesTest {
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("io.tidemark");
+  private static final String HTTP = "io.tidemark.server.http";
   private static final List<String> ENGINE_LAYERS =
       List.of("host", "clock lane window join", "ingest gossip", "route", "owner", "node");
 
@@ -36,6 +38,28 @@ class ImportRulesTest {
         .dependOnClassesThat()
         .resideInAPackage("io.tidemark.owner")
         .check(CLASSES);
+  }
+
+  @Test
+  void httpImportsFollowACallsPath() {
+    layeredArchitecture()
+        .consideringOnlyDependenciesInLayers()
+        .layer("api")
+        .definedBy(HTTP)
+        .layer("connection")
+        .definedBy(HTTP + ".connection")
+        .layer("endpoints")
+        .definedBy(HTTP + ".ingest", HTTP + ".read", HTTP + ".operate")
+        .layer("call")
+        .definedBy(HTTP + ".call")
+        .whereLayer("connection")
+        .mayOnlyAccessLayers("call")
+        .whereLayer("endpoints")
+        .mayOnlyAccessLayers("call")
+        .whereLayer("call")
+        .mayNotAccessAnyLayer()
+        .check(CLASSES);
+    slices().matching(HTTP + ".(*)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

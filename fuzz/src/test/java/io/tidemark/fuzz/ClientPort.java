@@ -16,7 +16,6 @@ import io.netty.channel.local.LocalServerChannel;
 import io.tidemark.host.Host;
 import io.tidemark.node.Node;
 import io.tidemark.node.Service;
-import io.tidemark.server.http.JsonWorkers;
 import io.tidemark.server.runtime.Address;
 import io.tidemark.server.runtime.FaultControls;
 import io.tidemark.server.runtime.NodeContext;

@@ -8,7 +8,7 @@ import com.fasterxml.jackson.dataformat.csv.CsvMapper;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
-import io.tidemark.server.http.EventFields;
+import io.tidemark.server.http.ingest.EventFields;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.Arrays;

@@ -3,7 +3,7 @@ package io.tidemark.cli.use;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Receipt;
-import io.tidemark.server.http.ReceiptJson;
+import io.tidemark.server.http.ingest.ReceiptJson;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -1,0 +1,136 @@
+package io.tidemark.server.http.call;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.tidemark.cluster.Settings;
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** One request. A parameter of the wrong form throws a {@link Problem}; an empty one is absent. */
+public final class Call {
+  private static final long LONGEST_WAIT = 3_600 * Micros.SECOND;
+
+  private final Map<String, String> path;
+  private final Map<String, List<String>> query;
+  private final HttpHeaders headers;
+  private final Upload body;
+  private final CompletableFuture<Void> over = new CompletableFuture<>();
+
+  public Call(
+      Map<String, String> path, Map<String, List<String>> query, HttpHeaders headers, Upload body) {
+    this.path = path;
+    this.query = query;
+    this.headers = headers;
+    this.body = body;
+  }
+
+  /** Runs the task, on any thread, once the reply is sent or the client has gone. */
+  void whenOver(Runnable task) {
+    over.thenRun(task);
+  }
+
+  public void end() {
+    body.release();
+    over.complete(null);
+  }
+
+  public Upload body() {
+    return body;
+  }
+
+  public String header(CharSequence name) {
+    return headers.get(name);
+  }
+
+  /** A path segment that is a key, an id or a name. */
+  public String name(String segment) {
+    return Names.require(segment, path.get(segment));
+  }
+
+  public long window(Settings settings) {
+    long window = time("window", path.get("window"));
+    if (settings.windowOf(window) != window) {
+      throw Problem.malformed(
+          "window",
+          "%d is not the start of a window of %s. The one that holds it starts at %d."
+              .formatted(window, Micros.format(settings.window()), settings.windowOf(window)));
+    }
+    return window;
+  }
+
+  public List<String> all(String parameter) {
+    return query.getOrDefault(parameter, List.of()).stream().filter(v -> !v.isEmpty()).toList();
+  }
+
+  public Optional<String> text(String parameter) {
+    return all(parameter).stream().findFirst();
+  }
+
+  public Optional<Long> time(String parameter) {
+    return text(parameter).map(value -> time(parameter, value));
+  }
+
+  public boolean flag(String parameter) {
+    return switch (text(parameter).orElse("false").toLowerCase(Locale.ROOT)) {
+      case "true", "1" -> true;
+      case "false", "0" -> false;
+      default -> throw Problem.malformed(parameter, "'" + parameter + "' must be true or false.");
+    };
+  }
+
+  /** Asking for more than {@code most} is no error: the page is just shorter. */
+  public int limit(int usual, int most) {
+    String limit = text("limit").orElse(String.valueOf(usual));
+    if (!limit.matches("0*[1-9]\\d{0,17}")) {
+      throw Problem.malformed("limit", "'limit' is '" + limit + "'; give a whole number above 0.");
+    }
+    return (int) Math.min(most, Long.parseLong(limit));
+  }
+
+  public long waitMicros() {
+    long wait;
+    try {
+      wait = Micros.parse(text("wait").orElse("0"));
+    } catch (IllegalArgumentException e) {
+      throw Problem.malformed("wait", e.getMessage());
+    }
+    if (wait > LONGEST_WAIT) {
+      throw Problem.malformed("wait", "'wait' is " + Micros.format(wait) + "; the limit is 1h.");
+    }
+    return wait;
+  }
+
+  /** The body, which must be a JSON object like {@code example}. */
+  public JsonNode object(String example) {
+    JsonNode json = Json.parse(body.array(), body.length());
+    if (!json.isObject()) {
+      throw Problem.malformed(null, "The body must be a JSON object, such as " + example + ".");
+    }
+    return json;
+  }
+
+  public static long wholeNumber(JsonNode object, String field, long least, long most) {
+    JsonNode value = object.path(field);
+    if (!value.isIntegralNumber()
+        || !value.canConvertToLong()
+        || value.longValue() < least
+        || value.longValue() > most) {
+      throw Problem.malformed(
+          field, "'%s' must be a whole number from %d to %d.".formatted(field, least, most));
+    }
+    return value.longValue();
+  }
+
+  public static long time(String field, String text) {
+    if (!text.matches("-?\\d{1,18}")) {
+      throw Problem.malformed(
+          field,
+          "'%s' is '%s'; give whole microseconds since the Unix epoch.".formatted(field, text));
+    }
+    return Long.parseLong(text);
+  }
+}

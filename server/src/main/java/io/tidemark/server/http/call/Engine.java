@@ -1,0 +1,169 @@
+package io.tidemark.server.http.call;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipts;
+import io.tidemark.event.Refusal;
+import io.tidemark.host.Counters;
+import io.tidemark.host.Host;
+import io.tidemark.node.Service;
+import io.tidemark.node.Sighting;
+import io.tidemark.node.Status;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.query.Reads;
+import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The way from any thread onto the node's loop, with the answers as futures. */
+public final class Engine {
+  /** A question to our own owner is not repeated, so it needs an end of its own. */
+  private static final long LOCAL_PATIENCE = 5 * Micros.SECOND;
+
+  private final NodeContext node;
+  private final Host host;
+  private Reads reads;
+
+  public Engine(NodeContext node) {
+    this.node = node;
+    this.host = node.host();
+  }
+
+  public static boolean isKnown(long time) {
+    return time > Micros.BEGINNING / 2;
+  }
+
+  public Layout layout() {
+    return host.layout();
+  }
+
+  public Settings settings() {
+    return layout().settings();
+  }
+
+  public Counters counters() {
+    return host.counters();
+  }
+
+  Loop loop() {
+    return host.loop();
+  }
+
+  public int self() {
+    return host.self();
+  }
+
+  public String name(int number) {
+    return layout().cluster().name(number);
+  }
+
+  /** Only on the loop. */
+  public Reads reads() {
+    if (reads == null) {
+      reads = Reads.at(self(), layout(), node.service().asker(), loop());
+    }
+    return reads;
+  }
+
+  /** Only on the loop. Asks once, and may never be answered. */
+  public Cancellable askOwner(int owner, Query query, Consumer<Answer> done) {
+    return node.service().asker().ask(owner, query, 0, done);
+  }
+
+  /** Only on the loop. */
+  public Status status() {
+    return node.service().status();
+  }
+
+  public <T> CompletableFuture<T> call(Function<Service, T> task) {
+    return CompletableFuture.supplyAsync(() -> task.apply(node.service()), loop()::execute);
+  }
+
+  public CompletableFuture<Receipts> submit(EventWriter run) {
+    return await((service, done) -> service.submit(run.array(), 0, run.size(), done));
+  }
+
+  public CompletableFuture<List<Sighting>> survey() {
+    return await(Service::survey);
+  }
+
+  /** Heeds the call's {@code wait} and {@code local}. An answer that says no is a problem. */
+  public CompletableFuture<Answer> ask(Call call, Query query) {
+    return ask(call, query, call.waitMicros());
+  }
+
+  public CompletableFuture<Answer> ask(Call call, Query query, long wait) {
+    boolean local = call.flag("local");
+    if (local && !layout().ownedBy(self()).contains(query.partition())) {
+      List<String> owners =
+          Arrays.stream(layout().owners(query.partition())).mapToObj(this::name).toList();
+      throw new Problem(
+          421,
+          "not-an-owner",
+          "%s does not compute that. Ask one of %s, or leave out local=true."
+              .formatted(name(self()), owners));
+    }
+    return this.<Answer>await(
+            (service, done) ->
+                cancelWith(
+                    call, local ? askSelf(query, wait, done) : reads().ask(query, wait, done)))
+        .thenApply(
+            answer -> {
+              Problem problem = problemOf(answer);
+              if (problem != null) {
+                throw problem;
+              }
+              return answer;
+            });
+  }
+
+  public void cancelWith(Call call, Cancellable work) {
+    call.whenOver(() -> loop().execute(work::cancel));
+  }
+
+  /** Null for an answer that is no failure. */
+  public static Problem problemOf(Answer answer) {
+    if (answer instanceof Answer.Unavailable unavailable) {
+      return Problem.refused(Refusal.UNAVAILABLE, unavailable.detail());
+    } else if (answer instanceof Answer.Removed removed) {
+      return new Problem(
+          410,
+          "removed",
+          "The 'keep' setting has removed all windows before " + removed.oldestWindow() + ".");
+    }
+    return answer instanceof Answer.Invalid invalid
+        ? Problem.malformed(null, invalid.detail())
+        : null;
+  }
+
+  private Cancellable askSelf(Query query, long wait, Consumer<Answer> done) {
+    Cancellable asking = node.service().asker().ask(self(), query, wait, done);
+    Cancellable patience =
+        loop()
+            .schedule(
+                wait + LOCAL_PATIENCE,
+                () -> done.accept(new Answer.Unavailable("This node is too busy. Try again.")));
+    return () -> {
+      asking.cancel();
+      patience.cancel();
+    };
+  }
+
+  private <T> CompletableFuture<T> await(BiConsumer<Service, Consumer<T>> task) {
+    return call(service -> {
+          CompletableFuture<T> result = new CompletableFuture<>();
+          task.accept(service, result::complete);
+          return result;
+        })
+        .thenCompose(result -> result);
+  }
+}

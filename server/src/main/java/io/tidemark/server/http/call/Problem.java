@@ -1,0 +1,78 @@
+package io.tidemark.server.http.call;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tidemark.event.Refusal;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Why a whole call failed. Thrown anywhere in an endpoint, and answered as RFC 9457 says. */
+public final class Problem extends RuntimeException {
+  private static final Logger LOG = LoggerFactory.getLogger(Problem.class);
+
+  private final int status;
+  private final String code;
+  private final Map<String, String> headers = new LinkedHashMap<>();
+  private String field;
+
+  public Problem(int status, String code, String detail) {
+    super(detail, null, false, false);
+    this.status = status;
+    this.code = code;
+  }
+
+  public static Problem malformed(String field, String detail) {
+    Problem problem = new Problem(400, Refusal.MALFORMED.code(), detail);
+    problem.field = field;
+    return problem;
+  }
+
+  public static Problem notFound(String detail) {
+    return new Problem(404, "not-found", detail);
+  }
+
+  public static Problem tooLarge(String detail) {
+    return new Problem(413, "too-large", detail);
+  }
+
+  public static Problem refused(Refusal refusal, String detail) {
+    if (refusal.tryAnotherNode()) {
+      return new Problem(503, refusal.code(), detail).header("Retry-After", "1");
+    }
+    return new Problem(refusal == Refusal.MALFORMED ? 400 : 409, refusal.code(), detail);
+  }
+
+  /** Anything but a problem is a bug of ours: it is logged, and only its own call fails. */
+  public static Problem of(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof Problem problem) {
+      return problem;
+    }
+    LOG.error("An HTTP call failed unexpectedly.", cause);
+    return new Problem(500, "internal", "This node failed; its log says why. Try another.");
+  }
+
+  public Problem header(String name, String value) {
+    headers.put(name, value);
+    return this;
+  }
+
+  public ObjectNode toJson() {
+    ObjectNode json =
+        Json.object()
+            .put("type", "about:blank")
+            .put("title", HttpResponseStatus.valueOf(status).reasonPhrase())
+            .put("status", status)
+            .put("code", code)
+            .put("detail", getMessage())
+            .put("retry", status >= 500);
+    return field == null ? json : json.put("field", field);
+  }
+
+  public Reply toReply() {
+    return new Reply(status, "application/problem+json", headers, Json.bytes(toJson()), null);
+  }
+}

@@ -1,0 +1,219 @@
+package io.tidemark.server.http.connection;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ReferenceCountUtil;
+import io.tidemark.server.http.call.Problem;
+import io.tidemark.server.http.call.Reply;
+import io.tidemark.server.http.call.Upload;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes one connection's requests one at a time, so that replies keep their order. While a request
+ * waits behind another, nothing more is read: a client that does not listen only stalls itself.
+ */
+public final class HttpConnection extends ChannelDuplexHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+  private static final int LINGER_SECONDS = 10;
+
+  private enum State {
+    IDLE,
+    RECEIVING,
+    REPLYING,
+    /** The last reply is out. Closing on unread input could make the client lose it. */
+    LINGERING
+  }
+
+  private final Router router;
+  private final Queue<HttpObject> waiting = new ArrayDeque<>();
+  private ChannelHandlerContext context;
+  private State state = State.IDLE;
+  private HttpRequest request;
+  private Router.Admitted admitted;
+  private Problem rejection;
+  private boolean inputEnded;
+
+  public HttpConnection(Router router) {
+    this.router = router;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    this.context = context;
+  }
+
+  /** Netty's epoll transport closes a socket that is asked to read after its input has ended. */
+  @Override
+  public void read(ChannelHandlerContext context) {
+    if (!(context.channel() instanceof DuplexChannel socket && socket.isInputShutdown())) {
+      context.read();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (message instanceof HttpObject part) {
+      waiting.add(part);
+      proceed();
+    } else {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    endCall();
+    waiting.forEach(ReferenceCountUtil::release);
+    waiting.clear();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent && state == State.RECEIVING) {
+      hangUp(new Problem(408, "timeout", "The body stopped arriving. Nothing was saved."));
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      // The client has gone, or has only finished talking, as netcat does. We can't tell which.
+      inputEnded = true;
+      closeSoon();
+      proceed();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("Dropped the HTTP connection {}.", context.channel(), cause);
+    context.close();
+  }
+
+  private void proceed() {
+    while (state != State.REPLYING && !waiting.isEmpty()) {
+      HttpObject part = waiting.remove();
+      try {
+        take(part);
+      } finally {
+        ReferenceCountUtil.release(part);
+      }
+    }
+    if (inputEnded && state != State.REPLYING) {
+      closeWhenFlushed();
+    } else {
+      context.channel().config().setAutoRead(waiting.isEmpty());
+    }
+  }
+
+  private void take(HttpObject part) {
+    if (state == State.LINGERING) {
+      if (part instanceof LastHttpContent) {
+        closeWhenFlushed();
+      }
+    } else if (part.decoderResult().isFailure()) {
+      String why = part.decoderResult().cause().getMessage();
+      hangUp(Problem.malformed(null, "This is not a valid HTTP request: " + why));
+    } else if (part instanceof HttpRequest head) {
+      begin(head);
+    } else {
+      receive((HttpContent) part);
+    }
+  }
+
+  private void begin(HttpRequest head) {
+    state = State.RECEIVING;
+    request = head;
+    rejection = null;
+    try {
+      admitted = router.admit(head);
+    } catch (RuntimeException e) {
+      rejection = Problem.of(e);
+    }
+    boolean asksFirst = HttpUtil.is100ContinueExpected(head);
+    if (rejection == null && asksFirst) {
+      context.writeAndFlush(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    } else if (rejection != null
+        && (asksFirst || HttpUtil.getContentLength(head, 0L) > Upload.MAX_BYTES)) {
+      hangUp(rejection);
+    }
+  }
+
+  private void receive(HttpContent content) {
+    if (rejection == null) {
+      try {
+        admitted.call().body().append(content.content());
+      } catch (Problem problem) {
+        hangUp(problem);
+        take(content);
+        return;
+      }
+    }
+    if (content instanceof LastHttpContent) {
+      state = State.REPLYING;
+      ReplyWriter writer = new ReplyWriter(context, request, this::replied);
+      serve()
+          .exceptionally(failure -> Problem.of(failure).toReply())
+          .thenAcceptAsync(writer::write, context.executor());
+    }
+  }
+
+  private CompletableFuture<Reply> serve() {
+    return rejection != null
+        ? CompletableFuture.failedFuture(rejection)
+        : CompletableFuture.completedFuture(admitted.call())
+            .thenCompose(admitted.endpoint()::serve);
+  }
+
+  private void replied() {
+    endCall();
+    state = State.IDLE;
+    proceed();
+  }
+
+  private void hangUp(Problem problem) {
+    endCall();
+    state = State.LINGERING;
+    context
+        .writeAndFlush(ReplyWriter.whole(problem.toReply(), false))
+        .addListener(
+            sent -> {
+              if (context.channel() instanceof DuplexChannel socket) {
+                socket.shutdownOutput();
+              }
+            });
+    closeSoon();
+  }
+
+  private void closeWhenFlushed() {
+    context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private void closeSoon() {
+    Future<?> timer =
+        context.executor().schedule(() -> context.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+    context.channel().closeFuture().addListener(closed -> timer.cancel(false));
+  }
+
+  private void endCall() {
+    if (admitted != null) {
+      admitted.call().end();
+      admitted = null;
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.tidemark.server.http.connection;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.tidemark.server.http.call.Problem;
+import io.tidemark.server.http.call.Reply;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** Sends one reply, on the connection's thread. */
+final class ReplyWriter {
+  private static final String POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
+          + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+  private static final byte[] COMMENT = ": still here\n\n".getBytes(StandardCharsets.US_ASCII);
+  private static final int COMMENT_SECONDS = 2;
+
+  private final ChannelHandlerContext context;
+  private final HttpRequest request;
+  private final Runnable readyForNext;
+  private boolean keepAlive;
+  private Future<?> comments = CompletableFuture.completedFuture(null);
+
+  ReplyWriter(ChannelHandlerContext context, HttpRequest request, Runnable readyForNext) {
+    this.context = context;
+    this.request = request;
+    this.readyForNext = readyForNext;
+    this.keepAlive = HttpUtil.isKeepAlive(request);
+  }
+
+  static HttpResponse whole(Reply reply, boolean keepAlive) {
+    HttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(reply.status()),
+            Unpooled.wrappedBuffer(reply.body()));
+    HttpUtil.setContentLength(response, reply.body().length);
+    return withHeaders(response, reply, keepAlive);
+  }
+
+  private static HttpResponse withHeaders(HttpResponse response, Reply reply, boolean keepAlive) {
+    HttpHeaders headers =
+        response
+            .headers()
+            .set("Connection", keepAlive ? "keep-alive" : "close")
+            .set("Cache-Control", "no-store")
+            .set("X-Content-Type-Options", "nosniff")
+            .set("Content-Security-Policy", POLICY);
+    if (reply.type() != null) {
+      headers.set("Content-Type", reply.type());
+    }
+    reply.headers().forEach(headers::set);
+    return response;
+  }
+
+  void write(Reply reply) {
+    if (reply.chunks() == null) {
+      finishWith(whole(reply, keepAlive));
+      return;
+    }
+    boolean chunked = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
+    keepAlive &= chunked;
+    HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+    HttpUtil.setTransferEncodingChunked(head, chunked);
+    context.writeAndFlush(withHeaders(head, reply, keepAlive));
+    if (request.method().equals(HttpMethod.HEAD)) {
+      finishWith(LastHttpContent.EMPTY_LAST_CONTENT);
+      return;
+    }
+    if (reply.type().equals(Reply.EVENT_STREAM)) {
+      comments =
+          context
+              .executor()
+              .scheduleWithFixedDelay(this::comment, 0, COMMENT_SECONDS, TimeUnit.SECONDS);
+    }
+    pull(reply.chunks());
+  }
+
+  private void pull(Reply.Chunks chunks) {
+    chunks
+        .next()
+        .whenCompleteAsync(
+            (chunk, failure) -> {
+              if (failure != null) {
+                // The status has been sent. Breaking off tells the client that this is not all.
+                context.fireExceptionCaught(Problem.of(failure));
+              } else if (chunk == null) {
+                comments.cancel(false);
+                finishWith(LastHttpContent.EMPTY_LAST_CONTENT);
+              } else {
+                send(new DefaultHttpContent(Unpooled.wrappedBuffer(chunk)), () -> pull(chunks));
+              }
+            },
+            context.executor());
+  }
+
+  /** Keeps proxies from closing a quiet stream, and lets its client tell quiet from dead. */
+  private void comment() {
+    if (!context.channel().isActive()) {
+      comments.cancel(false);
+    } else if (context.channel().isWritable()) {
+      context.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(COMMENT)));
+    }
+  }
+
+  private void finishWith(HttpObject last) {
+    send(last, keepAlive ? readyForNext : context::close);
+  }
+
+  private void send(HttpObject part, Runnable then) {
+    context
+        .writeAndFlush(part)
+        .addListener(
+            sent -> {
+              if (sent.isSuccess()) {
+                then.run();
+              } else {
+                context.close();
+              }
+            });
+  }
+}

@@ -1,0 +1,52 @@
+package io.tidemark.server.http.connection;
+
+import io.tidemark.server.http.call.Call;
+import io.tidemark.server.http.call.Reply;
+import io.tidemark.server.http.call.Upload;
+import io.tidemark.server.runtime.Right;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A method and a path, and what serves them.
+ *
+ * @param right what the caller's token must allow; null if anyone may call
+ */
+public record Route(
+    String method, List<String> pattern, Right right, int maxBodyBytes, Endpoint endpoint) {
+  private static final int SMALL_BODY = 64 << 10;
+
+  /** Starts on the connection's thread, which it must not keep busy. */
+  public interface Endpoint {
+    CompletableFuture<Reply> serve(Call call);
+  }
+
+  /** {@code line} is like {@code PUT /v1/holds/{name}}. */
+  public static Route of(String line, Right right, Endpoint endpoint) {
+    String[] parts = line.split(" /", -1);
+    return new Route(parts[0], List.of(parts[1].split("/", -1)), right, SMALL_BODY, endpoint);
+  }
+
+  public Route withLargeBody() {
+    return new Route(method, pattern, right, Upload.MAX_BYTES, endpoint);
+  }
+
+  /** The path's named segments, or null if it is another path. */
+  Map<String, String> match(List<String> segments) {
+    if (segments.size() != pattern.size()) {
+      return null;
+    }
+    Map<String, String> named = new HashMap<>();
+    for (int i = 0; i < segments.size(); i++) {
+      String part = pattern.get(i);
+      if (part.startsWith("{")) {
+        named.put(part.substring(1, part.length() - 1), segments.get(i));
+      } else if (!part.equals(segments.get(i))) {
+        return null;
+      }
+    }
+    return named;
+  }
+}

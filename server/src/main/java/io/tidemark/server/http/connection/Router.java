@@ -1,0 +1,50 @@
+package io.tidemark.server.http.connection;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.tidemark.server.http.call.Call;
+import io.tidemark.server.http.call.Problem;
+import io.tidemark.server.http.call.Upload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Decides from a request's head alone who serves it, so that a stranger's body is never kept. */
+public final class Router {
+  record Admitted(Route.Endpoint endpoint, Call call) {}
+
+  private final List<Route> routes;
+  private final Guard guard;
+
+  public Router(List<Route> routes, Guard guard) {
+    this.routes = routes;
+    this.guard = guard;
+  }
+
+  Admitted admit(HttpRequest request) {
+    guard.refuseOtherSites(request);
+    Target target = Target.parse(request.uri());
+    String method = request.method().equals(HttpMethod.HEAD) ? "GET" : request.method().name();
+    List<String> allowed = new ArrayList<>();
+    for (Route route : routes) {
+      Map<String, String> named = route.match(target.segments());
+      if (named != null && route.method().equals(method)) {
+        guard.require(route.right(), request.headers());
+        Upload body = new Upload(route.maxBodyBytes(), HttpUtil.getContentLength(request, 0L));
+        return new Admitted(
+            route.endpoint(), new Call(named, target.query(), request.headers(), body));
+      } else if (named != null) {
+        allowed.add(route.method());
+      }
+    }
+    if (allowed.isEmpty()) {
+      throw Problem.notFound("There is no such path. /openapi.yaml lists them all.");
+    }
+    throw new Problem(
+            405,
+            "method-not-allowed",
+            "This path takes " + String.join(" or ", allowed) + ", not " + method + ".")
+        .header("Allow", String.join(", ", allowed));
+  }
+}

@@ -1,0 +1,108 @@
+package io.tidemark.server.http.ingest;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
+import io.tidemark.event.Refusal;
+import io.tidemark.server.http.call.Json;
+import io.tidemark.server.http.call.Problem;
+import io.tidemark.server.http.call.Reply;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The body of {@code POST /v1/events}, turned into runs for the engine. Elements that are not even
+ * shaped like events are refused here, each by itself.
+ */
+final class EventBatch {
+  static final int MAX_EVENTS = 500_000;
+
+  /** A huge batch goes to the engine in runs, so that it never holds up the node's loop. */
+  private static final int RUN_EVENTS = 16_384;
+
+  private final Settings settings;
+  private final List<String> ids = new ArrayList<>();
+  private final Map<Integer, Receipt> malformed = new HashMap<>();
+  private final List<EventWriter> runs = new ArrayList<>();
+
+  private EventBatch(Settings settings) {
+    this.settings = settings;
+  }
+
+  static EventBatch parse(byte[] body, int length, Settings settings) {
+    EventBatch batch = new EventBatch(settings);
+    try (JsonParser in = Json.FACTORY.createParser(body, 0, length)) {
+      if (in.nextToken() != JsonToken.START_ARRAY) {
+        throw Problem.malformed(
+            null, "The body must be a JSON array of events. Put even a single one in [ ].");
+      }
+      while (in.nextToken() != JsonToken.END_ARRAY) {
+        batch.add(EventFields.read(in, settings), length);
+      }
+      if (in.nextToken() != null) {
+        throw Problem.malformed(null, "The body goes on after its array. Nothing was saved.");
+      }
+    } catch (IOException e) {
+      throw Json.broken(e);
+    }
+    return batch;
+  }
+
+  private void add(EventFields fields, int bodyLength) {
+    if (ids.size() == MAX_EVENTS) {
+      throw Problem.tooLarge(
+          "The array has over " + MAX_EVENTS + " events. Nothing was saved: send less at a time.");
+    }
+    String fault = fields.fault();
+    if (fault != null) {
+      malformed.put(ids.size(), new Receipt.Refused(Refusal.MALFORMED, fault));
+    } else {
+      if (runs.isEmpty() || runs.get(runs.size() - 1).count() == RUN_EVENTS) {
+        runs.add(new EventWriter(Math.min(bodyLength / 2, 32 * RUN_EVENTS)));
+      }
+      runs.get(runs.size() - 1).add(fields.toEvent());
+    }
+    ids.add(fields.id());
+  }
+
+  List<EventWriter> runs() {
+    return runs;
+  }
+
+  int malformedCount() {
+    return malformed.size();
+  }
+
+  /** Puts the receipts of the runs, and the refusals made here, back in the producer's order. */
+  Reply reply(List<Receipts> ofRuns) {
+    List<Receipt> receipts = new ArrayList<>(ids.size());
+    int submitted = 0;
+    for (int position = 0; position < ids.size(); position++) {
+      Receipt receipt = malformed.isEmpty() ? null : malformed.get(position);
+      if (receipt == null) {
+        receipt = ofRuns.get(submitted / RUN_EVENTS).get(submitted % RUN_EVENTS);
+        submitted++;
+      }
+      receipts.add(receipt);
+    }
+    boolean allSaved = receipts.stream().allMatch(Receipt.Saved.class::isInstance);
+    byte[] body = Json.write(128 * ids.size(), out -> write(out, receipts));
+    return Reply.of(allSaved ? 200 : 207, Reply.JSON, body);
+  }
+
+  private void write(JsonGenerator out, List<Receipt> receipts) throws IOException {
+    out.writeStartArray();
+    for (int position = 0; position < receipts.size(); position++) {
+      ReceiptJson.write(out, ids.get(position), receipts.get(position), settings);
+    }
+    out.writeEndArray();
+    out.writeRaw('\n');
+  }
+}

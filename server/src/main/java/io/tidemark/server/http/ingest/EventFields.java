@@ -1,0 +1,135 @@
+package io.tidemark.server.http.ingest;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.server.http.call.Names;
+import io.tidemark.time.Stamp;
+import java.io.IOException;
+
+/** One element of a batch, as it was written. Fields that we don't know are passed over. */
+public final class EventFields {
+  private static final int LONGEST_NUMBER = String.valueOf(Long.MIN_VALUE).length();
+
+  private final Settings settings;
+  private String id;
+  private String key;
+  private String kind;
+  private String device;
+  private Long amount;
+  private Long sent;
+  private Long earliest;
+  private Long latest;
+  private String fault;
+
+  private EventFields(Settings settings) {
+    this.settings = settings;
+  }
+
+  /** Reads the value that the parser is at, to its end, whatever it is. */
+  public static EventFields read(JsonParser in, Settings settings) throws IOException {
+    EventFields fields = new EventFields(settings);
+    if (in.currentToken() != JsonToken.START_OBJECT) {
+      fields.fault = "An event must be a JSON object with 'id', 'key' and 'kind'.";
+      in.skipChildren();
+      return fields;
+    }
+    for (String field; (field = in.nextFieldName()) != null; in.skipChildren()) {
+      in.nextToken();
+      fields.readField(in, field);
+    }
+    return fields;
+  }
+
+  /** Null if it has none that is a string. */
+  public String id() {
+    return id;
+  }
+
+  /** Why this is no event, or null. The engine judges amounts and times. */
+  public String fault() {
+    if (fault != null) {
+      return fault;
+    } else if (id == null || key == null || kind == null) {
+      return "'%s' is missing.".formatted(id == null ? "id" : key == null ? "key" : "kind");
+    } else if (!isSignal() && !kind.equals(settings.authorizationKind())) {
+      return "'kind' must be '%s' or '%s'."
+          .formatted(settings.authorizationKind(), settings.signalKind());
+    } else if (isSignal() && amount != null) {
+      return "An event of kind '" + kind + "' has no 'amount'. Leave it out.";
+    } else if (!isSignal() && amount == null) {
+      return "'amount' is missing. Give it in whole cents.";
+    } else if ((earliest == null) != (latest == null)) {
+      return "Give both 'earliest' and 'latest', or neither.";
+    } else if (earliest != null && latest < earliest) {
+      return "'latest' (%d) is before 'earliest' (%d).".formatted(latest, earliest);
+    }
+    return null;
+  }
+
+  public Event toEvent() {
+    return new Event(
+        id,
+        key,
+        isSignal() ? Kind.SIGNAL : Kind.AUTHORIZATION,
+        isSignal() ? 0 : amount,
+        device,
+        sent,
+        earliest == null ? null : new Stamp(earliest, latest));
+  }
+
+  private boolean isSignal() {
+    return kind.equals(settings.signalKind());
+  }
+
+  private void readField(JsonParser in, String field) throws IOException {
+    switch (field) {
+      case "id" -> id = name(in, field);
+      case "key" -> key = name(in, field);
+      case "device" -> device = name(in, field);
+      case "kind" -> kind = string(in, field);
+      case "amount" -> amount = number(in, field, "cents");
+      case "sent" -> sent = number(in, field, "microseconds");
+      case "earliest" -> earliest = number(in, field, "microseconds");
+      case "latest" -> latest = number(in, field, "microseconds");
+      default -> {}
+    }
+  }
+
+  /** Checked before encoding, which would turn half a surrogate pair into a lawful '?'. */
+  private String name(JsonParser in, String field) throws IOException {
+    String name = string(in, field);
+    if (name != null) {
+      note(Names.fault(field, name));
+    }
+    return name;
+  }
+
+  private String string(JsonParser in, String field) throws IOException {
+    if (in.currentToken() == JsonToken.VALUE_STRING) {
+      return in.getText();
+    }
+    note("'" + field + "' must be a string.");
+    return null;
+  }
+
+  private Long number(JsonParser in, String field, String unit) throws IOException {
+    if (in.currentToken() != JsonToken.VALUE_NUMBER_INT) {
+      note("'" + field + "' must be whole " + unit + ", with no quotes, point or exponent.");
+    } else if (in.getTextLength() > LONGEST_NUMBER
+        || in.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
+      note("'" + field + "' is out of range: it does not fit in 64 bits.");
+    } else {
+      return in.getLongValue();
+    }
+    return null;
+  }
+
+  private void note(String found) {
+    if (fault == null) {
+      fault = found;
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.tidemark.server.http.ingest;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipts;
+import io.tidemark.event.Refusal;
+import io.tidemark.server.http.call.Call;
+import io.tidemark.server.http.call.Engine;
+import io.tidemark.server.http.call.Json;
+import io.tidemark.server.http.call.Problem;
+import io.tidemark.server.http.call.Reply;
+import io.tidemark.server.http.call.Upload;
+import io.tidemark.server.http.call.Workers;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** What producers call: events and holds. */
+public final class IngestCalls {
+  private final Engine engine;
+
+  public IngestCalls(Engine engine) {
+    this.engine = engine;
+  }
+
+  public CompletableFuture<Reply> events(Call call) {
+    Upload body = call.body();
+    Executor worker = Workers.forBytes(body.length());
+    return CompletableFuture.supplyAsync(
+            () -> EventBatch.parse(body.array(), body.length(), engine.settings()), worker)
+        .thenCompose(batch -> submit(batch).thenApplyAsync(batch::reply, worker));
+  }
+
+  private CompletableFuture<List<Receipts>> submit(EventBatch batch) {
+    engine.counters().add(Refusal.MALFORMED, batch.malformedCount());
+    List<Receipts> receipts = new ArrayList<>();
+    CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+    for (EventWriter run : batch.runs()) {
+      done = done.thenCompose(previous -> engine.submit(run)).thenAccept(receipts::add);
+    }
+    return done.thenApply(last -> receipts);
+  }
+
+  public CompletableFuture<Reply> placeHold(Call call) {
+    String name = call.name("name");
+    JsonNode body = call.object("{\"from\": 1799070000000000}");
+    long from = Call.wholeNumber(body, "from", Micros.BEGINNING, Micros.NEVER);
+    return engine
+        .call(service -> service.hold(name, from))
+        .thenApply(
+            refused -> {
+              if (refused != null) {
+                throw Problem.refused(refused.refusal(), refused.detail());
+              }
+              return Reply.json(Json.object().put("name", name).put("from", from));
+            });
+  }
+
+  /** Lifting a hold that has gone is no error, so that a retry is safe. */
+  public CompletableFuture<Reply> liftHold(Call call) {
+    String name = call.name("name");
+    return engine.call(service -> service.liftHold(name)).thenApply(lifted -> Reply.NO_CONTENT);
+  }
+}

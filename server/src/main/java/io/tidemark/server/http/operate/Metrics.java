@@ -1,0 +1,148 @@
+package io.tidemark.server.http.operate;
+
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidemark.event.Refusal;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Counters;
+import io.tidemark.host.Milestone;
+import io.tidemark.node.Status;
+import io.tidemark.server.http.call.Call;
+import io.tidemark.server.http.call.Engine;
+import io.tidemark.server.http.call.Reply;
+import io.tidemark.server.http.call.Workers;
+import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.server.runtime.SystemTime;
+import io.tidemark.time.Micros;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToDoubleFunction;
+
+/** {@code /metrics}. Each node has its own registry, because many may share a process. */
+public final class Metrics {
+  private static final String PREFIX = "tidemark_";
+
+  private final NodeContext node;
+  private final Engine engine;
+  private final TimeToFinal timeToFinal;
+
+  /** Null until the first scrape. Like {@link #status}, it is guarded by this object. */
+  private PrometheusRegistry registry;
+
+  private Status status;
+
+  public Metrics(NodeContext node, Engine engine, TimeToFinal timeToFinal) {
+    this.node = node;
+    this.engine = engine;
+    this.timeToFinal = timeToFinal;
+  }
+
+  public CompletableFuture<Reply> scrape(Call call) {
+    return engine
+        .call(
+            service -> {
+              timeToFinal.watch();
+              return service.status();
+            })
+        .thenApplyAsync(this::render, Workers.POOL);
+  }
+
+  private synchronized Reply render(Status latest) {
+    status = latest;
+    if (registry == null) {
+      registry = new PrometheusRegistry();
+      registry.register(timeToFinal.histogram());
+      registerCounters(engine.counters());
+      registerGauges();
+      ProcessMetrics.register(registry);
+    }
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, registry.scrape());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Reply.of(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+  }
+
+  private void registerCounters(Counters counters) {
+    for (Counter counter : Counter.values()) {
+      CounterWithCallback.builder()
+          .name(PREFIX + counter.name().toLowerCase(Locale.ROOT) + "_total")
+          .help(counter.help())
+          .callback(value -> value.call(counters.get(counter)))
+          .register(registry);
+    }
+    CounterWithCallback.builder()
+        .name(PREFIX + "events_refused_total")
+        .help("Copies that this node refused, by the code on their receipts.")
+        .labelNames("code")
+        .callback(
+            value -> {
+              for (Refusal refusal : Refusal.values()) {
+                value.call(counters.get(refusal), refusal.code());
+              }
+            })
+        .register(registry);
+  }
+
+  private void registerGauges() {
+    gauge("ready", "1 if this node takes events and its lanes vote.", s -> s.ready() ? 1 : 0);
+    gauge(
+        "owner_caught_up", "1 if this node answers for its keys.", s -> s.ownerCaughtUp() ? 1 : 0);
+    gauge(
+        "clock_trusted", "1 if this node stamps by its own clock.", s -> s.clockTrusted() ? 1 : 0);
+    gauge(
+        "clock_uncertainty_seconds",
+        "The width of the interval that this node's clock gives.",
+        s -> s.clock() == null ? Double.NaN : seconds(s.clock().uncertainty()));
+    gauge(
+        "frontier_lag_seconds",
+        "How far the cluster's frontier, as known here, is behind the present.",
+        s ->
+            Engine.isKnown(s.frontier()) && Engine.isKnown(s.now())
+                ? seconds(s.now() - s.frontier())
+                : Double.NaN);
+    gauge(
+        "lanes_led",
+        "Lanes that this node leads. More than 1 means that it stands in for another node.",
+        s -> s.lanes().stream().filter(Status.LaneStatus::leads).count());
+    gauge("holds", "Holds that producers have placed on this node.", s -> s.holds().size());
+    gauge("peer_connections", "Open connections to other nodes.", s -> node.peerConnections());
+    for (Milestone milestone : Milestone.values()) {
+      gauge(
+          "stage_" + milestone.name().toLowerCase(Locale.ROOT) + "_seconds",
+          "The usual time from a window's end, by this machine's clock, until "
+              + milestone.help()
+              + ".",
+          s -> usualDelay(milestone));
+    }
+  }
+
+  private void gauge(String name, String help, ToDoubleFunction<Status> reading) {
+    GaugeWithCallback.builder()
+        .name(PREFIX + name)
+        .help(help)
+        .callback(value -> value.call(reading.applyAsDouble(status)))
+        .register(registry);
+  }
+
+  private double usualDelay(Milestone milestone) {
+    OptionalLong delay =
+        engine
+            .counters()
+            .milestones()
+            .usualDelay(milestone, SystemTime.micros() - node.host().loop().now());
+    return delay.isPresent() ? seconds(delay.getAsLong()) : Double.NaN;
+  }
+
+  private static double seconds(long micros) {
+    return (double) micros / Micros.SECOND;
+  }
+}

@@ -1,0 +1,2 @@
+/** Operators' endpoints: status, metrics, faults and the web page. */
+package io.tidemark.server.http.operate;

@@ -1,0 +1,229 @@
+package io.tidemark.server.http.read;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.Grade;
+import io.tidemark.result.Pair;
+import io.tidemark.result.Result;
+import io.tidemark.server.http.call.Call;
+import io.tidemark.server.http.call.Engine;
+import io.tidemark.server.http.call.Json;
+import io.tidemark.server.http.call.Names;
+import io.tidemark.server.http.call.Problem;
+import io.tidemark.server.http.call.Reply;
+import io.tidemark.server.http.call.Workers;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** The calls that read one window, one key or one event. */
+public final class ReadCalls {
+  private static final String NDJSON = "application/x-ndjson";
+  private static final int USUAL_PAGE = 1_000;
+  private static final int LONGEST_PAGE = 10_000;
+  private static final int USUAL_BUSIEST = 10;
+  private static final int MOST_BUSIEST = 100;
+
+  private final Engine engine;
+  private final Layout layout;
+  private final Settings settings;
+
+  public ReadCalls(Engine engine) {
+    this.engine = engine;
+    this.layout = engine.layout();
+    this.settings = layout.settings();
+  }
+
+  public CompletableFuture<Reply> result(Call call) {
+    String key = call.name("key");
+    return engine
+        .ask(call, new Query.KeyResult(layout.partitionOf(key), key, call.window(settings)))
+        .thenApply(Answer.OneResult.class::cast)
+        .thenApply(
+            one ->
+                Json.write(
+                    256, out -> ResultJson.writeLine(out, one.result(), engine.name(one.owner()))))
+        .thenApply(body -> Reply.of(200, Reply.JSON, body));
+  }
+
+  /** Nothing is sent until every partition has answered, so a 200 is never silently partial. */
+  public CompletableFuture<Reply> window(Call call) {
+    long window = call.window(settings);
+    long wait = call.waitMicros();
+    WholeWindow.Source source =
+        (partition, waitMicros) ->
+            engine
+                .ask(call, new Query.Window(partition, window), waitMicros)
+                .thenApply(Answer.Blocks.class::cast)
+                .thenApply(one -> new Computed(one.blocks().get(0), engine.name(one.owner())));
+    return engine
+        .call(service -> isOverdue(window, service.status().now(), wait))
+        .thenCompose(overdue -> new WholeWindow(source, overdue).read(layout.partitions(), wait))
+        .thenApply(blocks -> Reply.stream(NDJSON, new ResultChunks(blocks, ResultJson::writeLine)));
+  }
+
+  /** Whether the window should be final once the wait is over. Without a clock, any may be. */
+  private boolean isOverdue(long window, long now, long wait) {
+    return !Engine.isKnown(now) || window < now + wait - settings.grace() - settings.window();
+  }
+
+  public CompletableFuture<Reply> busiest(Call call) {
+    int limit = call.limit(USUAL_BUSIEST, MOST_BUSIEST);
+    return askAll(call, partition -> new Query.Busiest(partition, limit))
+        .thenApplyAsync(
+            blocks -> Reply.of(200, NDJSON, Json.write(4096, out -> writeTop(out, blocks, limit))),
+            Workers.POOL);
+  }
+
+  public CompletableFuture<Reply> pairs(Call call) {
+    String key = call.name("key");
+    Query query =
+        new Query.Pairs(
+            layout.partitionOf(key),
+            key,
+            call.window(settings),
+            choice(call, "grade", Grade.POSSIBLE, ReadCalls::nameOf),
+            call.text("authorization").map(id -> Names.require("authorization", id)).orElse(null),
+            call.text("cursor").orElse(null),
+            call.limit(USUAL_PAGE, LONGEST_PAGE));
+    return engine
+        .ask(call, query)
+        .thenApplyAsync(answer -> Reply.json(toJson((Answer.PairPage) answer)), Workers.POOL);
+  }
+
+  public CompletableFuture<Reply> event(Call call) {
+    String key = call.name("key");
+    String id = call.name("id");
+    Kind kind = choice(call, "kind", Kind.AUTHORIZATION, settings::nameOf);
+    Long sent = call.time("sent").orElse(null);
+    return engine
+        .ask(call, new Query.FindEvent(layout.partitionOf(key), key, kind, id, sent))
+        .thenApply(
+            answer -> {
+              if (answer instanceof Answer.Found found) {
+                return Reply.json(toJson(found));
+              }
+              throw Problem.notFound(
+                  "Key '%s' has no %s '%s'. If it is new, add ?wait=5s; if old, ?sent=TIME."
+                      .formatted(key, settings.nameOf(kind), id));
+            });
+  }
+
+  public CompletableFuture<Reply> events(Call call) {
+    String key = call.name("key");
+    int limit = call.limit(USUAL_PAGE, LONGEST_PAGE);
+    return engine
+        .ask(call, new Query.Events(layout.partitionOf(key), key, call.window(settings), limit))
+        .thenApplyAsync(
+            answer -> {
+              ObjectNode json = Json.object();
+              ArrayNode events = json.putArray("events");
+              ((Answer.Events) answer).events().forEach(event -> events.add(toJson(event)));
+              return Reply.json(json);
+            },
+            Workers.POOL);
+  }
+
+  private CompletableFuture<List<Computed>> askAll(Call call, IntFunction<Query> query) {
+    List<CompletableFuture<Answer>> answers =
+        IntStream.range(0, layout.partitions())
+            .mapToObj(partition -> engine.ask(call, query.apply(partition)))
+            .toList();
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            all ->
+                answers.stream()
+                    .map(answer -> (Answer.Blocks) answer.join())
+                    .flatMap(
+                        answer ->
+                            Computed.all(answer.blocks(), engine.name(answer.owner())).stream())
+                    .toList());
+  }
+
+  private static void writeTop(JsonGenerator out, List<Computed> blocks, int limit)
+      throws IOException {
+    List<Map.Entry<Result, String>> results = new ArrayList<>();
+    for (Computed computed : blocks) {
+      computed.block().toList().forEach(result -> results.add(Map.entry(result, computed.by())));
+    }
+    results.sort(
+        Map.Entry.comparingByKey(
+            Comparator.<Result>comparingLong(r -> -r.totals().count() - r.totals().signals())
+                .thenComparing(Result::key)));
+    for (var result : results.subList(0, Math.min(limit, results.size()))) {
+      ResultJson.writeLine(out, result.getKey(), result.getValue());
+    }
+  }
+
+  private static ObjectNode toJson(Answer.PairPage page) {
+    ObjectNode json = Json.object().put("status", ResultJson.status(page.isFinal()));
+    ArrayNode pairs = json.putArray("pairs");
+    for (Pair pair : page.pairs()) {
+      pairs
+          .addObject()
+          .put("authorization", pair.authorization())
+          .put("signal", pair.signal())
+          .put("grade", nameOf(pair.grade()));
+    }
+    return json.put("next", page.next());
+  }
+
+  private ObjectNode toJson(Answer.Found found) {
+    ObjectNode json = toJson(found.event());
+    if (found.pairs() != null) {
+      json.putObject("pairs")
+          .put("status", ResultJson.status(found.isFinal()))
+          .put("certain", found.pairs().certain())
+          .put("likely", found.pairs().likely())
+          .put("possible", found.pairs().possible());
+    }
+    return json;
+  }
+
+  private ObjectNode toJson(Event event) {
+    ObjectNode json =
+        Json.object()
+            .put("id", event.id())
+            .put("key", event.key())
+            .put("kind", settings.nameOf(event.kind()));
+    if (event.kind() == Kind.AUTHORIZATION) {
+      json.put("amount", event.amount());
+    }
+    if (event.device() != null) {
+      json.put("device", event.device());
+    }
+    return json.put("earliest", event.stamp().earliest())
+        .put("latest", event.stamp().latest())
+        .put("window", event.stamp().window(settings.window()));
+  }
+
+  private static String nameOf(Grade grade) {
+    return grade.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static <E extends Enum<E>> E choice(
+      Call call, String parameter, E usual, Function<E, String> nameOf) {
+    List<E> choices = List.of(usual.getDeclaringClass().getEnumConstants());
+    List<String> names = choices.stream().map(nameOf).toList();
+    String given = call.text(parameter).orElse(nameOf.apply(usual));
+    if (!names.contains(given)) {
+      throw Problem.malformed(
+          parameter, "'%s' is '%s'; it must be one of %s.".formatted(parameter, given, names));
+    }
+    return choices.get(names.indexOf(given));
+  }
+}

@@ -1,0 +1,59 @@
+package io.tidemark.server.http.read;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.tidemark.result.Result;
+import io.tidemark.server.http.call.Json;
+import io.tidemark.server.http.call.Reply;
+import io.tidemark.server.http.call.Workers;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Blocks as text, a little at a time. Within a block, results go in the order of their keys. */
+final class ResultChunks implements Reply.Chunks {
+  private static final int RESULTS_PER_CHUNK = 256;
+
+  interface Format {
+    void write(JsonGenerator out, Result result, String computedBy) throws IOException;
+  }
+
+  private final Iterator<Computed> blocks;
+  private final Format format;
+  private Iterator<Result> results = Collections.emptyIterator();
+  private String computedBy;
+
+  ResultChunks(List<Computed> blocks, Format format) {
+    this.blocks = blocks.iterator();
+    this.format = format;
+  }
+
+  boolean isDone() {
+    return !results.hasNext() && !blocks.hasNext();
+  }
+
+  @Override
+  public CompletableFuture<byte[]> next() {
+    return isDone()
+        ? CompletableFuture.completedFuture(null)
+        : CompletableFuture.supplyAsync(() -> Json.write(4096, this::writeSome), Workers.POOL);
+  }
+
+  private void writeSome(JsonGenerator out) throws IOException {
+    int written = 0;
+    while (written < RESULTS_PER_CHUNK && !isDone()) {
+      if (results.hasNext()) {
+        format.write(out, results.next(), computedBy);
+        written++;
+      } else {
+        Computed next = blocks.next();
+        List<Result> sorted = next.block().toList();
+        sorted.sort(Comparator.comparing(Result::key));
+        results = sorted.iterator();
+        computedBy = next.by();
+      }
+    }
+  }
+}

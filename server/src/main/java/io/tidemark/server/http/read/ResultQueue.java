@@ -1,0 +1,163 @@
+package io.tidemark.server.http.read;
+
+import io.tidemark.query.Answer;
+import io.tidemark.query.Interest;
+import io.tidemark.query.Position;
+import io.tidemark.query.Query;
+import io.tidemark.query.Subscription;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
+import io.tidemark.server.http.call.Engine;
+import io.tidemark.server.http.call.Problem;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The blocks that one subscriber is yet to be sent. Finals join it in the order of window and
+ * partition, which is the same on every node; earlier stages join as they come, but never after a
+ * later stage. When it is full its subscriptions pause. Use it only on the node's loop.
+ */
+final class ResultQueue implements Cancellable {
+  private static final int FULL_BYTES = 1 << 20;
+  private static final int FULL_BLOCKS = 1_024;
+
+  private final Engine engine;
+  private final KeyFilter keys;
+  private final List<Subscription> subscriptions = new ArrayList<>();
+  private final Queue<Computed> incomplete =
+      new PriorityQueue<>(
+          Comparator.<Computed>comparingLong(each -> each.block().window())
+              .thenComparingInt(each -> each.block().partition()));
+  private final Map<Integer, Long> newestTotals = new HashMap<>();
+  private final Map<Integer, Cancellable> countingPairs = new HashMap<>();
+  private List<Computed> ready = new ArrayList<>();
+  private int readyBytes;
+  private long completeBefore;
+  private CompletableFuture<List<Computed>> taker;
+  private Problem failure;
+
+  ResultQueue(Engine engine, Interest interest, long from) {
+    this.engine = engine;
+    this.keys = interest.keys();
+    this.completeBefore = engine.settings().windowOf(from);
+    Position start = Position.at(completeBefore);
+    subscriptions.add(new Subscription(engine.reads(), interest, start, new Finals()));
+    if (interest.provisional()) {
+      Interest totals = new Interest(Stage.TOTALS_FINAL, keys, false);
+      subscriptions.add(new Subscription(engine.reads(), totals, start, new FinalTotals()));
+    }
+  }
+
+  /** All that is ready, as soon as anything is. */
+  CompletableFuture<List<Computed>> take() {
+    CompletableFuture<List<Computed>> taken = new CompletableFuture<>();
+    taker = taken;
+    handOver();
+    return taken;
+  }
+
+  @Override
+  public void cancel() {
+    subscriptions.forEach(Subscription::cancel);
+    countingPairs.values().forEach(Cancellable::cancel);
+  }
+
+  private void handOver() {
+    if (taker != null && !ready.isEmpty()) {
+      List<Computed> blocks = ready;
+      ready = new ArrayList<>();
+      readyBytes = 0;
+      subscriptions.forEach(Subscription::resume);
+      taker.complete(blocks);
+      taker = null;
+    } else if (taker != null && failure != null) {
+      taker.completeExceptionally(failure);
+    } else if (readyBytes >= FULL_BYTES || ready.size() >= FULL_BLOCKS) {
+      subscriptions.forEach(Subscription::pause);
+    }
+  }
+
+  private void add(Computed computed) {
+    ready.add(computed);
+    readyBytes += computed.block().bytes().length;
+  }
+
+  private void preview(ResultBlock block, int owner) {
+    long totalsSent = newestTotals.getOrDefault(block.partition(), Micros.BEGINNING);
+    if (block.stage() != Stage.FINAL
+        && block.window() >= completeBefore
+        && block.window() > totalsSent) {
+      add(new Computed(block, engine.name(owner)));
+      handOver();
+    }
+  }
+
+  private void previewTotals(ResultBlock block, int owner) {
+    if (block.stage() == Stage.TOTALS_FINAL) {
+      preview(block, owner);
+      newestTotals.merge(block.partition(), block.window(), Math::max);
+    }
+  }
+
+  private final class Finals implements Subscription.Listener {
+    @Override
+    public void onFinal(ResultBlock block, int owner) {
+      incomplete.add(new Computed(block, engine.name(owner)));
+    }
+
+    @Override
+    public void onProvisional(ResultBlock block, int owner) {
+      if (block.stage() == Stage.PROVISIONAL) {
+        preview(block, owner);
+      }
+    }
+
+    @Override
+    public void onCompleteBefore(long window) {
+      completeBefore = window;
+      while (!incomplete.isEmpty() && incomplete.peek().block().window() < window) {
+        add(incomplete.remove());
+      }
+      handOver();
+    }
+
+    @Override
+    public void onEnd(Answer why) {
+      failure = Engine.problemOf(why);
+      handOver();
+    }
+  }
+
+  /** Owners leave the pairs out of these blocks for speed, so they are asked for afterwards. */
+  private final class FinalTotals implements Subscription.Listener {
+    @Override
+    public void onFinal(ResultBlock block, int owner) {
+      if (block.hasPairs()) {
+        previewTotals(block, owner);
+      } else if (block.stage() != Stage.FINAL && block.window() >= completeBefore) {
+        Query query = new Query.Window(block.partition(), block.window());
+        countingPairs.getOrDefault(block.partition(), Cancellable.NOTHING).cancel();
+        countingPairs.put(block.partition(), engine.askOwner(owner, query, this::onCounted));
+      }
+    }
+
+    private void onCounted(Answer answer) {
+      if (answer instanceof Answer.Blocks counted) {
+        counted.blocks().forEach(block -> previewTotals(block.filter(keys), counted.owner()));
+      }
+    }
+
+    /** The subscription to finals ends for the same reason, and tells the subscriber. */
+    @Override
+    public void onEnd(Answer why) {}
+  }
+}

@@ -1,0 +1,97 @@
+package io.tidemark.server.http.read;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.tidemark.cluster.Settings;
+import io.tidemark.node.Status;
+import io.tidemark.query.Interest;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Result;
+import io.tidemark.result.Stage;
+import io.tidemark.server.http.call.Call;
+import io.tidemark.server.http.call.Engine;
+import io.tidemark.server.http.call.Names;
+import io.tidemark.server.http.call.Problem;
+import io.tidemark.server.http.call.Reply;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** {@code GET /v1/results}: the text of the server-sent events. {@link ResultQueue} orders them. */
+public final class ResultStream implements Reply.Chunks {
+  private final Engine engine;
+  private final ResultQueue queue;
+  private final EventId lastSeen;
+  private ResultChunks current = new ResultChunks(List.of(), ResultJson::writeLine);
+  private boolean ended;
+
+  private ResultStream(Engine engine, ResultQueue queue, EventId lastSeen) {
+    this.engine = engine;
+    this.queue = queue;
+    this.lastSeen = lastSeen;
+  }
+
+  public static CompletableFuture<Reply> open(Engine engine, Call call) {
+    String header = call.header("Last-Event-ID");
+    EventId lastSeen = header == null || header.isEmpty() ? null : EventId.parse(header);
+    Optional<Long> from = lastSeen == null ? call.time("from") : Optional.of(lastSeen.window());
+    List<String> keys = call.all("key").stream().map(key -> Names.require("key", key)).toList();
+    KeyFilter filter = keys.isEmpty() ? KeyFilter.ALL : KeyFilter.only(keys);
+    Interest interest = new Interest(Stage.FINAL, filter, call.flag("provisional"));
+    return engine.call(
+        service -> {
+          long start = from.orElseGet(() -> oldestOpen(service.status(), engine.settings()));
+          ResultQueue queue = new ResultQueue(engine, interest, start);
+          engine.cancelWith(call, queue);
+          return Reply.stream(Reply.EVENT_STREAM, new ResultStream(engine, queue, lastSeen));
+        });
+  }
+
+  /** No event that is saved from now on can fall before this, whatever its node's clock says. */
+  private static long oldestOpen(Status status, Settings settings) {
+    return Engine.isKnown(status.frontier())
+        ? status.frontier()
+        : System.currentTimeMillis() * Micros.MILLI - settings.horizon();
+  }
+
+  @Override
+  public CompletableFuture<byte[]> next() {
+    if (ended || !current.isDone()) {
+      return current.next();
+    }
+    return engine
+        .call(service -> queue.take())
+        .thenCompose(blocks -> blocks)
+        .thenCompose(
+            blocks -> {
+              current = new ResultChunks(blocks, this::write);
+              return current.next();
+            })
+        .exceptionally(this::lastWords);
+  }
+
+  private byte[] lastWords(Throwable failure) {
+    ended = true;
+    current = new ResultChunks(List.of(), this::write);
+    return ("event: problem\ndata: " + Problem.of(failure).toJson() + "\n\n")
+        .getBytes(StandardCharsets.UTF_8);
+  }
+
+  private void write(JsonGenerator out, Result result, String computedBy) throws IOException {
+    boolean isFinal = result.stage() == Stage.FINAL;
+    if (lastSeen != null
+        && !(isFinal
+            ? lastSeen.precedes(result, engine.layout())
+            : lastSeen.window() < result.window())) {
+      return;
+    }
+    if (isFinal) {
+      out.writeRaw("id: " + new EventId(result.window(), result.key()).format() + "\n");
+    }
+    out.writeRaw("data: ");
+    ResultJson.writeLine(out, result, computedBy);
+    out.writeRaw('\n');
+  }
+}

@@ -1,0 +1,2 @@
+/** Readers' endpoints: results, pairs and events, asked for once or as a stream. */
+package io.tidemark.server.http.read;
