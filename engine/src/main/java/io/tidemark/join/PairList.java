@@ -89,8 +89,10 @@ public final class PairList {
     int end = signals.firstFrom(group, authorization.latest() + within + 1);
     for (int to; from < end && page.size() < limit; from = to) {
       to = signals.runEnd(from, end);
-      Grade grade = grade(authorization, signals.at(from));
-      if (grade == null || grade.compareTo(wanted) > 0) {
+      int first = signals.at(from);
+      Grade grade =
+          PairRule.grade(authorization, signals.earliest(first), signals.latest(first), within);
+      if (!PairRule.meets(grade, wanted)) {
         continue;
       }
       signals.sortRunById(from, to);
@@ -110,19 +112,5 @@ public final class PairList {
       case LIKELY -> Stamp.midpoint(a.earliest(), a.latest()) - within - signals.widest() / 2;
       case POSSIBLE -> a.earliest() - within - signals.widest();
     };
-  }
-
-  /** The best grade that the two earn, or null if they are no pair. */
-  private Grade grade(Place a, int signal) {
-    long earliest = signals.earliest(signal);
-    long latest = signals.latest(signal);
-    if (Math.max(latest - a.earliest(), a.latest() - earliest) <= within) {
-      return Grade.CERTAIN;
-    }
-    long apart = Stamp.midpoint(a.earliest(), a.latest()) - Stamp.midpoint(earliest, latest);
-    if (Math.abs(apart) <= within) {
-      return Grade.LIKELY;
-    }
-    return Math.max(earliest - a.latest(), a.earliest() - latest) <= within ? Grade.POSSIBLE : null;
   }
 }

@@ -1,9 +1,9 @@
 package io.tidemark.owner.answers;
 
-import io.tidemark.cluster.Keys;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
+import io.tidemark.join.Place;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.Page;
@@ -13,27 +13,22 @@ import io.tidemark.owner.ledger.Copy;
 import io.tidemark.owner.ledger.Jobs;
 import io.tidemark.owner.ledger.Ledger;
 import io.tidemark.owner.ledger.PageSlot;
+import io.tidemark.owner.pairs.Filed;
 import io.tidemark.owner.pairs.KeyJoin;
+import io.tidemark.owner.pairs.Shortlist;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeSet;
 
 /** Answers the queries that are about single events. */
 final class EventAnswers {
   private static final int MOST_EVENTS = 10_000;
-  private static final Comparator<Event> LISTING_ORDER =
-      Comparator.<Event>comparingLong(event -> event.stamp().earliest())
-          .thenComparingLong(event -> event.stamp().latest())
-          .thenComparing(Event::id)
-          .thenComparing(Event::kind);
 
-  private record Candidate(PageView view, int index) {}
+  record Candidate(PageView view, int index) {}
 
   private final Desk desk;
   private final Ledger ledger;
@@ -48,7 +43,7 @@ final class EventAnswers {
   void find(Question question, Query.FindEvent query) {
     Event wanted = new Event(query.id(), query.key(), query.kind(), 0, null, null, null);
     long identity = Page.identity(Copy.cursorAt(wanted));
-    List<Candidate> candidates = candidates(identity);
+    List<Candidate> candidates = candidates(ledger, identity);
     long frontier = ledger.frontier();
     Long sent =
         query.sent() == null
@@ -79,14 +74,14 @@ final class EventAnswers {
                   question,
                   () ->
                       ledger.frontier() > frontier
-                          && candidates(identity).size() > candidates.size())) {
+                          && candidates(ledger, identity).size() > candidates.size())) {
             question.answer(new Answer.NotFound());
           }
         });
   }
 
   /** The counted copies that may have this identity. */
-  private List<Candidate> candidates(long identity) {
+  static List<Candidate> candidates(Ledger ledger, long identity) {
     List<Candidate> candidates = new ArrayList<>();
     for (int locator : ledger.ids.find(identity)) {
       PageSlot slot = ledger.pages.find(locator);
@@ -183,26 +178,8 @@ final class EventAnswers {
   private List<Event> first(Archive archive, Scope scope, Query.Events query)
       throws DamagedException {
     int limit = Math.max(1, Math.min(query.limit(), MOST_EVENTS));
-    byte[] key = query.key().getBytes(StandardCharsets.UTF_8);
-    int keyHash = (int) Keys.hash(query.key());
-    TreeSet<Event> first = new TreeSet<>(LISTING_ORDER);
-    for (PageView view : scope.pages(archive)) {
-      long bound = first.size() < limit ? Micros.NEVER : first.last().stamp().earliest();
-      if (view.earliest() <= bound && view.latest() >= query.window()) {
-        Page page = archive.load(view);
-        for (int i = 0; i < view.count(); i++) {
-          if (page.hasKey(i, keyHash, key)
-              && view.marks().counts(i)
-              && settings.windowOf(page.midpoint(i)) == query.window()) {
-            first.add(page.event(i));
-          }
-          if (first.size() > limit) {
-            first.pollLast();
-          }
-        }
-      }
-    }
-    return List.copyOf(first);
+    return new Shortlist(archive, query.key(), scope.pages(archive))
+        .from(Place.FIRST, limit, Filed.in(query.window(), settings));
   }
 
   private static long distance(long time, long other) {

@@ -1,16 +1,19 @@
 package io.tidemark.owner.answers;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
 import io.tidemark.join.PairCursor;
 import io.tidemark.join.PairList;
-import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.Page;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.owner.archive.Scope;
+import io.tidemark.owner.ledger.Copy;
 import io.tidemark.owner.ledger.Jobs;
 import io.tidemark.owner.ledger.Ledger;
 import io.tidemark.owner.ledger.Window;
 import io.tidemark.owner.pairs.KeyJoin;
+import io.tidemark.owner.pairs.Pager;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
@@ -21,6 +24,7 @@ import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
 import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
 import java.util.List;
 
@@ -28,10 +32,7 @@ import java.util.List;
 final class KeyAnswers {
   private static final int MOST_PAIRS = 100_000;
 
-  /** A page is first looked for among the authorizations of this part of a window. */
-  private static final int FIRST_TRY_DIVISOR = 64;
-
-  private record Listed(KeyJoin.Joined joined, List<PairList.Entry> entries) {}
+  private record Listed(List<PairList.Entry> entries, long finalAt) {}
 
   private final Desk desk;
   private final Ledger ledger;
@@ -82,9 +83,9 @@ final class KeyAnswers {
         Jobs.Line.QUERY,
         archive ->
             new KeyJoin(settings, archive, query.key())
-                .ofWindow(query.window(), null, scope.pages(archive)),
+                .ofWindow(query.window(), scope.pages(archive)),
         joined -> {
-          long finalAt = Math.max(end, pairsFinalAt(joined));
+          long finalAt = Math.max(end, joined.lastLatest() + settings.within() + 1);
           if (frontier >= finalAt || !desk.putOffUntil(question, finalAt)) {
             Stage stage =
                 frontier >= finalAt
@@ -120,66 +121,56 @@ final class KeyAnswers {
 
   private void list(Question question, Query.Pairs query, PairList.Entry after) {
     Scope scope = ledger.scopeOf(query.window());
+    Scope homes = query.authorization() == null ? null : homesOf(query, scope);
     long frontier = ledger.frontier();
     boolean windowIsFinal = ledger.hasAllThatDecides(query.window());
-    // In between, only all of a key's authorizations together show whether its list is final.
-    boolean partWillDo =
-        query.authorization() == null
-            && (windowIsFinal || frontier < query.window() + settings.window());
     int limit = Math.max(1, Math.min(query.limit(), MOST_PAIRS));
     desk.compute(
         question,
         Jobs.Line.QUERY,
         archive -> {
           List<PageView> pages = scope.pages(archive);
-          if (partWillDo) {
-            return listPart(archive, pages, query, after, limit + 1);
-          }
-          KeyJoin.Joined joined =
-              new KeyJoin(settings, archive, query.key())
-                  .ofWindow(query.window(), query.authorization(), pages);
-          return new Listed(joined, joined.pairs().page(query.grade(), after, limit + 1));
+          Pager pager =
+              new Pager(
+                  settings, archive, query, pages, homes == null ? pages : homes.pages(archive));
+          return new Listed(
+              pager.list(after, limit + 1),
+              windowIsFinal ? Micros.BEGINNING : notFinalBefore(query, pager, frontier));
         },
         listed -> {
-          long finalAt = listFinalAt(query, listed.joined());
-          boolean isFinal = windowIsFinal || frontier >= finalAt;
-          if (isFinal || !desk.putOffUntil(question, finalAt)) {
+          boolean isFinal = frontier >= listed.finalAt();
+          if (isFinal || !desk.putOffUntil(question, listed.finalAt())) {
             question.answer(page(query, isFinal, listed.entries(), limit));
           }
         });
   }
 
-  /** A hot key fills a page from a sliver of its window, and then the rest need not be read. */
-  private Listed listPart(
-      Archive archive, List<PageView> pages, Query.Pairs query, PairList.Entry after, int limit)
+  /** The table of ids knows where a recent authorization lies. */
+  private Scope homesOf(Query.Pairs query, Scope scope) {
+    Event wanted = Event.authorization(query.authorization(), query.key(), 0);
+    List<PageView> views =
+        EventAnswers.candidates(ledger, Page.identity(Copy.cursorAt(wanted))).stream()
+            .map(EventAnswers.Candidate::view)
+            .toList();
+    return new Scope(scope.archivedFrom(), scope.archivedUntil(), views);
+  }
+
+  /**
+   * A frontier that the list must still wait for, or one that has passed if it is final. One
+   * authorization need not wait for its window, unless its id could count there again.
+   */
+  private long notFinalBefore(Query.Pairs query, Pager pager, long frontier)
       throws DamagedException {
-    long from = after == null ? Micros.BEGINNING : after.authorization().earliest();
-    long to = Math.max(from, query.window()) + settings.window() / FIRST_TRY_DIVISOR;
-    KeyJoin.Joined joined =
-        new KeyJoin(settings, archive, query.key())
-            .ofPart(query.window(), from, to, query.grade(), pages);
-    List<PairList.Entry> entries = joined.pairs().page(query.grade(), after, limit);
-    if (entries.size() < limit) {
-      joined =
-          new KeyJoin(settings, archive, query.key())
-              .ofPart(query.window(), to + 1, Micros.NEVER, query.grade(), pages);
-      entries.addAll(joined.pairs().page(query.grade(), null, limit - entries.size()));
-    }
-    return new Listed(joined, entries);
-  }
-
-  private long pairsFinalAt(KeyJoin.Joined joined) {
-    return joined.lastLatest() + settings.within() + 1;
-  }
-
-  /** One authorization need not wait for its window, unless its id could count there again. */
-  private long listFinalAt(Query.Pairs query, KeyJoin.Joined joined) {
+    long end = query.window() + settings.window();
     boolean alone =
         query.authorization() != null
-            && joined.lastLatest() > Micros.BEGINNING
             && settings.window() + settings.maxUncertainty() <= ledger.reach.repeats();
-    return Math.max(
-        pairsFinalAt(joined), alone ? Micros.BEGINNING : query.window() + settings.window());
+    if (frontier < end) {
+      Stamp only = alone ? pager.anyReaching(Micros.BEGINNING) : null;
+      return only == null ? end : only.latest() + settings.within() + 1;
+    }
+    Stamp open = pager.anyReaching(frontier - settings.within());
+    return open == null ? frontier : open.latest() + settings.within() + 1;
   }
 
   private static Answer page(

@@ -162,6 +162,11 @@ public final class Page {
     return holds(idOffset(i), idLength(i), id);
   }
 
+  /** No device is an empty one. */
+  public boolean hasDevice(int i, byte[] device) {
+    return holds(deviceOffset(i), deviceLength(i), device);
+  }
+
   private boolean holds(int offset, int length, byte[] name) {
     return Arrays.equals(bytes, offset, offset + length, name, 0, name.length);
   }

@@ -16,7 +16,7 @@ import io.tidemark.wire.Writer;
 public record Seal(
     long from, long until, long oldest, long syncedBefore, Extent finals, Extent pages) {
   static final int BYTES = 76;
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   byte[] toBytes(int partition) {
     Writer out = new Writer(BYTES).int32(VERSION).int32(partition);

@@ -18,6 +18,8 @@ public final class PageSlot {
 
   private long earliest = Micros.NEVER;
   private long latest = Micros.BEGINNING;
+  private long lastEarliest = Micros.BEGINNING;
+  private long narrowest = Micros.NEVER;
 
   PageSlot(int number, long window, Page page) {
     this.number = number;
@@ -34,6 +36,8 @@ public final class PageSlot {
     this.count = stored.count();
     this.earliest = stored.earliest();
     this.latest = stored.latest();
+    this.lastEarliest = stored.lastEarliest();
+    this.narrowest = stored.narrowest();
   }
 
   public int count() {
@@ -54,6 +58,8 @@ public final class PageSlot {
     count++;
     earliest = Math.min(earliest, event.earliest());
     latest = Math.max(latest, event.latest());
+    lastEarliest = Math.max(lastEarliest, event.earliest());
+    narrowest = Math.min(narrowest, event.latest() - event.earliest());
   }
 
   boolean overlaps(long from, long to) {
@@ -61,6 +67,7 @@ public final class PageSlot {
   }
 
   public PageView view() {
-    return new PageView(window, count, earliest, latest, marks, page, extent);
+    return new PageView(
+        window, count, earliest, latest, lastEarliest, narrowest, marks, page, extent);
   }
 }

@@ -10,7 +10,6 @@ import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.Page;
 import io.tidemark.owner.archive.PageView;
-import io.tidemark.result.Grade;
 import io.tidemark.time.Micros;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -22,8 +21,6 @@ public final class KeyJoin {
    * @param lastLatest the highest {@code latest} of the authorizations; {@code BEGINNING} if none
    */
   public record Joined(PairList pairs, long lastLatest) {}
-
-  private record Choice(long window, byte[] id, long from, long to, long widest) {}
 
   private final Settings settings;
   private final Archive archive;
@@ -43,33 +40,19 @@ public final class KeyJoin {
     this.devices = new Devices(settings);
   }
 
-  /** Joins the authorizations that are filed in a window: all, or only those with this id. */
-  public Joined ofWindow(long window, String onlyId, List<PageView> pages) throws DamagedException {
-    byte[] id = onlyId == null ? null : onlyId.getBytes(StandardCharsets.UTF_8);
-    return of(new Choice(window, id, Micros.BEGINNING, Micros.NEVER, Micros.NEVER), pages);
+  /** Joins the authorizations that are filed in a window. */
+  public Joined ofWindow(long window, List<PageView> pages) throws DamagedException {
+    Filed chosen = Filed.in(window, settings).authorizations(null);
+    return ofPart(chosen, Micros.BEGINNING, Micros.NEVER, pages);
   }
 
-  /**
-   * Joins only those whose {@code earliest} is in a closed range, and that could earn the grade.
-   */
-  public Joined ofPart(long window, long from, long to, Grade grade, List<PageView> pages)
-      throws DamagedException {
-    long widest = grade == Grade.CERTAIN ? 2 * settings.within() : Micros.NEVER;
-    return of(new Choice(window, null, from, to, widest), pages);
-  }
-
-  private Joined of(Choice choice, List<PageView> pages) throws DamagedException {
+  /** Joins only the chosen ones whose {@code earliest} is in a closed range. */
+  Joined ofPart(Filed chosen, long from, long to, List<PageView> pages) throws DamagedException {
     List<PageView> signalsLeft = new ArrayList<>();
     for (PageView view : pages) {
-      boolean mayHoldChosen =
-          view.overlaps(choice.window(), choice.window() + settings.window() - 1)
-              && view.overlaps(choice.from(), choice.to());
-      // Most signals of such a page are needed too, unless only one authorization is.
-      boolean withSignals = mayHoldChosen && choice.id() == null;
-      if (mayHoldChosen) {
-        addChosen(view, choice, withSignals);
-      }
-      if (!withSignals) {
+      if (view.earliest() <= to && view.lastEarliest() >= from && chosen.mayBeIn(view)) {
+        addPage(view, chosen, from, to);
+      } else {
         signalsLeft.add(view);
       }
     }
@@ -83,29 +66,18 @@ public final class KeyJoin {
     return withSignalsOf(pages);
   }
 
-  private void addChosen(PageView view, Choice choice, boolean withSignals)
-      throws DamagedException {
+  /** Most signals of a page with authorizations are needed too, so all are taken at once. */
+  private void addPage(PageView view, Filed chosen, long from, long to) throws DamagedException {
     Page page = archive.load(view);
     for (int i = 0; i < view.count(); i++) {
-      if (page.latest[i] - page.earliest[i] <= choice.widest()
-          && page.hasKey(i, keyHash, key)
-          && view.marks().counts(i)) {
-        if (page.signal(i) == 0 && isChosen(page, i, choice)) {
-          addAuthorization(page, i);
-        } else if (page.signal(i) == 1 && withSignals) {
+      if (page.hasKey(i, keyHash, key) && view.marks().counts(i)) {
+        if (page.signal(i) == 1) {
           add(signals, page, i);
+        } else if (page.earliest[i] >= from && page.earliest[i] <= to && chosen.takes(page, i)) {
+          addAuthorization(page, i);
         }
       }
     }
-  }
-
-  private boolean isChosen(Page page, int i, Choice choice) {
-    long sinceStart = page.midpoint(i) - choice.window();
-    return sinceStart >= 0
-        && sinceStart < settings.window()
-        && page.earliest[i] >= choice.from()
-        && page.earliest[i] <= choice.to()
-        && (choice.id() == null || page.hasId(i, choice.id()));
   }
 
   private Joined withSignalsOf(List<PageView> views) throws DamagedException {

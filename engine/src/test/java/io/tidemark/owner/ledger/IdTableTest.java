@@ -58,7 +58,8 @@ class IdTableTest {
     Map<Long, Integer> locators = new HashMap<>();
     for (int page = 0; page < PAGES_A_WINDOW; page++) {
       PageSlot slot =
-          ledger.adopt(new PageView(window, Page.MOST_EVENTS, window, window, null, null, null));
+          ledger.adopt(
+              new PageView(window, Page.MOST_EVENTS, window, window, window, 0, null, null, null));
       for (int i = 0; i < Page.MOST_EVENTS; i++) {
         long identity = random.nextLong();
         ledger.ids.add(identity, slot.locator(i), new IntArrayList());

@@ -102,7 +102,7 @@ public final class ReadCalls {
             call.limit(USUAL_PAGE, LONGEST_PAGE));
     return engine
         .ask(call, query)
-        .thenApplyAsync(answer -> Reply.json(toJson((Answer.PairPage) answer)), Workers.POOL);
+        .thenApplyAsync(answer -> toReply((Answer.PairPage) answer), Workers.POOL);
   }
 
   public CompletableFuture<Reply> event(Call call) {
@@ -169,17 +169,25 @@ public final class ReadCalls {
     }
   }
 
-  private static ObjectNode toJson(Answer.PairPage page) {
-    ObjectNode json = Json.object().put("status", ResultJson.status(page.isFinal()));
-    ArrayNode pairs = json.putArray("pairs");
+  private static Reply toReply(Answer.PairPage page) {
+    return Reply.of(200, Reply.JSON, Json.write(96 * page.pairs().size(), out -> write(page, out)));
+  }
+
+  private static void write(Answer.PairPage page, JsonGenerator out) throws IOException {
+    out.writeStartObject();
+    out.writeStringField("status", ResultJson.status(page.isFinal()));
+    out.writeArrayFieldStart("pairs");
     for (Pair pair : page.pairs()) {
-      pairs
-          .addObject()
-          .put("authorization", pair.authorization())
-          .put("signal", pair.signal())
-          .put("grade", nameOf(pair.grade()));
+      out.writeStartObject();
+      out.writeStringField("authorization", pair.authorization());
+      out.writeStringField("signal", pair.signal());
+      out.writeStringField("grade", nameOf(pair.grade()));
+      out.writeEndObject();
     }
-    return json.put("next", page.next());
+    out.writeEndArray();
+    out.writeStringField("next", page.next());
+    out.writeEndObject();
+    out.writeRaw('\n');
   }
 
   private ObjectNode toJson(Answer.Found found) {

@@ -1,0 +1,27 @@
+package io.tidemark.join;
+
+import io.tidemark.result.Grade;
+import io.tidemark.time.Stamp;
+
+/** The contract's three grades, for one pair at a time. */
+public final class PairRule {
+  private PairRule() {}
+
+  /** The best grade that a signal with this stamp earns, or null if the two are no pair. */
+  public static Grade grade(Place authorization, long earliest, long latest, long within) {
+    long from = authorization.earliest();
+    long to = authorization.latest();
+    if (Math.max(latest - from, to - earliest) <= within) {
+      return Grade.CERTAIN;
+    }
+    if (Math.abs(Stamp.midpoint(from, to) - Stamp.midpoint(earliest, latest)) <= within) {
+      return Grade.LIKELY;
+    }
+    return Math.max(earliest - to, from - latest) <= within ? Grade.POSSIBLE : null;
+  }
+
+  /** Whether a grade, which may be null, is the wanted one or better. */
+  public static boolean meets(Grade grade, Grade wanted) {
+    return grade != null && grade.compareTo(wanted) <= 0;
+  }
+}
