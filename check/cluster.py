@@ -1,4 +1,5 @@
 """A real local cluster, driven only by ./tidemark, signals and its nodes.json."""
+import contextlib
 import json
 import os
 import re
@@ -95,7 +96,9 @@ class Cluster:
             os.kill(self.node(name)["pid"], number)
 
     def kill(self, names):
-        self.signal(filter(self.alive, names), signal.SIGKILL)
+        for name in filter(self.alive, names):
+            with contextlib.suppress(ProcessLookupError):  # it was dying already, and has gone since we looked
+                self.signal([name], signal.SIGKILL)
         web.eventually(lambda: not any(map(self.alive, names)))
 
     def start(self, names):

@@ -1,19 +1,23 @@
 package io.tidemark.fuzz;
 
 import io.tidemark.server.http.call.Workers;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Lets a fuzzer wait for the HTTP server's threads, so that an input gets credit for their work.
  */
-public final class JsonWorkers {
+final class JsonWorkers {
+  static {
+    // With one thread, a job ends after all before it. A pool's own counts miss a job being taken.
+    ThreadPoolExecutor pool = (ThreadPoolExecutor) Workers.POOL;
+    pool.setCorePoolSize(1);
+    pool.setMaximumPoolSize(1);
+  }
+
   private JsonWorkers() {}
 
-  public static void awaitIdle() {
-    ThreadPoolExecutor pool = (ThreadPoolExecutor) Workers.POOL;
-    while (pool.getCompletedTaskCount() < pool.getTaskCount()) {
-      LockSupport.parkNanos(20_000);
-    }
+  static void awaitIdle() {
+    CompletableFuture.runAsync(() -> {}, Workers.POOL).join();
   }
 }

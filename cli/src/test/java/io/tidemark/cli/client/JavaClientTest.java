@@ -72,7 +72,9 @@ class JavaClientTest {
 
   @BeforeEach
   void mend() {
-    cluster.startNode(VICTIM);
+    if (!cluster.running(VICTIM)) {
+      cluster.startNode(VICTIM);
+    }
     cluster.awaitReady();
   }
 

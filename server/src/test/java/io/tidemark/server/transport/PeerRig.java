@@ -85,6 +85,9 @@ final class PeerRig implements AutoCloseable {
   private final Path folder;
   private final List<Peer> running = new ArrayList<>();
 
+  /** Counts up, because a port that was given out looks free until its node starts. */
+  private int nextPort = ThreadLocalRandom.current().nextInt(23_000, 32_000);
+
   PeerRig(Path folder) {
     this.folder = folder;
   }
@@ -101,7 +104,7 @@ final class PeerRig implements AutoCloseable {
   /** A node at a new address. Its port is below those that outgoing connections take. */
   NodeEntry entry(String data) {
     while (true) {
-      Address peer = Address.loopback(ThreadLocalRandom.current().nextInt(23_000, 32_000));
+      Address peer = Address.loopback(nextPort++);
       try (var free = new ServerSocket()) {
         free.bind(peer.resolve());
         return new NodeEntry(
