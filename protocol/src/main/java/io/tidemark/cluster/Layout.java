@@ -2,7 +2,6 @@ package io.tidemark.cluster;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,11 +42,11 @@ public final class Layout {
             .toArray(int[][]::new);
     rows = formRows();
     rowOfNode = positions(rows);
-    groups = formGroups();
+    holders = IntStream.range(0, size).mapToObj(this::chooseHolders).toArray(int[][]::new);
+    groups = Groups.form(cluster, nodesByRegion, holders);
     groupOfNode = positions(groups);
     columns = Math.max(1, Math.min(groups.length, size / rows.length));
     partitionsPerGroup = (LEAST_PARTITIONS + groups.length - 1) / groups.length;
-    holders = IntStream.range(0, size).mapToObj(this::chooseHolders).toArray(int[][]::new);
     lanesHeld = invertHolders();
   }
 
@@ -84,7 +83,7 @@ public final class Layout {
     return groups[partition / partitionsPerGroup];
   }
 
-  /** Empty for the one or two nodes that are left over when groups are formed. */
+  /** Empty for the few nodes that are left over when groups are formed. */
   public Partitions ownedBy(int node) {
     int group = groupOfNode[node];
     return group < 0
@@ -110,7 +109,8 @@ public final class Layout {
 
   /** The column that feeds this node. */
   public int columnOf(int node) {
-    return Math.max(0, groupOfNode[node]) * columns / groups.length;
+    int group = groupOfNode[node];
+    return group < 0 ? node % columns : group * columns / groups.length;
   }
 
   public Partitions column(int column) {
@@ -155,29 +155,6 @@ public final class Layout {
       }
     }
     return formed.toArray(int[][]::new);
-  }
-
-  /** Each group takes from the regions with the most nodes left, as far apart as it can. */
-  private int[][] formGroups() {
-    int[] taken = new int[nodesByRegion.length];
-    int[][] formed = new int[cluster.size() / cluster.replicas()][cluster.replicas()];
-    for (int[] group : formed) {
-      for (int i = 0; i < group.length; i++) {
-        int[] chosen = Arrays.stream(group, 0, i).map(cluster::region).toArray();
-        int region =
-            IntStream.range(0, taken.length)
-                .filter(r -> taken[r] < nodesByRegion[r].length)
-                .boxed()
-                .min(
-                    Comparator.<Integer>comparingLong(
-                            r -> Arrays.stream(chosen).filter(c -> c == r).count())
-                        .thenComparingInt(r -> taken[r] - nodesByRegion[r].length)
-                        .thenComparingInt(r -> r % 2))
-                .orElseThrow();
-        group[i] = nodesByRegion[region][taken[region]++];
-      }
-    }
-    return formed;
   }
 
   /** One node from each region in order of distance, and round again if regions are too few. */

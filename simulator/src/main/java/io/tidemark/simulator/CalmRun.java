@@ -13,6 +13,7 @@ import io.tidemark.simulator.client.Subscriber;
 import io.tidemark.simulator.fault.Dice;
 import io.tidemark.simulator.log.SimulatedLog;
 import io.tidemark.simulator.world.Traffic;
+import io.tidemark.simulator.world.Weather;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
@@ -35,24 +36,30 @@ final class CalmRun {
   /** Long enough for the stand-ins that were asked during the start to be let go. */
   private static final long WARM_UP = 2_500 * Micros.MILLI;
 
-  private static final int WINDOWS = 3;
+  /** What a lost packet costs its connection, at worst. */
+  private static final long RESENT_AFTER = 400 * Micros.MILLI;
 
   private final World world;
   private final Fleet fleet;
   private final Merchants merchants;
   private final int size;
+  private final int windows;
 
-  private CalmRun(World world) {
+  private CalmRun(World world, int windows) {
     this.world = world;
+    this.windows = windows;
     fleet = new Fleet(world);
     size = fleet.size();
     merchants = new Merchants(world, 100 * size, new Dice(world.random()));
   }
 
-  static Outcome run(long seed, int nodes) {
+  static Outcome run(long seed, int nodes, int windows, double lateShare) {
     World world = new World(seed, Cluster.standard(nodes, Settings.DEFAULTS));
     SimulatedLog.follow(world);
-    return Outcome.of(seed, world, new CalmRun(world)::play);
+    world
+        .network()
+        .setWeather(new Weather(true, Weather.CALM.jitter(), 0, 0, lateShare, RESENT_AFTER));
+    return Outcome.of(seed, world, new CalmRun(world, windows)::play);
   }
 
   private Map<String, Double> play() {
@@ -67,16 +74,18 @@ final class CalmRun {
     world.runFor(start - world.now());
     int peersAtStart = peers().getMax();
     world.network().resetTraffic();
-    world.runFor(WINDOWS * window);
+    world.runFor(windows * window);
     Map<String, Double> figures = traffic();
     figures.put("peers_per_node_max_at_start", (double) peersAtStart);
 
-    long[] lags = new long[WINDOWS];
+    long[] lags = new long[windows];
     Arrays.setAll(
         lags,
         i -> subscribers.stream().mapToLong(s -> s.lag(start + i * window)).max().orElseThrow());
-    figures.put("totals_final_ms_mean", Arrays.stream(lags).average().orElseThrow() / 1e3);
-    figures.put("totals_final_ms_max", Arrays.stream(lags).max().orElseThrow() / 1e3);
+    Arrays.sort(lags);
+    figures.put("totals_final_ms_p50", lags[windows / 2] / 1e3);
+    figures.put("totals_final_ms_p90", lags[windows * 9 / 10] / 1e3);
+    figures.put("totals_final_ms_max", lags[windows - 1] / 1e3);
     subscribers.forEach(Subscriber::close);
     fleet.reckon();
     return figures;
@@ -124,6 +133,6 @@ final class CalmRun {
 
   private double rate(ToLongFunction<Traffic> count) {
     long total = IntStream.range(0, size).mapToObj(world.network()::traffic).mapToLong(count).sum();
-    return (double) total / size / WINDOWS;
+    return (double) total / size / windows;
   }
 }
