@@ -3,6 +3,7 @@ package io.tidemark.ingest;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventCursor;
+import io.tidemark.event.Ids;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.time.Micros;
@@ -23,7 +24,9 @@ final class Rules {
     if (!isName(event.array(), event.keyOffset(), event.keyLength())) {
       return badName("key");
     }
-    if (!isName(event.array(), event.idOffset(), event.idLength())) {
+    if (event.isIdPacked()
+        ? Ids.textLength(event.flags(), event.idLength()) < 0
+        : !isName(event.array(), event.idOffset(), event.idLength())) {
       return badName("id");
     }
     if (event.hasDevice() && !isName(event.array(), event.deviceOffset(), event.deviceLength())) {

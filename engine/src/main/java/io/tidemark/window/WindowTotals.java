@@ -7,6 +7,7 @@ import io.tidemark.result.Totals;
 import io.tidemark.time.Stamp;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * The running totals of one window, a row for each key. Every total is a plain sum over events, so
@@ -15,39 +16,50 @@ import java.util.Arrays;
 public final class WindowTotals {
   private static final int COUNT = 0;
   private static final int SUM = 1;
-  private static final int LOW = 2;
-  private static final int HIGH = 3;
-  private static final int SIGNALS = 4;
-  private static final int TOUCHES = 5;
-  private static final int VERSION = 6;
-  private static final int KEY_HASH = 7;
-  private static final int WIDTH = 8;
+  private static final int SIGNALS = 2;
+  private static final int VERSION = 3;
+
+  /** How far the bounds lie from the sum, and the events that touch but are filed elsewhere. */
+  private static final int LOW = 0;
+
+  private static final int HIGH = 1;
+  private static final int GUESTS = 2;
+  private static final int KEY_HASH = 3;
+  private static final int WIDTH = 4;
 
   private final Names keys;
+
+  /** What every event changes. It is kept narrow, since each cache line is waited for. */
   private long[] cells;
+
+  /** What only new keys change, and events that straddle an edge. */
+  private long[] edges;
+
   private long start;
   private long end;
 
   public WindowTotals(long start, long end) {
-    this(start, end, new Names(), new long[4 * WIDTH]);
+    this(start, end, new Names(), new long[4 * WIDTH], new long[4 * WIDTH]);
   }
 
-  private WindowTotals(long start, long end, Names keys, long[] cells) {
+  private WindowTotals(long start, long end, Names keys, long[] cells, long[] edges) {
     this.start = start;
     this.end = end;
     this.keys = keys;
     this.cells = cells;
+    this.edges = edges;
   }
 
-  /** The key's row, made if need be. {@code hash} is its {@link Keys#hash}. */
-  public int row(long hash, byte[] key, int offset, int length) {
+  /** The key's row, made if need be. {@code hash} is the lower half of its {@link Keys#hash}. */
+  public int row(int hash, byte[] key, int offset, int length) {
     int known = keys.size();
-    int row = keys.intern((int) hash, key, offset, length);
+    int row = keys.intern(hash, key, offset, length);
     if (row == known) {
       if (row * WIDTH == cells.length) {
         cells = Arrays.copyOf(cells, (row + row / 2 + 1) * WIDTH);
+        edges = Arrays.copyOf(edges, cells.length);
       }
-      cells[row * WIDTH + KEY_HASH] = hash;
+      edges[row * WIDTH + KEY_HASH] = Keys.hash(key, offset, length);
     }
     return row;
   }
@@ -62,31 +74,26 @@ public final class WindowTotals {
       int row, long earliest, long latest, int signal, long amount, int weight, long version) {
     int at = row * WIDTH;
     long midpoint = Stamp.midpoint(earliest, latest);
-    if (midpoint >= start && midpoint < end) {
-      cells[at + COUNT] += weight * (1 - signal);
-      cells[at + SIGNALS] += weight * signal;
-      cells[at + SUM] += weight * amount;
-    }
-    boolean inside = earliest >= start && latest < end;
-    cells[at + LOW] += weight * (inside ? amount : Math.min(amount, 0));
-    cells[at + HIGH] += weight * (inside ? amount : Math.max(amount, 0));
-    cells[at + TOUCHES] += weight;
+    int filed = midpoint >= start && midpoint < end ? weight : 0;
+    cells[at + COUNT] += filed * (1 - signal);
+    cells[at + SIGNALS] += filed * signal;
+    cells[at + SUM] += filed * amount;
     cells[at + VERSION] = version;
+    if (earliest < start || latest >= end) {
+      edges[at + LOW] += weight * Math.min(amount, 0) - filed * amount;
+      edges[at + HIGH] += weight * Math.max(amount, 0) - filed * amount;
+      edges[at + GUESTS] += weight - filed;
+    }
   }
 
-  /**
-   * Reads where a batch of keys probably lie, so that their cache misses overlap.
-   *
-   * @param guesses scratch space
-   */
-  public long touch(long[] keyHashes, int count, int[] guesses) {
+  /** Reads where some keys probably lie, so that their cache misses overlap. Spoils the hashes. */
+  public long touch(int[] hashes, int count) {
     for (int i = 0; i < count; i++) {
-      guesses[i] = keys.guess((int) keyHashes[i]);
+      hashes[i] = keys.guess(hashes[i]);
     }
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      sum +=
-          keys.head(guesses[i]) + cells[guesses[i] * WIDTH] + cells[guesses[i] * WIDTH + VERSION];
+      sum += keys.head(hashes[i]) + cells[hashes[i] * WIDTH] + cells[hashes[i] * WIDTH + VERSION];
     }
     return sum;
   }
@@ -103,8 +110,8 @@ public final class WindowTotals {
         : new Totals(
             cells[at + COUNT],
             cells[at + SUM],
-            cells[at + LOW],
-            cells[at + HIGH],
+            cells[at + SUM] + edges[at + LOW],
+            cells[at + SUM] + edges[at + HIGH],
             cells[at + SIGNALS]);
   }
 
@@ -117,30 +124,34 @@ public final class WindowTotals {
 
   /** A block's bytes: the wanted keys that a counted event touches. */
   public byte[] encode(KeyFilter filter, PairWriter pairs) {
-    return encode(TOUCHES, 0, filter, pairs);
+    return encode(this::isTouched, true, filter, pairs);
   }
 
   /** The wanted keys that changed after {@code version}, even if they went back to zero. */
   public byte[] encodeChanges(long version, KeyFilter filter, PairWriter pairs) {
-    return encode(VERSION, version, filter, pairs);
+    return encode(row -> cells[row * WIDTH + VERSION] > version, version == 0, filter, pairs);
   }
 
-  private byte[] encode(int column, long above, KeyFilter filter, PairWriter pairs) {
+  private boolean isTouched(int row) {
+    int at = row * WIDTH;
+    return cells[at + COUNT] + cells[at + SIGNALS] + edges[at + GUESTS] > 0;
+  }
+
+  private byte[] encode(IntPredicate due, boolean mostAre, KeyFilter filter, PairWriter pairs) {
     ResultWriter out =
-        new ResultWriter(
-            above == 0 && filter.shares() > 0 ? 24 * keys.size() / filter.shares() : 256);
+        new ResultWriter(mostAre && filter.shares() > 0 ? 24 * keys.size() / filter.shares() : 256);
     if (filter.shares() == 0) {
       filter.keys().stream()
           .mapToInt(this::find)
-          .filter(row -> row >= 0 && cells[row * WIDTH + column] > above)
+          .filter(row -> row >= 0 && due.test(row))
           .distinct()
           .forEach(row -> write(row, pairs, out));
       return out.toBytes();
     }
     for (int row = 0; row < keys.size(); row++) {
-      if (cells[row * WIDTH + column] > above
+      if (due.test(row)
           && filter.accepts(
-              cells[row * WIDTH + KEY_HASH], keys.array(), keys.offset(row), keys.length(row))) {
+              edges[row * WIDTH + KEY_HASH], keys.array(), keys.offset(row), keys.length(row))) {
         write(row, pairs, out);
       }
     }
@@ -155,8 +166,8 @@ public final class WindowTotals {
         keys.length(row),
         cells[at + COUNT],
         cells[at + SUM],
-        cells[at + LOW],
-        cells[at + HIGH],
+        cells[at + SUM] + edges[at + LOW],
+        cells[at + SUM] + edges[at + HIGH],
         cells[at + SIGNALS]);
     pairs.write(row, out);
   }
@@ -171,7 +182,7 @@ public final class WindowTotals {
   }
 
   public long memoryBytes() {
-    return keys.memoryBytes() + 8L * cells.length;
+    return keys.memoryBytes() + 16L * cells.length;
   }
 
   /** Whether most of its room went unused, so that it is not worth using again. */
@@ -182,12 +193,15 @@ public final class WindowTotals {
   /** Empties the table for another window, keeping its arrays. */
   public void reuseFor(long start, long end) {
     Arrays.fill(cells, 0, keys.size() * WIDTH, 0);
+    Arrays.fill(edges, 0, keys.size() * WIDTH, 0);
     keys.clear();
     this.start = start;
     this.end = end;
   }
 
   public WindowTotals copy() {
-    return new WindowTotals(start, end, keys.copy(), Arrays.copyOf(cells, keys.size() * WIDTH));
+    int used = keys.size() * WIDTH;
+    return new WindowTotals(
+        start, end, keys.copy(), Arrays.copyOf(cells, used), Arrays.copyOf(edges, used));
   }
 }

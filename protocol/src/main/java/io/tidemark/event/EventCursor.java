@@ -36,11 +36,11 @@ public final class EventCursor {
       return false;
     }
     flags = in.int8();
-    if ((flags & EventWriter.NEW_STAMP) != 0) {
+    if ((flags & Flags.NEW_STAMP) != 0) {
       earliest = in.int64();
       latest = earliest + in.zigzag();
     }
-    if ((flags & EventWriter.NEW_SENT) != 0) {
+    if ((flags & Flags.NEW_SENT) != 0) {
       sent = in.int64();
     }
     bodyOffset = in.position();
@@ -50,7 +50,7 @@ public final class EventCursor {
     idOffset = in.skip(idLength);
     deviceLength = hasDevice() ? in.count() : 0;
     deviceOffset = in.skip(deviceLength);
-    amount = in.zigzagIf(~flags & EventWriter.SIGNAL);
+    amount = in.zigzagIf(~flags & Flags.SIGNAL);
     return true;
   }
 
@@ -60,6 +60,7 @@ public final class EventCursor {
         || latest < earliest
         || !Micros.isTime(earliest)
         || !Micros.isTime(latest)
+        || Ids.textLength(flags, idLength) < 0
         || Math.max(keyLength, Math.max(idLength, deviceLength)) > Event.MAX_NAME_LENGTH) {
       throw new MalformedException("A saved event has a wrong stamp, or too long a name.");
     }
@@ -71,7 +72,7 @@ public final class EventCursor {
     }
 
     return new Event(
-        text(idOffset, idLength),
+        new String(id(), StandardCharsets.UTF_8),
         text(keyOffset, keyLength),
         isSignal() ? Kind.SIGNAL : Kind.AUTHORIZATION,
         amount,
@@ -84,24 +85,33 @@ public final class EventCursor {
     return new String(array(), offset, length, StandardCharsets.UTF_8);
   }
 
-  int flags() {
+  /** The id as its producer gave it. */
+  public byte[] id() {
+    return Ids.text(flags, array(), idOffset, idLength);
+  }
+
+  public boolean isIdPacked() {
+    return (flags & Flags.ID_FORM) != 0;
+  }
+
+  public int flags() {
     return flags;
   }
 
   public boolean isSignal() {
-    return (flags & EventWriter.SIGNAL) != 0;
+    return (flags & Flags.SIGNAL) != 0;
   }
 
   public boolean hasDevice() {
-    return (flags & EventWriter.DEVICE) != 0;
+    return (flags & Flags.DEVICE) != 0;
   }
 
   public boolean hasStamp() {
-    return (flags & EventWriter.STAMPED) != 0;
+    return (flags & Flags.STAMPED) != 0;
   }
 
   public boolean hasSent() {
-    return (flags & EventWriter.SENT) != 0;
+    return (flags & Flags.SENT) != 0;
   }
 
   public long earliest() {
@@ -142,6 +152,7 @@ public final class EventCursor {
     return keyLength;
   }
 
+  /** Of the id as it is spelled here, which may be packed. */
   public int idOffset() {
     return idOffset;
   }

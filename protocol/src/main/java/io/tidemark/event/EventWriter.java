@@ -2,6 +2,7 @@ package io.tidemark.event;
 
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.Writer;
+import java.nio.charset.StandardCharsets;
 
 /**
  * Writes a run of events: the one format of producers' batches, lane entries and feeds.
@@ -14,13 +15,6 @@ import io.tidemark.wire.Writer;
  * always spells them out, so runs can be joined end to end without being read.
  */
 public final class EventWriter {
-  static final int SIGNAL = 1;
-  static final int DEVICE = 2;
-  static final int STAMPED = 4;
-  static final int NEW_STAMP = 8;
-  static final int SENT = 16;
-  static final int NEW_SENT = 32;
-
   private final Writer out;
   private int count;
   private boolean stampWritten;
@@ -35,18 +29,21 @@ public final class EventWriter {
 
   /** Writes any event, valid or not: judging it is the node's job. */
   public void add(Event event) {
+    byte[] id = event.id().getBytes(StandardCharsets.UTF_8);
+    int form = Ids.formOf(id, 0, id.length);
     int flags =
-        (event.kind() == Kind.SIGNAL ? SIGNAL : 0)
-            | (event.device() != null ? DEVICE : 0)
-            | (event.stamp() != null ? STAMPED : 0)
-            | (event.sent() != null ? SENT : 0);
+        form
+            | (event.kind() == Kind.SIGNAL ? Flags.SIGNAL : 0)
+            | (event.device() != null ? Flags.DEVICE : 0)
+            | (event.stamp() != null ? Flags.STAMPED : 0)
+            | (event.sent() != null ? Flags.SENT : 0);
     Stamp stamp = event.stamp();
     head(
         flags,
         stamp == null ? 0 : stamp.earliest(),
         stamp == null ? 0 : stamp.latest(),
         event.sent() == null ? 0 : event.sent());
-    out.string(event.key()).string(event.id());
+    Ids.write(form, id, 0, id.length, out.string(event.key()));
     if (event.device() != null) {
       out.string(event.device());
     }
@@ -57,8 +54,16 @@ public final class EventWriter {
 
   /** Writes an event without a stamp, and makes no objects. {@code device} may be null. */
   public void add(Kind kind, byte[] key, byte[] id, byte[] device, long amount, long sent) {
-    head((kind == Kind.SIGNAL ? SIGNAL : 0) | (device != null ? DEVICE : 0) | SENT, 0, 0, sent);
-    out.bytes(key).bytes(id);
+    int form = Ids.formOf(id, 0, id.length);
+    head(
+        form
+            | (kind == Kind.SIGNAL ? Flags.SIGNAL : 0)
+            | (device != null ? Flags.DEVICE : 0)
+            | Flags.SENT,
+        0,
+        0,
+        sent);
+    Ids.write(form, id, 0, id.length, out.bytes(key));
     if (device != null) {
       out.bytes(device);
     }
@@ -67,24 +72,49 @@ public final class EventWriter {
     }
   }
 
-  /** Copies the cursor's event under the stamp that it is saved with. Its {@code sent} is spent. */
+  /**
+   * Copies the cursor's event as it is saved: under this stamp, and with its id packed if that can
+   * be. Its {@code sent} is spent.
+   */
   public void addStamped(EventCursor event, long earliest, long latest) {
-    head(event.flags() & (SIGNAL | DEVICE) | STAMPED, earliest, latest, 0);
-    out.raw(event.array(), event.bodyOffset(), event.bodyLength());
+    byte[] bytes = event.array();
+    int body = event.bodyOffset();
+    int end = body + event.bodyLength();
+    int form =
+        event.isIdPacked() ? Ids.TEXT : Ids.formOf(bytes, event.idOffset(), event.idLength());
+    if (form == Ids.TEXT) {
+      addStretch(event.flags(), earliest, latest, bytes, body, end);
+      return;
+    }
+    int idEnd = event.idOffset() + event.idLength();
+    addStretch(
+        event.flags() | form, earliest, latest, bytes, body, event.keyOffset() + event.keyLength());
+    Ids.write(form, bytes, event.idOffset(), event.idLength(), out);
+    out.raw(bytes, idEnd, end - idEnd);
+  }
+
+  /** Copies a body, and any saved events behind it that share its stamp. They count as one. */
+  public void addStretch(int flags, long earliest, long latest, byte[] bytes, int from, int to) {
+    head(flags & Flags.OF_BODY | Flags.STAMPED, earliest, latest, 0);
+    out.raw(bytes, from, to - from);
   }
 
   /** Copies the cursor's event as it is, for a resend. */
   public void add(EventCursor event) {
-    head(event.flags() & ~(NEW_STAMP | NEW_SENT), event.earliest(), event.latest(), event.sent());
+    head(
+        event.flags() & ~(Flags.NEW_STAMP | Flags.NEW_SENT),
+        event.earliest(),
+        event.latest(),
+        event.sent());
     out.raw(event.array(), event.bodyOffset(), event.bodyLength());
   }
 
   private void head(int flags, long earliest, long latest, long sent) {
     boolean newStamp =
-        (flags & STAMPED) != 0
+        (flags & Flags.STAMPED) != 0
             && !(stampWritten && earliest == lastEarliest && latest == lastLatest);
-    boolean newSent = (flags & SENT) != 0 && !(sentWritten && sent == lastSent);
-    out.int8(flags | (newStamp ? NEW_STAMP : 0) | (newSent ? NEW_SENT : 0));
+    boolean newSent = (flags & Flags.SENT) != 0 && !(sentWritten && sent == lastSent);
+    out.int8(flags | (newStamp ? Flags.NEW_STAMP : 0) | (newSent ? Flags.NEW_SENT : 0));
     if (newStamp) {
       out.int64(earliest).zigzag(latest - earliest);
       stampWritten = true;

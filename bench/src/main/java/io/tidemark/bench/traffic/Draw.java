@@ -74,11 +74,12 @@ public final class Draw {
 
   /** The serial number that a saved event's id stands for, if it is one of this run's. */
   public long serialOf(EventCursor event) {
-    if (event.idLength() != ID_LENGTH) {
+    byte[] id = event.id();
+    if (id.length != ID_LENGTH) {
       return -1;
     }
-    long high = Hex.read(event.array(), event.idOffset(), 8);
-    return Dice.unmix(high << 32 | Hex.read(event.array(), event.idOffset() + 8, 8)) ^ idSalt;
+    long high = Hex.read(id, 0, 8);
+    return Dice.unmix(high << 32 | Hex.read(id, 8, 8)) ^ idSalt;
   }
 
   public int region() {

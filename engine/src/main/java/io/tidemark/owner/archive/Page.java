@@ -4,6 +4,8 @@ import io.tidemark.cluster.Keys;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventCursor;
 import io.tidemark.event.EventWriter;
+import io.tidemark.event.Flags;
+import io.tidemark.event.Ids;
 import io.tidemark.event.Kind;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
@@ -22,7 +24,7 @@ public final class Page {
 
   private static final int USUAL_EVENT_BYTES = 36;
   private static final int LARGEST_EVENT_BYTES = 256;
-  private static final long SIGNAL_SALT = 0x9E3779B97F4A7C15L;
+  private static final long FLAG_SALT = 0x9E3779B97F4A7C15L;
 
   public final long[] earliest;
   public final long[] latest;
@@ -32,10 +34,10 @@ public final class Page {
   /** Each key's row in the totals of the page's window. Not kept in the archive. */
   public final int[] rows;
 
-  /** Twice the offset of each key's length, plus 1 for a signal. */
+  /** The offset of each key's length. */
   private final int[] bodies;
 
-  private final boolean[] hasDevice;
+  private final byte[] flags;
   private final EventWriter writer;
   private byte[] bytes;
   private int count;
@@ -47,7 +49,7 @@ public final class Page {
     keyHashes = new int[capacity];
     rows = new int[capacity];
     bodies = new int[capacity];
-    hasDevice = new boolean[capacity];
+    flags = new byte[capacity];
     writer = new EventWriter(byteCapacity);
     bytes = writer.array();
   }
@@ -60,47 +62,68 @@ public final class Page {
     return new Page(capacity, 0);
   }
 
-  public static long keyHash(EventCursor event) {
-    return Keys.hash(event.array(), event.keyOffset(), event.keyLength());
-  }
-
   /** A hash of the key, kind and id. */
   public static long identity(EventCursor event) {
     int length = event.idOffset() + event.idLength() - event.bodyOffset();
     return Keys.hash(event.array(), event.bodyOffset(), length)
-        + (event.isSignal() ? SIGNAL_SALT : 0);
+        + (event.flags() & (Flags.SIGNAL | Flags.ID_FORM)) * FLAG_SALT;
   }
 
-  public boolean isFull() {
-    return count == bodies.length || bytes.length - writer.size() < LARGEST_EVENT_BYTES;
+  /** How many more copies are sure to fit. */
+  public int room() {
+    return Math.min(bodies.length - count, (bytes.length - writer.size()) / LARGEST_EVENT_BYTES);
   }
 
-  public void append(EventCursor event, long keyHash, long identity, int row) {
-    writer.addStamped(event, event.earliest(), event.latest());
-    rows[count] = row;
-    index(event, keyHash, identity, writer.size() - event.bodyLength());
+  /** Appends a stretch, or a part of one. */
+  public void append(Arrivals arrivals, int from, int to) {
+    Page source = arrivals.events;
+    int end = arrivals.bodyEnd(to - 1);
+    writer.addStretch(
+        source.flags[from],
+        source.earliest[from],
+        source.latest[from],
+        source.bytes,
+        source.bodies[from],
+        end);
+    int shift = writer.size() - end;
+    int at = count;
+    for (int i = from; i < to; i++, at++) {
+      earliest[at] = source.earliest[i];
+      latest[at] = source.latest[i];
+      identities[at] = source.identities[i];
+      keyHashes[at] = source.keyHashes[i];
+      rows[at] = source.rows[i];
+      bodies[at] = source.bodies[i] + shift;
+      flags[at] = source.flags[i];
+    }
+    count = at;
   }
 
   public Page decode(byte[] archived, int listed) {
-    bytes = archived;
-    count = 0;
-    for (EventCursor event = new EventCursor(archived); count < listed; ) {
+    startOver(archived);
+    for (EventCursor event = new EventCursor(archived); count < listed; index(event)) {
       if (!event.next()) {
         throw new MalformedException("A page has fewer events than its list says.");
       }
-      event.requireSaved();
-      index(event, keyHash(event), identity(event), event.bodyOffset());
     }
     return this;
   }
 
-  private void index(EventCursor event, long keyHash, long identity, int body) {
-    earliest[count] = event.earliest();
-    latest[count] = event.latest();
-    identities[count] = identity;
-    keyHashes[count] = (int) keyHash;
-    hasDevice[count] = event.hasDevice();
-    bodies[count++] = body << 1 | (event.isSignal() ? 1 : 0);
+  /** Empties the columns, which will next describe events that lie in {@code others}. */
+  void startOver(byte[] others) {
+    bytes = others;
+    count = 0;
+  }
+
+  void index(EventCursor event) {
+    event.requireSaved();
+    int at = count++;
+    earliest[at] = event.earliest();
+    latest[at] = event.latest();
+    identities[at] = identity(event);
+    keyHashes[at] = (int) Keys.hash(bytes, event.keyOffset(), event.keyLength());
+    bodies[at] = event.bodyOffset();
+    flags[at] = (byte) (event.flags() & Flags.OF_BODY);
   }
 
   public void clear() {
@@ -110,33 +133,46 @@ public final class Page {
 
   /** 1 for a signal and 0 for an authorization, so that callers need not branch. */
   public int signal(int i) {
-    return bodies[i] & 1;
+    return flags[i] & Flags.SIGNAL;
+  }
+
+  private boolean hasDevice(int i) {
+    return (flags[i] & Flags.DEVICE) != 0;
+  }
+
+  int bodyOffset(int i) {
+    return bodies[i];
   }
 
   // A saved name is at most 64 bytes long, so its length takes one byte.
 
   public int keyOffset(int i) {
-    return (bodies[i] >>> 1) + 1;
+    return bodies[i] + 1;
   }
 
   public int keyLength(int i) {
     return bytes[keyOffset(i) - 1];
   }
 
-  public int idOffset(int i) {
+  private int idOffset(int i) {
     return keyOffset(i) + keyLength(i) + 1;
   }
 
-  public int idLength(int i) {
+  private int idLength(int i) {
     return bytes[idOffset(i) - 1];
   }
 
+  /** The id as its producer gave it. */
+  public byte[] id(int i) {
+    return Ids.text(flags[i], bytes, idOffset(i), idLength(i));
+  }
+
   public int deviceOffset(int i) {
-    return idOffset(i) + idLength(i) + (hasDevice[i] ? 1 : 0);
+    return idOffset(i) + idLength(i) + (hasDevice(i) ? 1 : 0);
   }
 
   public int deviceLength(int i) {
-    return hasDevice[i] ? bytes[deviceOffset(i) - 1] : 0;
+    return hasDevice(i) ? bytes[deviceOffset(i) - 1] : 0;
   }
 
   public boolean hasKey(int i, int hash, byte[] key) {
@@ -144,22 +180,16 @@ public final class Page {
   }
 
   /** Whether all but the stamp is the same. */
-  public boolean hasContent(int i, EventCursor event) {
-    int body = bodies[i] >>> 1;
-    int length = event.bodyLength();
-    return (signal(i) == 1) == event.isSignal()
-        && hasDevice[i] == event.hasDevice()
-        && Arrays.equals(
-            bytes,
-            body,
-            body + length,
-            event.array(),
-            event.bodyOffset(),
-            event.bodyOffset() + length);
+  public boolean hasContent(int i, Arrivals arrivals, int arrival) {
+    Page other = arrivals.events;
+    int body = other.bodies[arrival];
+    int end = arrivals.bodyEnd(arrival);
+    return flags[i] == other.flags[arrival]
+        && Arrays.equals(bytes, bodies[i], bodies[i] + end - body, other.bytes, body, end);
   }
 
   public boolean hasId(int i, byte[] id) {
-    return holds(idOffset(i), idLength(i), id);
+    return Arrays.equals(id(i), id);
   }
 
   /** No device is an empty one. */
@@ -178,11 +208,11 @@ public final class Page {
   public Event event(int i) {
     int end = deviceOffset(i) + deviceLength(i);
     return new Event(
-        text(idOffset(i), idLength(i)),
+        new String(id(i), StandardCharsets.US_ASCII),
         text(keyOffset(i), keyLength(i)),
         signal(i) == 1 ? Kind.SIGNAL : Kind.AUTHORIZATION,
         signal(i) == 1 ? 0 : new Reader(bytes, end, bytes.length - end).zigzag(),
-        hasDevice[i] ? text(deviceOffset(i), deviceLength(i)) : null,
+        hasDevice(i) ? text(deviceOffset(i), deviceLength(i)) : null,
         null,
         new Stamp(earliest[i], latest[i]));
   }

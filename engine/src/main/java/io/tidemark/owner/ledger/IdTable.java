@@ -57,6 +57,20 @@ public final class IdTable {
     slots.set(table, probe(table, fingerprint(identity), matches), slot(identity, locator));
   }
 
+  /**
+   * Remembers copies under consecutive locators, up to and with the first that has matches. Returns
+   * the index of that one, or {@code to}.
+   */
+  int addWhileNew(long[] identities, int from, int to, int locator, IntArrayList matches) {
+    for (int i = from; i < to; i++) {
+      add(identities[i], locator + i - from, matches);
+      if (!matches.isEmpty()) {
+        return i;
+      }
+    }
+    return to;
+  }
+
   public IntArrayList find(long identity) {
     IntArrayList matches = new IntArrayList();
     probe(tableOf(identity), fingerprint(identity), matches);

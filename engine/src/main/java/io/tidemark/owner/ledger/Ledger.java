@@ -2,14 +2,12 @@ package io.tidemark.owner.ledger;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
-import io.tidemark.event.EventCursor;
-import io.tidemark.owner.archive.Page;
+import io.tidemark.owner.archive.Arrivals;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.owner.archive.Reach;
 import io.tidemark.owner.archive.Scope;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;
-import io.tidemark.time.Stamp;
 import io.tidemark.window.WindowTotals;
 import java.util.ArrayList;
 import java.util.List;
@@ -138,53 +136,38 @@ public final class Ledger {
   /** The page in which a copy with this {@code earliest} belongs next. */
   PageSlot pageFor(long earliest) {
     Window window = openAt(earliest);
-    if (window.filling == null || window.filling.page.isFull()) {
+    if (window.filling == null || window.filling.page.room() == 0) {
       window.filling = pages.open(window.start, window.pages.size());
       window.pages.add(window.filling);
     }
     return window.filling;
   }
 
-  /** Keeps a copy, and counts it until it is shown to be a repeat. */
-  void add(PageSlot slot, EventCursor event, long keyHash, long identity) {
-    slot.append(event, keyHash, identity, tally(event, keyHash, 1));
+  /** Keeps copies of one stretch, and counts each until it is shown to be a repeat. */
+  void add(PageSlot slot, Arrivals arrivals, int from, int to) {
+    tally(arrivals, from, to, 1);
+    slot.append(arrivals, from, to);
   }
 
   /** Counts, or with a weight of -1 no longer counts, a copy that is already kept. */
   void recount(Event copy, int weight) {
-    EventCursor event = Copy.cursorAt(copy);
-    tally(event, Page.keyHash(event), weight);
+    tally(Arrivals.of(copy), 0, 1, weight);
   }
 
-  /** Tells each unfinished window that the event touches. Returns the key's row in the first. */
-  private int tally(EventCursor event, long keyHash, int weight) {
-    if (event.latest() - event.earliest() > settings.maxUncertainty()) {
+  /** Tells each unfinished window that the stamp touches. The rows left are those in the first. */
+  private void tally(Arrivals arrivals, int from, int to, int weight) {
+    long earliest = arrivals.events.earliest[from];
+    long latest = arrivals.events.latest[from];
+    if (latest - earliest > settings.maxUncertainty()) {
       throw new IllegalStateException(
           "A saved stamp is wider than max_uncertainty, which no node allows. Run the audit.");
     }
-    Window window = openAt(Math.max(event.earliest(), finalBefore));
-    int row = tally(window, event, keyHash, weight);
-    while (window.end <= event.latest()) {
-      window = openAt(window.end);
-      tally(window, event, keyHash, weight);
-    }
-    return row;
-  }
-
-  private int tally(Window window, EventCursor event, long keyHash, int weight) {
-    long earliest = event.earliest();
-    long latest = event.latest();
-    int row = window.totals.row(keyHash, event.array(), event.keyOffset(), event.keyLength());
-    window.totals.add(
-        row, earliest, latest, event.isSignal() ? 1 : 0, event.amount(), weight, version);
-    window.version = version;
-    if ((earliest < window.firstEarliest || latest > window.lastLatest)
-        && !event.isSignal()
-        && window.holds(Stamp.midpoint(earliest, latest))) {
-      window.firstEarliest = Math.min(window.firstEarliest, earliest);
-      window.lastLatest = Math.max(window.lastLatest, latest);
-    }
-    return row;
+    long first = Math.max(earliest, finalBefore);
+    Window window = null;
+    do {
+      window = openAt(window == null ? Math.max(first, latest) : window.start - 1);
+      window.tally(arrivals, from, to, weight, version);
+    } while (window.start > first);
   }
 
   /** The window that was last added to, and so is likely to be next. */

@@ -1,53 +1,41 @@
 package io.tidemark.owner.ledger;
 
-import io.tidemark.event.EventCursor;
+import io.tidemark.owner.archive.Arrivals;
 import io.tidemark.owner.archive.Page;
 
 /**
- * Hashes a batch of events, and reads the places in the ledger that they will need. Most of an
- * event's cost is waiting for memory; asked for in tight loops, many such waits overlap.
+ * Reads the places in the ledger that a batch of events will need. Most of an event's cost is
+ * waiting for memory; asked for in tight loops, many such waits overlap.
  */
 final class Lookahead {
-  private static final int BATCH = 64;
-
-  final long[] keyHashes = new long[BATCH];
-  final long[] identities = new long[BATCH];
+  static final int BATCH = 128;
 
   private final Ledger ledger;
-  private final long[] inFirst = new long[BATCH];
-  private final long[] inSecond = new long[BATCH];
-  private final int[] guesses = new int[BATCH];
+  private final int[] keys = new int[BATCH];
+
+  /** Kept only so that the compiler keeps the reads. */
+  private long sum;
 
   Lookahead(Ledger ledger) {
     this.ledger = ledger;
   }
 
-  /** Moves the cursor over the next batch, and returns its size. */
-  int prepare(EventCursor event) {
-    Window first = ledger.recent();
-    Window second = ledger.lessRecent();
-    int count = 0;
-    int firsts = 0;
-    int seconds = 0;
-    for (; count < BATCH && event.next(); count++) {
-      event.requireSaved();
-      long keyHash = Page.keyHash(event);
-      keyHashes[count] = keyHash;
-      identities[count] = Page.identity(event);
-      inFirst[firsts] = keyHash;
-      inSecond[seconds] = keyHash;
-      firsts += first.isTouchedBy(event.earliest(), event.latest()) ? 1 : 0;
-      seconds += second.isTouchedBy(event.earliest(), event.latest()) ? 1 : 0;
-    }
-    // Stored only so that the compiler keeps the reads.
-    inFirst[0] =
-        ledger.ids.touch(identities, count)
-            + touch(first, inFirst, firsts)
-            + touch(second, inSecond, seconds);
-    return count;
+  void prepare(Arrivals arrivals) {
+    sum += ledger.ids.touch(arrivals.events.identities, arrivals.count());
+    touch(ledger.recent(), arrivals);
+    touch(ledger.lessRecent(), arrivals);
   }
 
-  private long touch(Window window, long[] hashes, int count) {
-    return window.totals == null ? 0 : window.totals.touch(hashes, count, guesses);
+  private void touch(Window window, Arrivals arrivals) {
+    if (window.totals == null) {
+      return;
+    }
+    Page events = arrivals.events;
+    int count = 0;
+    for (int i = 0; i < arrivals.count(); i++) {
+      keys[count] = events.keyHashes[i];
+      count += window.isTouchedBy(events.earliest[i], events.latest[i]) ? 1 : 0;
+    }
+    sum += window.totals.touch(keys, count);
   }
 }

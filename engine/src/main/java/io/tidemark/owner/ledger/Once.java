@@ -5,6 +5,7 @@ import io.tidemark.event.EventCursor;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.Arrivals;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.Marks;
 import io.tidemark.owner.archive.Page;
@@ -42,6 +43,7 @@ public final class Once {
   private final Counters counters;
   private final Runnable onSettled;
   private final Lookahead lookahead;
+  private final Arrivals arrivals = new Arrivals(Lookahead.BATCH);
   private final IntArrayList matches = new IntArrayList();
 
   /** Copies in doubt. They are marked as dropped meanwhile, or provisional results would double. */
@@ -62,49 +64,58 @@ public final class Once {
   /** Takes a run of events. Those before {@code from} have all been here before. */
   public void take(byte[] bytes, int offset, int length, long from) {
     ledger.version++;
-    EventCursor ahead = new EventCursor(bytes, offset, length);
-    EventCursor event = new EventCursor(bytes, offset, length);
-    for (int count; (count = lookahead.prepare(ahead)) > 0; ) {
-      for (int i = 0; i < count; i++) {
-        event.next();
-        if (event.earliest() >= from) {
-          take(event, lookahead.keyHashes[i], lookahead.identities[i]);
+    for (EventCursor run = new EventCursor(bytes, offset, length); arrivals.read(run, from); ) {
+      lookahead.prepare(arrivals);
+      for (int next = 0; next < arrivals.count(); ) {
+        for (int end = arrivals.stretchEnd(next); next < end; ) {
+          next = takeSome(next, end);
         }
       }
     }
     readDoubts();
   }
 
-  private void take(EventCursor event, long keyHash, long identity) {
-    PageSlot slot = ledger.pageFor(event.earliest());
-    ledger.ids.add(identity, slot.locator(slot.count), matches);
-    if (matches.isEmpty()) {
-      ledger.add(slot, event, keyHash, identity);
-      return;
+  /** Takes a stretch until its page is full or an id may be known. Returns where it stopped. */
+  private int takeSome(int from, int end) {
+    PageSlot slot = ledger.pageFor(arrivals.events.earliest[from]);
+    int to = Math.min(end, from + slot.page.room());
+    int known =
+        ledger.ids.addWhileNew(
+            arrivals.events.identities, from, to, slot.locator(slot.count), matches);
+    if (known > from) {
+      ledger.add(slot, arrivals, from, known);
     }
-    if (isDeliveredTwice(event)) {
-      ledger.ids.remove(identity, slot.locator(slot.count));
+    if (known == to) {
+      return to;
+    }
+    takeKnown(known, slot);
+    matches.clear();
+    return known + 1;
+  }
+
+  private void takeKnown(int arrival, PageSlot slot) {
+    if (isDeliveredTwice(arrival)) {
+      ledger.ids.remove(arrivals.events.identities[arrival], slot.locator(slot.count));
       counters.add(Counter.REPEATED_COPIES, 1);
-    } else if (isPlainResend(event)) {
+    } else if (isPlainResend(arrival)) {
       slot.marks.set(slot.count, Marks.DROPPED);
-      slot.append(event, keyHash, identity, -1);
+      slot.append(arrivals, arrival, arrival + 1);
       counters.add(Counter.REPEATED_COPIES, 1);
     } else {
-      takeSuspect(event, keyHash, identity, slot);
+      takeSuspect(arrival, slot);
     }
-    matches.clear();
   }
 
   /** Whether this very copy is in memory. While a feed is doubled, half of all events are. */
-  private boolean isDeliveredTwice(EventCursor event) {
+  private boolean isDeliveredTwice(int arrival) {
     for (int i = 0; i < matches.size(); i++) {
       PageSlot there = ledger.pages.find(matches.getInt(i));
       int index = PageSlot.indexOf(matches.getInt(i));
       if (there.page != null
           && index < there.count
-          && there.page.earliest[index] == event.earliest()
-          && there.page.latest[index] == event.latest()
-          && there.page.hasContent(index, event)) {
+          && there.page.earliest[index] == arrivals.events.earliest[arrival]
+          && there.page.latest[index] == arrivals.events.latest[arrival]
+          && there.page.hasContent(index, arrivals, arrival)) {
         return true;
       }
     }
@@ -115,14 +126,16 @@ public final class Once {
    * Whether it follows a few copies in memory that differ from it only in their stamps. After a
    * failure nearly every event is like that, just when there is no time to spare.
    */
-  private boolean isPlainResend(EventCursor event) {
+  private boolean isPlainResend(int arrival) {
     for (int i = 0; i < matches.size(); i++) {
       PageSlot there = ledger.pages.find(matches.getInt(i));
       int index = PageSlot.indexOf(matches.getInt(i));
-      if (there.page == null || index >= there.count || !there.page.hasContent(index, event)) {
+      if (there.page == null
+          || index >= there.count
+          || !there.page.hasContent(index, arrivals, arrival)) {
         return false;
       }
-      long gap = event.earliest() - there.page.earliest[index];
+      long gap = arrivals.events.earliest[arrival] - there.page.earliest[index];
       if (gap <= 0 || gap > ledger.reach.repeats()) {
         return false;
       }
@@ -130,10 +143,10 @@ public final class Once {
     return matches.size() <= FEW_COPIES;
   }
 
-  private void takeSuspect(EventCursor event, long keyHash, long identity, PageSlot slot) {
-    Copy copy = new Copy(event.toEvent(), slot, slot.count);
+  private void takeSuspect(int arrival, PageSlot slot) {
+    Copy copy = new Copy(arrivals.events.event(arrival), slot, slot.count);
     List<Copy> others = inMemory(copy.event(), matches);
-    ledger.add(slot, event, keyHash, identity);
+    ledger.add(slot, arrivals, arrival, arrival + 1);
     others.forEach(other -> settle(copy, other));
     for (int locator : matches) {
       PageSlot there = ledger.pages.find(locator);
@@ -148,7 +161,7 @@ public final class Once {
       }
     }
     others.add(copy);
-    forgetMiddles(others, identity);
+    forgetMiddles(others, arrivals.events.identities[arrival]);
   }
 
   private List<Copy> inMemory(Event event, IntArrayList locators) {

@@ -1,6 +1,6 @@
 package io.tidemark.owner.ledger;
 
-import io.tidemark.event.EventCursor;
+import io.tidemark.owner.archive.Arrivals;
 import io.tidemark.owner.archive.Extent;
 import io.tidemark.owner.archive.Marks;
 import io.tidemark.owner.archive.Page;
@@ -53,13 +53,16 @@ public final class PageSlot {
     return locator & Page.MOST_EVENTS - 1;
   }
 
-  void append(EventCursor event, long keyHash, long identity, int row) {
-    page.append(event, keyHash, identity, row);
-    count++;
-    earliest = Math.min(earliest, event.earliest());
-    latest = Math.max(latest, event.latest());
-    lastEarliest = Math.max(lastEarliest, event.earliest());
-    narrowest = Math.min(narrowest, event.latest() - event.earliest());
+  /** Appends a stretch, or a part of one. */
+  void append(Arrivals arrivals, int from, int to) {
+    page.append(arrivals, from, to);
+    count += to - from;
+    long start = arrivals.events.earliest[from];
+    long end = arrivals.events.latest[from];
+    earliest = Math.min(earliest, start);
+    latest = Math.max(latest, end);
+    lastEarliest = Math.max(lastEarliest, start);
+    narrowest = Math.min(narrowest, end - start);
   }
 
   boolean overlaps(long from, long to) {

@@ -1,7 +1,10 @@
 package io.tidemark.owner.ledger;
 
+import io.tidemark.owner.archive.Arrivals;
+import io.tidemark.owner.archive.Page;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
 import io.tidemark.window.WindowTotals;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +47,26 @@ public final class Window {
 
   public long version() {
     return version;
+  }
+
+  /** Adds events of one stretch to the totals, and leaves each one's row beside it. */
+  void tally(Arrivals arrivals, int from, int to, int weight, long version) {
+    Page events = arrivals.events;
+    long earliest = events.earliest[from];
+    long latest = events.latest[from];
+    int signals = 0;
+    for (int i = from; i < to; i++) {
+      int row =
+          totals.row(events.keyHashes[i], events.bytes(), events.keyOffset(i), events.keyLength(i));
+      totals.add(row, earliest, latest, events.signal(i), arrivals.amounts[i], weight, version);
+      events.rows[i] = row;
+      signals += events.signal(i);
+    }
+    this.version = version;
+    if (signals < to - from && holds(Stamp.midpoint(earliest, latest))) {
+      firstEarliest = Math.min(firstEarliest, earliest);
+      lastLatest = Math.max(lastLatest, latest);
+    }
   }
 
   boolean isTouchedBy(long earliest, long latest) {

@@ -108,13 +108,14 @@ public final class KeyJoin {
   }
 
   private void add(Roster roster, Page page, int i) {
+    byte[] id = page.id(i);
     roster.add(
         devices.group(0, page, i),
         page.earliest[i],
         page.latest[i],
         devices.hash(page, i),
-        page.bytes(),
-        page.idOffset(i),
-        page.idLength(i));
+        id,
+        0,
+        id.length);
   }
 }
