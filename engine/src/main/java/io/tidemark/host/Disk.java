@@ -36,6 +36,11 @@ public interface Disk {
 
     void write(long position, byte[] from, int offset, int length) throws IOException;
 
+    /** As {@link #write}, for bytes that are not worth caching: they will seldom be read. */
+    default void writeOnce(long position, byte[] from, int offset, int length) throws IOException {
+      write(position, from, offset, length);
+    }
+
     void truncate(long size) throws IOException;
 
     void sync() throws IOException;

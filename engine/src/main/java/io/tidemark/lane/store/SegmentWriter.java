@@ -33,7 +33,7 @@ final class SegmentWriter {
       Header header = headers.get(i);
       header.writeTo(buffer).raw(bodies.get(i));
       if (buffer.size() >= BUFFER_BYTES || i == headers.size() - 1) {
-        file.write(header.end() - buffer.size(), buffer.array(), 0, buffer.size());
+        file.writeOnce(header.end() - buffer.size(), buffer.array(), 0, buffer.size());
         buffer.clear();
       }
     }

@@ -19,6 +19,8 @@ public final class ArchiveWriter implements Closeable {
   /** Small enough that one sync does not keep the lanes' syncs waiting for long. */
   private static final long SYNC_BYTES = 512 << 10;
 
+  private static final int MOST_GATHERED_BYTES = 900 << 10;
+
   private static final long SYNC_MICROS = 10 * Micros.SECOND;
 
   /** Left for the lanes, which can't wait as an archive can. */
@@ -31,6 +33,7 @@ public final class ArchiveWriter implements Closeable {
   private final Segments segments;
   private final int partition;
   private final Reach reach;
+  private final Writer gathered = new Writer();
   private long until = Micros.BEGINNING;
   private long indexBytes;
   private long syncedBefore = Micros.BEGINNING;
@@ -153,20 +156,41 @@ public final class ArchiveWriter implements Closeable {
   private List<Extent> write(List<PageView> pages) throws IOException {
     requireRoom();
     List<Extent> extents = new ArrayList<>();
+    long segment = Micros.NEVER;
+    long end = 0;
+    gathered.clear();
     for (PageView view : pages) {
-      extents.add(
-          view.extent() != null
-              ? view.extent()
-              : write(view.window(), view.page().bytes(), view.page().size()));
+      Extent extent = view.extent();
+      if (extent == null) {
+        if (segment != segments.holding(view.window()) || gathered.size() >= MOST_GATHERED_BYTES) {
+          writeGathered(segment, end);
+          segment = segments.holding(view.window());
+          end = segments.data(segment).size();
+        }
+        Page page = view.page();
+        extent = new Extent(end, page.size(), Extent.checksum(page.bytes(), 0, page.size()));
+        gathered.raw(page.bytes(), 0, page.size());
+        end = extent.end();
+      }
+      extents.add(extent);
     }
+    writeGathered(segment, end);
     return extents;
+  }
+
+  private void writeGathered(long segment, long end) throws IOException {
+    if (gathered.size() > 0) {
+      segments.data(segment).writeOnce(end - gathered.size(), gathered.array(), 0, gathered.size());
+      unsyncedBytes += gathered.size();
+      gathered.clear();
+    }
   }
 
   private Extent write(long window, byte[] bytes, int length) throws IOException {
     Disk.File data = segments.data(segments.holding(window));
     long position = data.size();
     if (length > 0) {
-      data.write(position, bytes, 0, length);
+      data.writeOnce(position, bytes, 0, length);
     }
     unsyncedBytes += length;
     return new Extent(position, length, Extent.checksum(bytes, 0, length));

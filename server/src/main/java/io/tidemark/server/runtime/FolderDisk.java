@@ -2,7 +2,6 @@ package io.tidemark.server.runtime;
 
 import io.tidemark.host.Disk;
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -16,12 +15,6 @@ import java.util.stream.Stream;
 
 /** A node's data folder on a real disk. Only {@link #lock} keeps other processes out. */
 public final class FolderDisk implements Disk {
-  /**
-   * The JDK copies each transfer through a direct buffer of its size, which the thread then keeps.
-   * Small transfers keep those buffers small, and in the processor's cache.
-   */
-  private static final int TRANSFER_BYTES = 256 << 10;
-
   private final Path root;
   private final boolean readOnly;
 
@@ -64,6 +57,7 @@ public final class FolderDisk implements Disk {
     }
     // An auditor's copy may be read-only.
     return new OpenFile(
+        file,
         Files.isWritable(file)
             ? FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)
             : FileChannel.open(file, StandardOpenOption.READ));
@@ -71,7 +65,7 @@ public final class FolderDisk implements Disk {
 
   private static File openToRead(Path file) throws IOException {
     try {
-      return new OpenFile(FileChannel.open(file, StandardOpenOption.READ));
+      return new OpenFile(file, FileChannel.open(file, StandardOpenOption.READ));
     } catch (NoSuchFileException gone) {
       return new GoneFile(file);
     }
@@ -125,53 +119,6 @@ public final class FolderDisk implements Disk {
       createFolder(folder.getParent());
       Files.createDirectories(folder);
       AtomicFile.sync(folder.getParent());
-    }
-  }
-
-  private record OpenFile(FileChannel channel) implements File {
-    @Override
-    public long size() throws IOException {
-      return channel.size();
-    }
-
-    @Override
-    public void read(long position, byte[] into, int offset, int length) throws IOException {
-      for (int done = 0; done < length; ) {
-        int count =
-            channel.read(
-                ByteBuffer.wrap(into, offset + done, Math.min(length - done, TRANSFER_BYTES)),
-                position + done);
-        if (count < 0) {
-          throw new EOFException("The file ends before byte " + (position + length) + ".");
-        }
-        done += count;
-      }
-    }
-
-    @Override
-    public void write(long position, byte[] from, int offset, int length) throws IOException {
-      for (int done = 0; done < length; ) {
-        done +=
-            channel.write(
-                ByteBuffer.wrap(from, offset + done, Math.min(length - done, TRANSFER_BYTES)),
-                position + done);
-      }
-    }
-
-    @Override
-    public void truncate(long size) throws IOException {
-      channel.truncate(size);
-    }
-
-    /** fdatasync, which covers the file's size but not its times. */
-    @Override
-    public void sync() throws IOException {
-      channel.force(false);
-    }
-
-    @Override
-    public void close() throws IOException {
-      channel.close();
     }
   }
 }

@@ -1,0 +1,137 @@
+package io.tidemark.server.runtime;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import io.tidemark.host.Disk;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+
+/** A file of a {@link FolderDisk}. */
+final class OpenFile implements Disk.File {
+  /**
+   * The JDK copies each transfer through a direct buffer of its size, which the thread then keeps.
+   * Small transfers keep those buffers small, and in the processor's cache.
+   */
+  private static final int TRANSFER_BYTES = 256 << 10;
+
+  private static final int BLOCK_BYTES = 4096;
+
+  /** For less, a request of its own costs more than the cache does. */
+  private static final int LEAST_DIRECT_BYTES = 64 << 10;
+
+  private static final int DIRECT_BUFFER_BYTES = 1 << 20;
+
+  /**
+   * As many as were ever in use at once. Left to itself, the JDK makes an aligned buffer for each
+   * write, whose fresh pages cost as much as the cache's.
+   */
+  private static final Deque<ByteBuffer> ALIGNED = new ConcurrentLinkedDeque<>();
+
+  private final Path path;
+  private final FileChannel channel;
+  private FileChannel direct;
+
+  OpenFile(Path path, FileChannel channel) {
+    this.path = path;
+    this.channel = channel;
+  }
+
+  @Override
+  public long size() throws IOException {
+    return channel.size();
+  }
+
+  @Override
+  public void read(long position, byte[] into, int offset, int length) throws IOException {
+    for (int done = 0; done < length; ) {
+      int count =
+          channel.read(
+              ByteBuffer.wrap(into, offset + done, Math.min(length - done, TRANSFER_BYTES)),
+              position + done);
+      if (count < 0) {
+        throw new EOFException("The file ends before byte " + (position + length) + ".");
+      }
+      done += count;
+    }
+  }
+
+  @Override
+  public void write(long position, byte[] from, int offset, int length) throws IOException {
+    for (int done = 0; done < length; ) {
+      done +=
+          channel.write(
+              ByteBuffer.wrap(from, offset + done, Math.min(length - done, TRANSFER_BYTES)),
+              position + done);
+    }
+  }
+
+  /** Whole blocks go straight to the disk, and the ragged ends through the cache. */
+  @Override
+  public void writeOnce(long position, byte[] from, int offset, int length) throws IOException {
+    if (length < LEAST_DIRECT_BYTES) {
+      write(position, from, offset, length);
+      return;
+    }
+    int head = (int) (-position & BLOCK_BYTES - 1);
+    int tail = length - (length - head) % BLOCK_BYTES;
+    write(position, from, offset, head);
+    writeBlocks(position + head, from, offset + head, tail - head);
+    write(position + tail, from, offset + tail, length - tail);
+  }
+
+  private synchronized FileChannel direct() {
+    if (direct == null) {
+      try {
+        direct =
+            BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0
+                ? FileChannel.open(path, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT)
+                : channel;
+      } catch (IOException | UnsupportedOperationException notOnThisFileSystem) {
+        direct = channel;
+      }
+    }
+    return direct;
+  }
+
+  private void writeBlocks(long position, byte[] from, int offset, int length) throws IOException {
+    ByteBuffer buffer = ALIGNED.pollFirst();
+    if (buffer == null) {
+      buffer =
+          ByteBuffer.allocateDirect(DIRECT_BUFFER_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
+    }
+    try {
+      for (int done = 0; done < length; ) {
+        buffer.clear().put(from, offset + done, Math.min(length - done, DIRECT_BUFFER_BYTES));
+        done += direct().write(buffer.flip(), position + done);
+      }
+    } finally {
+      ALIGNED.addFirst(buffer);
+    }
+  }
+
+  @Override
+  public void truncate(long size) throws IOException {
+    channel.truncate(size);
+  }
+
+  /** fdatasync, which covers the file's size but not its times. */
+  @Override
+  public void sync() throws IOException {
+    channel.force(false);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    try (channel) {
+      if (direct != null) {
+        direct.close();
+      }
+    }
+  }
+}
