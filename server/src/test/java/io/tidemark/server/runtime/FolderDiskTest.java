@@ -8,6 +8,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,28 @@ class FolderDiskTest {
       assertThat(read).isEqualTo(written);
       assertThatThrownBy(() -> file.read(11, read, 0, read.length))
           .isInstanceOf(EOFException.class);
+    }
+  }
+
+  @Test
+  void writesPastTheCacheMixWithOthersAndWithReads() throws IOException {
+    Random random = new Random(2);
+    byte[] written = new byte[12 << 20];
+    random.nextBytes(written);
+    byte[] read = new byte[written.length];
+    int end = 0;
+    try (Disk.File file = new FolderDisk(folder).open("log")) {
+      for (int length : new int[] {1 << 17, 70_001, 5, 3_000_000, 65_536, 4_095, 1 << 20, 99_999}) {
+        file.writeOnce(end, written, end, length);
+        end += length;
+        assertThat(file.size()).isGreaterThanOrEqualTo(end);
+        file.read(0, read, 0, end);
+        assertThat(Arrays.mismatch(read, 0, end, written, 0, end)).isEqualTo(-1);
+        if (length < 4096) {
+          file.write(end, new byte[200_000], 0, 200_000);
+        }
+      }
+      assertThat(file.size()).isEqualTo(end);
     }
   }
 
