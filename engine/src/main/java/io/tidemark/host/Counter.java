@@ -8,6 +8,7 @@ public enum Counter {
   CONFLICTING_COPIES("Repeated copies that differed in content."),
   DIGEST_MISMATCHES("Final windows on which this owner and another disagreed. Must stay 0."),
   LANE_TAKEOVERS("Times that this node began to lead a lane."),
+  LANE_MESSAGES_PASSED_ON("Messages passed on between holders that do not hear each other."),
   ENTRIES_REPAIRED("Damaged lane entries that were fetched again from a replica."),
   FEED_DETOURS("Times that a feed was late, and a stand-in was asked."),
   MESSAGES_SENT("Messages to other nodes."),

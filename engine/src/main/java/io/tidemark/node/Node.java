@@ -22,6 +22,7 @@ import io.tidemark.owner.Owner;
 import io.tidemark.query.Asker;
 import io.tidemark.route.Feeds;
 import io.tidemark.route.Routes;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import java.io.IOException;
@@ -50,23 +51,28 @@ public final class Node implements Service {
 
   /** Reads the disk, and starts. Call it on the node's loop. */
   public static Node open(Host host) throws IOException {
-    return new Node(host, Journal.open(host));
+    return new Node(host, Journal.open(host), FencedLanes.LONG_ABSENCE);
   }
 
   /** With small segments, a short run rolls and removes them. */
   public static Node open(Host host, long segmentBytes) throws IOException {
-    return new Node(host, Journal.open(host, segmentBytes));
+    return new Node(host, Journal.open(host, segmentBytes), FencedLanes.LONG_ABSENCE);
   }
 
-  /** As {@link #open}, on a store that is already open. */
-  public Node(Host host, LaneStore store) throws IOException {
+  /**
+   * As {@link #open}, on a store that is already open, and with any {@link
+   * FencedLanes#LONG_ABSENCE}.
+   */
+  public Node(Host host, LaneStore store, long longAbsence) throws IOException {
     this.host = host;
     this.store = store;
     Seats seats = new Seats(host.layout());
     Progress progress = new Progress(host.layout());
     clock = new CheckedClock(host, seats);
     gossip = new Gossip(host, seats, clock, progress);
-    lanes = new FencedLanes(PacedHost.of(host), store);
+    lanes =
+        new FencedLanes(
+            PacedHost.of(host), store, () -> clock.passed() != Micros.BEGINNING, longAbsence);
     routes = new Routes(PacedHost.of(host), clock, lanes, progress);
     ingest = new Ingest(host, clock, lanes, routes::ownersStrained);
     owner = Owner.open(host, clock, routes);

@@ -42,7 +42,7 @@ public final class Layout {
             .toArray(int[][]::new);
     rows = formRows();
     rowOfNode = positions(rows);
-    holders = IntStream.range(0, size).mapToObj(this::chooseHolders).toArray(int[][]::new);
+    holders = IntStream.range(0, size).mapToObj(lane -> nearest(lane, cluster.replicas())).toArray(int[][]::new);
     groups = Groups.form(cluster, nodesByRegion, holders);
     groupOfNode = positions(groups);
     columns = Math.max(1, Math.min(groups.length, size / rows.length));
@@ -65,6 +65,11 @@ public final class Layout {
   /** A lane has its home node's number. Its holders: the home, then the others, nearest first. */
   public int[] holders(int lane) {
     return holders[lane];
+  }
+
+  /** Who passes messages on between a lane's holders: they themselves, and one more node. */
+  public int[] goBetweens(int lane) {
+    return nearest(lane, Math.min(cluster.replicas() + 1, cluster.size()));
   }
 
   public int[] lanesHeldBy(int node) {
@@ -158,14 +163,14 @@ public final class Layout {
   }
 
   /** One node from each region in order of distance, and round again if regions are too few. */
-  private int[] chooseHolders(int lane) {
+  private int[] nearest(int lane, int count) {
     int home = cluster.region(lane);
     int place = Arrays.binarySearch(nodesByRegion[home], lane);
     Set<Integer> chosen = new LinkedHashSet<>();
-    for (int round = 0; chosen.size() < cluster.replicas(); round++) {
+    for (int round = 0; chosen.size() < count; round++) {
       for (int region : cluster.regions().byDistanceFrom(home)) {
         int[] nodes = nodesByRegion[region];
-        if (nodes.length > 0 && chosen.size() < cluster.replicas()) {
+        if (nodes.length > 0 && chosen.size() < count) {
           chosen.add(nodes[(place + round) % nodes.length]);
         }
       }

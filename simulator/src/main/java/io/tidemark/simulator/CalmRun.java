@@ -4,6 +4,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Topic;
+import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.query.Interest;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
@@ -63,7 +64,7 @@ final class CalmRun {
   }
 
   private Map<String, Double> play() {
-    fleet.boot(Scenario.AMPLE);
+    fleet.boot(Scenario.AMPLE, FencedLanes.LONG_ABSENCE);
     new Recovery(fleet).awaitReady();
     long window = Settings.DEFAULTS.window();
     long start = Settings.DEFAULTS.windowOf(world.now() + WARM_UP) + window;

@@ -2,6 +2,7 @@ package io.tidemark.simulator;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
+import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.simulator.fault.Dice;
 import io.tidemark.simulator.fault.Fault;
 import io.tidemark.time.Micros;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
  * @param tolerable whether the faults come one at a time in one region, so that finals must go on
  * @param memoryBudget of each node's owner
  * @param batchGap the mean time between batches, over the whole cluster
+ * @param longAbsence after which two holders pledge to do without the third
  */
 record Scenario(
     Cluster cluster,
@@ -24,7 +26,8 @@ record Scenario(
     long memoryBudget,
     long segmentBytes,
     int merchants,
-    long batchGap) {
+    long batchGap,
+    long longAbsence) {
 
   /** More bytes of memory, or of a segment, than any run needs. */
   static final long AMPLE = 64 << 20;
@@ -41,6 +44,8 @@ record Scenario(
           Fault.PAUSE,
           Fault.NODE_CUT,
           Fault.REGION_CUT,
+          Fault.LINK_CUT,
+          Fault.ONE_WAY_CUT,
           Fault.SLOW_NODE,
           Fault.WIPED_DISK);
 
@@ -56,7 +61,8 @@ record Scenario(
           AMPLE,
           AMPLE,
           size,
-          10 * Micros.MILLI);
+          10 * Micros.MILLI,
+          FencedLanes.LONG_ABSENCE);
     }
     boolean tolerable = size >= 3 && dice.oneIn(4);
     return new Scenario(
@@ -67,7 +73,8 @@ record Scenario(
         dice.oneIn(4) ? dice.roughly(1 << 10, 1 << 20) : AMPLE,
         dice.oneIn(3) ? AMPLE : dice.roughly(1 << 10, 1 << 16),
         (int) dice.roughly(2, 100),
-        dice.roughly(25 * Micros.MILLI, 250 * Micros.MILLI));
+        dice.roughly(25 * Micros.MILLI, 250 * Micros.MILLI),
+        dice.pick(300, 1_000, 1_000, 2_000, 30_000) * Micros.MILLI);
   }
 
   private static List<Fault> someFaults(Dice dice) {

@@ -12,6 +12,7 @@ import io.tidemark.simulator.client.Inquirer;
 import io.tidemark.simulator.client.Merchants;
 import io.tidemark.simulator.client.Producer;
 import io.tidemark.simulator.client.Subscriber;
+import io.tidemark.simulator.fault.BrokenLinks;
 import io.tidemark.simulator.fault.Dice;
 import io.tidemark.simulator.fault.Nemesis;
 import io.tidemark.simulator.fault.Schedule;
@@ -52,7 +53,7 @@ final class Trial {
     fleet = new Fleet(world);
     merchants = new Merchants(world, scenario.merchants(), dice.split());
     inquirer = new Inquirer(fleet, merchants, dice.split());
-    nemesis = new Nemesis(fleet, dice.split());
+    nemesis = new Nemesis(fleet, dice.split(), scenario.longAbsence());
     recovery = new Recovery(fleet);
   }
 
@@ -77,6 +78,9 @@ final class Trial {
     } else {
       addRoamingSubscriber();
       new Schedule(world, nemesis, dice.split()).chaos(scenario.faults(), scenario.duration());
+      if (dice.oneIn(3)) {
+        BrokenLinks.schedule(fleet, dice, scenario.duration());
+      }
       world.runFor(scenario.duration());
     }
     LOG.info("Healing");
@@ -93,7 +97,7 @@ final class Trial {
       machine.setClock(dice.between(-bound, bound), bound, (int) dice.between(-100, 100));
       machine.setMemoryBudget(scenario.memoryBudget());
     }
-    fleet.boot(scenario.segmentBytes());
+    fleet.boot(scenario.segmentBytes(), scenario.longAbsence());
   }
 
   private void addRoamingSubscriber() {

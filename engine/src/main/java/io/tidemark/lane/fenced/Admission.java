@@ -2,8 +2,8 @@ package io.tidemark.lane.fenced;
 
 /**
  * The rule for a disk that may be old or empty, which is every disk at every start. A holder takes
- * no part until it has heard from all the others. Their best log is its floor: until it has caught
- * up, it backs no log below that.
+ * no part until it has heard from all the others, or from one that holds its {@link Pledge}. Their
+ * best log is its floor: until it has caught up, it backs no log below that.
  *
  * <p>The rule covers one lost disk. If a majority is blank while the lane has a history, entries
  * that only they held are gone, so the blank ones stay out until an operator allows a salvage.
@@ -11,21 +11,23 @@ package io.tidemark.lane.fenced;
 final class Admission {
   private final Holders holders;
   private final Replica replica;
+  private final Pledge pledge;
   private final long salvageAt;
   private boolean admitted;
   private boolean stranded;
   private boolean caughtUp;
 
   /** {@code salvageAt} is the frontier in this folder's {@link SalvageMark}, or 0. */
-  Admission(Holders holders, Replica replica, long salvageAt) {
+  Admission(Holders holders, Replica replica, Pledge pledge, long salvageAt) {
     this.holders = holders;
     this.replica = replica;
+    this.pledge = pledge;
     this.salvageAt = salvageAt;
   }
 
   /** To be called when the copy or a peer's report has changed. */
   void review() {
-    if (caughtUp || !holders.allHeardFrom()) {
+    if (caughtUp || !(holders.allHeardFrom() || pledge.vouchedFor())) {
       return;
     }
     boolean blank = replica.state().blank();

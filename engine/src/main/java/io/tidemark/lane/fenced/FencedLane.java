@@ -11,6 +11,7 @@ import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,10 +25,12 @@ final class FencedLane implements Lane {
   private final Host host;
   private final LaneStore store;
   private final AwakeClock clock;
+  private final BooleanSupplier knowsTime;
   private final int id;
   private final Patience patience;
   private final Holders holders;
   private final Replica replica;
+  private final Pledge pledge;
   private final Admission admission;
   private final LaneLog log;
   private final List<Runnable> leadListeners = new ArrayList<>();
@@ -41,17 +44,27 @@ final class FencedLane implements Lane {
   private Report announced;
   private boolean settleDue;
   private boolean prompt;
+  private boolean timeless = true;
   private long warnAt;
 
-  FencedLane(Host host, LaneStore store, AwakeClock clock, int id, long salvageAt) {
+  FencedLane(
+      Host host,
+      LaneStore store,
+      AwakeClock clock,
+      BooleanSupplier knowsTime,
+      int id,
+      long salvageAt,
+      long longAbsence) {
     this.host = host;
     this.store = store;
     this.clock = clock;
+    this.knowsTime = knowsTime;
     this.id = id;
     patience = new Patience(clock);
     holders = new Holders(host, clock, id, host.random().nextLong() | 1);
     replica = new Replica(store, id, clock, this::settleSoon);
-    admission = new Admission(holders, replica, salvageAt);
+    pledge = new Pledge(holders, replica, clock, longAbsence);
+    admission = new Admission(holders, replica, pledge, salvageAt);
     log = replica.log;
     settleSoon();
   }
@@ -127,15 +140,15 @@ final class FencedLane implements Lane {
                     && peer.inTouch(patience.contact()));
   }
 
-  void receive(int from, Reader in) {
-    Peer peer = holders.peer(from);
+  void receive(Address address, int hop, Reader in) {
+    Peer peer = holders.peer(address.sender());
     if (peer == null) {
-      throw new MalformedException("Node " + from + " does not hold lane " + id + ".");
+      throw new MalformedException("Node " + address.sender() + " does not hold lane " + id + ".");
     }
-    Peer.Arrival arrival = peer.open(in);
+    Peer.Arrival arrival = peer.open(hop, in);
     if (arrival == Peer.Arrival.RESTARTED) {
-      peer.send(report());
-    } else if (arrival == Peer.Arrival.CURRENT && in.below(2) == Peer.REPORT) {
+      send(peer, report());
+    } else if (arrival == Peer.Arrival.CURRENT && !address.append()) {
       onReport(peer, Report.read(in));
     } else if (arrival == Peer.Arrival.CURRENT) {
       onAppend(peer, Append.read(in));
@@ -146,8 +159,12 @@ final class FencedLane implements Lane {
     long delay = holders.delay();
     patience.tick(delay);
     prompt = delay < patience.contact() / 2;
-    if (leader != null && leader.isFailing()) {
-      LOG.warn("Lane {} can't commit from here. This node stops leading it.", name());
+    timeless = timeless && !knowsTime.getAsBoolean();
+    if (admission.admitted()) {
+      pledge.review(patience.contact());
+    }
+    if (leader != null && (leader.isFailing() || timeless && leader.couldBeRelieved())) {
+      LOG.warn("Lane {} can't go on from here. This node stops leading it.", name());
       // Its log is the longest, so it would be chosen again.
       abstainUntil = clock.now() + patience.contact();
       stopLeading();
@@ -160,7 +177,7 @@ final class FencedLane implements Lane {
     settle();
     for (Peer peer : holders.peers) {
       if (peer.sinceOwnReport() >= REPORT_PERIOD) {
-        peer.send(announced);
+        send(peer, announced);
       }
     }
     warnIfStranded();
@@ -168,9 +185,11 @@ final class FencedLane implements Lane {
 
   private void onReport(Peer from, Report report) {
     boolean greeting = from.current() == null;
+    boolean first = from.lastKnown() == null;
     if (!from.take(report)) {
       return;
     }
+    pledge.onReport(from, report, first);
     if (report.term() > log.term()) {
       fence(report.term());
     } else if (leader != null) {
@@ -178,7 +197,7 @@ final class FencedLane implements Lane {
     }
     settle();
     if (greeting) {
-      from.send(announced);
+      send(from, announced);
     }
   }
 
@@ -193,7 +212,7 @@ final class FencedLane implements Lane {
     replica.accept(append);
     admission.review();
     if (replica.hasGap()) {
-      from.send(report());
+      send(from, report());
     }
   }
 
@@ -266,11 +285,15 @@ final class FencedLane implements Lane {
 
   private void announce(Report own) {
     if (own.isNewsAfter(announced)) {
-      holders.peers.forEach(peer -> peer.send(own));
+      holders.peers.forEach(peer -> send(peer, own));
     } else if (own.synced() > announced.synced() && !ownsTerm()) {
-      holders.peer(holders.ownerOf(log.term())).send(own);
+      send(holders.peer(holders.ownerOf(log.term())), own);
     }
     announced = own;
+  }
+
+  private void send(Peer peer, Report own) {
+    peer.send(own.with(pledge.flagsFor(peer)));
   }
 
   private Report report() {
@@ -281,6 +304,7 @@ final class FencedLane implements Lane {
             | (fenced && isAdrift() ? Report.ADRIFT : 0)
             | (fenced && replica.hasGap() ? Report.GAP : 0)
             | (prompt ? Report.PROMPT : 0)
+            | (timeless ? Report.TIMELESS : 0)
             | (saved.blank() ? Report.BLANK : 0)
             | (store.diskFull() ? Report.DISK_FULL : 0)
             | (admission.salvaged() ? Report.SALVAGED : 0);

@@ -55,7 +55,7 @@ final class Holders {
   }
 
   long longestRoundTrip() {
-    return peers.stream().mapToLong(peer -> peer.roundTrip).max().orElse(0);
+    return peers.stream().mapToLong(Peer::roundTrip).max().orElse(0);
   }
 
   /** The delay within which a majority last answered. */

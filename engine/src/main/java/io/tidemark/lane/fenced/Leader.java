@@ -97,7 +97,7 @@ final class Leader {
    */
   boolean isFailing() {
     long limit = patience.contact();
-    boolean deaf = !withMajority(peer -> peer.silence() < peer.roundTrip + limit);
+    boolean deaf = !withMajority(peer -> peer.silence() < peer.roundTrip() + limit);
     boolean lags =
         !withMajority(peer -> peer.inTouch(limit))
             && holders.count(report -> report.is(Report.PROMPT)) >= holders.majority;
@@ -105,14 +105,26 @@ final class Leader {
     return clock.now() - since > limit && (deaf || lags || stuck);
   }
 
+  /** Whether it has led for long, and most holders would know the time. */
+  boolean couldBeRelieved() {
+    return clock.now() - since > patience.commit()
+        && holders.peers.stream()
+                .filter(peer -> peer.inTouch(patience.contact()) && peer.current() != null)
+                .filter(
+                    peer -> peer.current().is(Report.VOTES) && !peer.current().is(Report.TIMELESS))
+                .count()
+            >= holders.majority;
+  }
+
   /** For a stand-in, at every tick: whether the home has kept up long enough to lead again. */
   boolean homeIsReady() {
     Pipe home = pipes.get(0);
     Report report = home.peer.current();
     // When every disk is slow, the home's is no worse than this one.
-    long allowed = home.peer.roundTrip + patience.homeLag() + 2 * replica.syncTime();
+    long allowed = home.peer.roundTrip() + patience.homeLag() + 2 * replica.syncTime();
     if (report == null
         || !report.is(Report.VOTES)
+        || report.is(Report.TIMELESS)
         || home.synced() <= inherited
         || home.lag() > allowed) {
       homeWellSince = clock.now();

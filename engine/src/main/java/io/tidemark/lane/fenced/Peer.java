@@ -1,20 +1,17 @@
 package io.tidemark.lane.fenced;
 
 import io.tidemark.host.Host;
-import io.tidemark.host.Topic;
 import io.tidemark.lane.Entry;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 
 /**
- * Another holder of one lane, and the link to it. Every message names the sender's boot and time,
- * and echoes the receiver's. The echo measures the link, and proves that the message is from this
- * session: nothing that either end said before it restarted is believed.
+ * Another holder of one lane, and the session with it. Every message names the sender's boot and
+ * time, and echoes the receiver's. The echo measures the link, and proves that the message is from
+ * this session: nothing that either end said before it restarted is believed.
  */
 final class Peer {
-  static final int REPORT = 0;
-  static final int APPEND = 1;
 
   /** What {@link #open} found. */
   enum Arrival {
@@ -25,8 +22,8 @@ final class Peer {
   }
 
   final int node;
-  final long roundTrip;
-  private final Host host;
+  private final int self;
+  private final Ways ways;
   private final AwakeClock clock;
   private final int lane;
   private final long ownBoot;
@@ -39,36 +36,41 @@ final class Peer {
   private boolean newest;
   private Report report;
   private boolean reportIsCurrent;
+  private boolean muted;
   private Position firstEnd;
   private long reportedAt = Micros.BEGINNING;
 
   Peer(Host host, AwakeClock clock, int lane, int node, long ownBoot) {
-    this.host = host;
+
     this.clock = clock;
     this.lane = lane;
     this.node = node;
     this.ownBoot = ownBoot;
-    roundTrip = host.layout().cluster().roundTrip(host.self(), node);
+    self = host.self();
+    ways = new Ways(host, clock, lane, node);
   }
 
   void send(Report own) {
     reportedAt = clock.now();
-    host.network().send(node, own.writeTo(envelope(64).int8(REPORT)));
+    Report told = muted ? own.muted() : own;
+    ways.probe(told.writeTo(envelope(false, 80)).toBytes());
   }
 
   void send(Append append) {
     int bytes = append.entryBytes();
     int count = append.entries().size();
-    Writer out = append.writeTo(envelope(128 + bytes + 20 * count).int8(APPEND));
-    host.network().send(node, out.toBytes(), bytes - count * Entry.HEADER_BYTES);
+    Writer out = append.writeTo(envelope(true, 144 + bytes + 20 * count));
+    ways.send(out.toBytes(), bytes - count * Entry.HEADER_BYTES);
   }
 
-  /** Reads a message's envelope. */
-  Arrival open(Reader in) {
+  /** Reads the envelope of a message that came from {@code hop}. */
+  Arrival open(int hop, Reader in) {
     long senderBoot = in.int64();
     long stamp = Position.natural(in);
     long echoedBoot = in.int64();
     long echo = Position.natural(in);
+    int heardBy = in.natural();
+    ways.arrivedFrom(hop);
     // A straggler from an older boot also starts a session, which the next message replaces.
     boolean unknown = senderBoot != boot;
     if (unknown && boot != 0) {
@@ -79,13 +81,16 @@ final class Peer {
     }
     boot = senderBoot;
     newest = stamp > theirStamp;
-    theirStamp = Math.max(theirStamp, stamp);
+    if (newest) {
+      theirStamp = stamp;
+      ways.setOutward(heardBy);
+    }
     if (echoedBoot != ownBoot || echo < sessionStart) {
       return unknown ? Arrival.RESTARTED : Arrival.STALE;
     }
     answeredAt = echo > echoed ? clock.now() : answeredAt;
     echoed = Math.max(echoed, echo);
-    delay = Math.max(0, clock.now() - echoed - roundTrip);
+    delay = Math.max(0, clock.now() - echoed - roundTrip());
     return Arrival.CURRENT;
   }
 
@@ -101,7 +106,17 @@ final class Peer {
 
   /** Its latest report in this session, or null. */
   Report current() {
-    return reportIsCurrent ? report : null;
+    return !reportIsCurrent ? null : muted ? report.muted() : report;
+  }
+
+  /** While it is muted, no vote or acknowledgement passes either way. */
+  void mute(boolean muted) {
+    this.muted = muted;
+    reportSoon();
+  }
+
+  void reportSoon() {
+    reportedAt = Micros.BEGINNING;
   }
 
   /** Its latest report in any session, or null. */
@@ -121,7 +136,11 @@ final class Peer {
 
   /** Whether messages go both ways, and take at most {@code slack} longer than they should. */
   boolean inTouch(long slack) {
-    return clock.now() - echoed < roundTrip + slack;
+    return clock.now() - echoed < roundTrip() + slack;
+  }
+
+  long roundTrip() {
+    return ways.roundTrip();
   }
 
   /** How much longer than the round trip the latest answer took. */
@@ -138,8 +157,9 @@ final class Peer {
     return clock.now() - reportedAt;
   }
 
-  private Writer envelope(int capacity) {
-    Writer out = Topic.LANE.message(capacity).varint(lane);
-    return out.int64(ownBoot).varint(clock.stamp()).int64(boot).varint(theirStamp);
+  private Writer envelope(boolean append, int capacity) {
+    Writer out = new Address(lane, self, node, append).message(capacity);
+    out.int64(ownBoot).varint(clock.stamp()).int64(boot).varint(theirStamp);
+    return out.varint(ways.inward());
   }
 }

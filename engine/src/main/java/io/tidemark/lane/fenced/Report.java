@@ -14,7 +14,7 @@ import io.tidemark.wire.Writer;
  */
 record Report(
     long term, int flags, Position end, Position floor, long synced, long received, long resumeAt) {
-  /** It has heard from every holder since it started, and takes part. */
+  /** It has been through {@link Admission} since it started, and takes part. */
   static final int VOTES = 1;
 
   /** It has no leader in this term, and expects none. */
@@ -34,13 +34,25 @@ record Report(
   /** A majority answers it without much delay. */
   static final int PROMPT = 64;
 
+  /** It does not know the time, so as leader it could not move the frontier. */
+  static final int TIMELESS = 128;
+
+  /** It has given the receiver its {@link Pledge}. */
+  static final int PLEDGED = 256;
+
+  /** It has given the receiver no pledge, or wants it back. */
+  static final int FREE = 512;
+
+  /** It holds the receiver's pledge. */
+  static final int VOUCHES = 1024;
+
   /** Flags that can wait for the next report that is sent anyway. */
-  private static final int QUIET = GAP | PROMPT;
+  private static final int QUIET = GAP | PROMPT | TIMELESS;
 
   static Report read(Reader in) {
     return new Report(
         Position.natural(in),
-        in.int8(),
+        in.natural(),
         Position.read(in),
         Position.read(in),
         Position.natural(in),
@@ -49,10 +61,19 @@ record Report(
   }
 
   Writer writeTo(Writer out) {
-    out.varint(term).int8(flags);
+    out.varint(term).varint(flags);
     end.writeTo(out);
     floor.writeTo(out);
     return out.varint(synced).varint(received).varint(resumeAt);
+  }
+
+  Report with(int more) {
+    return new Report(term, flags | more, end, floor, synced, received, resumeAt);
+  }
+
+  /** The same, without its vote and its acknowledgement. */
+  Report muted() {
+    return new Report(term, flags & ~(VOTES | ADRIFT), end, floor, 0, received, resumeAt);
   }
 
   boolean is(int flag) {

@@ -32,7 +32,7 @@ public record Hello(
   private static final int MAGIC = 0x31504D54;
 
   /** The version of the messages that follow. */
-  private static final String FORMAT = "1";
+  private static final String FORMAT = "2";
 
   static Map<String, String> termsOf(Cluster cluster) {
     Map<String, String> terms = new LinkedHashMap<>();

@@ -2,7 +2,9 @@ package io.tidemark.simulator.check;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** What the faults have done that a promise's own wording makes allowance for. */
 public final class Excuses {
@@ -16,6 +18,7 @@ public final class Excuses {
   private final Map<Integer, Object> damage = new HashMap<>();
   private final BitSet corrupted = new BitSet();
   private final BitSet lied = new BitSet();
+  private final Set<Set<Integer>> brokenLinks = new HashSet<>();
   private Liars liars = Liars.NONE;
 
   /** Whether the node's disk has lost synced data, and has not yet got all of it back. */
@@ -54,6 +57,15 @@ public final class Excuses {
 
   public void lied(int node) {
     lied.set(node);
+  }
+
+  /** Whether a question from one of these to the other, or its answer, is lost for good. */
+  public boolean isBroken(int one, int other) {
+    return one != other && brokenLinks.contains(Set.of(one, other));
+  }
+
+  public void broke(int one, int other) {
+    brokenLinks.add(Set.of(one, other));
   }
 
   public Liars liars() {

@@ -53,9 +53,9 @@ public final class Fleet {
     world.onHalt(this::requireCause);
   }
 
-  /** Short segments let a short run roll over to new ones, and remove old ones. */
-  public void boot(long segmentBytes) {
-    world.boot(host -> open(host, segmentBytes));
+  /** Short segments and absences let a short run come to what would take a long one. */
+  public void boot(long segmentBytes, long longAbsence) {
+    world.boot(host -> open(host, segmentBytes, longAbsence));
   }
 
   public World world() {
@@ -185,10 +185,10 @@ public final class Fleet {
     }
   }
 
-  private Program.Receiver open(Host host, long segmentBytes) throws IOException {
+  private Program.Receiver open(Host host, long segmentBytes, long longAbsence) throws IOException {
     int self = host.self();
     counters.add(host.counters());
-    nodes[self] = new Node(host, Journal.open(host, segmentBytes));
+    nodes[self] = new Node(host, Journal.open(host, segmentBytes), longAbsence);
     ledger.watch(host, nodes[self].lanes());
     if (excuses.isDamaged(self)) {
       whenWhole(self, excuses.mending(self));

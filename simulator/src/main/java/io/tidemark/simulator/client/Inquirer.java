@@ -122,7 +122,8 @@ public final class Inquirer {
   }
 
   private void ask(int owner, Query query, Consumer<Answer> reply) {
-    int via = dice.oneIn(2) ? owner : dice.below(fleet.size());
+    int any = dice.below(fleet.size());
+    int via = dice.oneIn(2) || fleet.excuses().isBroken(any, owner) ? owner : any;
     fleet.asker(via).ask(owner, query, dice.pick(0, 2) * Micros.SECOND, reply);
   }
 }

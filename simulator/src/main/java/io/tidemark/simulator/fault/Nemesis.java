@@ -25,11 +25,13 @@ public final class Nemesis {
   private final ClockLies lies;
   private final List<Runnable> cures = new ArrayList<>();
   private final int[] everyone;
+  private final long longAbsence;
   private int strikes;
 
-  public Nemesis(Fleet fleet, Dice dice) {
+  public Nemesis(Fleet fleet, Dice dice, long longAbsence) {
     this.world = fleet.world();
     this.dice = dice;
+    this.longAbsence = longAbsence;
     power = new Power(world);
     damage = new DiskDamage(world, fleet.excuses(), power, dice);
     lies = new ClockLies(world, fleet.excuses(), dice);
@@ -105,6 +107,7 @@ public final class Nemesis {
       case REGION_CLOCKS -> lies.tell(region);
       case ALL_CLOCKS -> lies.tell(everyone);
       case FAST_STAND_IN -> standInFast(machine);
+      case CHANGING_PARTNERS -> new ChangingPartners(world, damage, dice).start(node, longAbsence);
     };
   }
 

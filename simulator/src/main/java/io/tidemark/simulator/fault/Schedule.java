@@ -30,8 +30,9 @@ public final class Schedule {
       Fault fault = dice.pick(faults);
       int node = dice.oneIn(4) ? dice.below(size) : dice.pick(focus);
       boolean brief = dice.oneIn(4) || fault == Fault.CLUSTER_CRASH;
-      long lasting =
+      long drawn =
           brief ? dice.roughly(Micros.MILLI, Micros.SECOND) : dice.roughly(longest / 10, longest);
+      long lasting = drawn + (fault == Fault.CHANGING_PARTNERS ? ChangingPartners.LENGTH : 0);
       if (fault == Fault.OLD_DISK) {
         world.loop().schedule(dice.between(0, at), () -> nemesis.backUp(node));
       }

@@ -26,7 +26,7 @@ class FencedLanesTest {
   private final World world = rig.world;
 
   private static LaneRig started(long seed, int holders) {
-    LaneRig rig = new LaneRig(seed, holders, holders, FencedLanes::new);
+    LaneRig rig = new LaneRig(seed, holders, holders, FencedLanes.LONG_ABSENCE);
     rig.assertRecovers();
     return rig;
   }

@@ -9,8 +9,8 @@ import io.tidemark.host.Topic;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
+import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
-import io.tidemark.lane.store.LaneStore;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.Program;
 import io.tidemark.simulator.world.World;
@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -42,7 +41,10 @@ final class LaneRig {
   /** How long each confirmed append at a lane's home took. */
   final List<Long> confirmTimes = new ArrayList<>();
 
-  private final BiFunction<Host, LaneStore, Lanes> replication;
+  /** The nodes that have not learnt the time since they started. */
+  final Set<Integer> timeless = new HashSet<>();
+
+  private final long longAbsence;
   private final Lanes[] lanes;
   private final long[][] checked;
   private final List<Map<Long, byte[]>> history = new ArrayList<>();
@@ -50,8 +52,8 @@ final class LaneRig {
   private long serial;
   private boolean removing;
 
-  LaneRig(long seed, int nodes, int replicas, BiFunction<Host, LaneStore, Lanes> replication) {
-    this.replication = replication;
+  LaneRig(long seed, int nodes, int replicas, long longAbsence) {
+    this.longAbsence = longAbsence;
     world =
         new World(seed, Cluster.standard(nodes, Settings.of(Map.of("replicas", "" + replicas))));
     lanes = new Lanes[nodes];
@@ -62,6 +64,11 @@ final class LaneRig {
     }
     world.machines().forEach(machine -> machine.setMemoryBudget(256 << 10));
     world.boot(this::open);
+  }
+
+  /** In a small cluster, the topic, lane, sender and receiver take a byte each. */
+  static boolean isAppend(byte[] message) {
+    return message[0] == Topic.LANE.ordinal() && message[4] == 1;
   }
 
   Lane lane(int node, int lane) {
@@ -121,7 +128,12 @@ final class LaneRig {
   }
 
   private Program.Receiver open(Host host) throws IOException {
-    Lanes opened = replication.apply(host, Journal.open(host, SEGMENT_BYTES));
+    Lanes opened =
+        new FencedLanes(
+            host,
+            Journal.open(host, SEGMENT_BYTES),
+            () -> !timeless.contains(host.self()),
+            longAbsence);
     lanes[host.self()] = opened;
     Arrays.fill(checked[host.self()], 0);
     for (Lane lane : opened.all()) {

@@ -18,11 +18,19 @@ final class Torment {
   private final SplittableRandom random;
   private Machine victim;
   private SimulatedDisk backup;
+  private Runnable lastingFault = () -> {};
 
   Torment(LaneRig rig) {
     this.rig = rig;
     world = rig.world;
     random = world.random();
+  }
+
+  /** Adds a fault of the network that is never healed. */
+  Torment with(Runnable fault) {
+    lastingFault = fault;
+    fault.run();
+    return this;
   }
 
   /** Returns the trace. */
@@ -91,6 +99,7 @@ final class Torment {
 
   private void heal() {
     world.network().heal();
+    lastingFault.run();
     for (Machine machine : world.machines()) {
       machine.disk().setDelay(MILLI);
       machine.resume();

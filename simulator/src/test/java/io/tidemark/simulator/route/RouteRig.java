@@ -50,7 +50,8 @@ final class RouteRig {
           Progress progress = new Progress(host.layout());
           CheckedClock clock = new CheckedClock(host, seats);
           Gossip gossip = new Gossip(host, seats, clock, progress);
-          Lanes lanes = new FencedLanes(host, Journal.open(host));
+          Lanes lanes =
+              new FencedLanes(host, Journal.open(host), () -> true, FencedLanes.LONG_ABSENCE);
           Routes routes = new Routes(host, clock, lanes, progress);
           ingests[host.self()] = new Ingest(host, clock, lanes, routes::ownersStrained);
           Sink sink = new Sink(host.self());

@@ -1,0 +1,67 @@
+package io.tidemark.simulator.fault;
+
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import java.util.Arrays;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node goes on with one holder of its lane, then with another, and then, after losing its disk,
+ * with the first again. Only the node knew what it did with the second, and it has forgotten.
+ */
+final class ChangingPartners {
+  private static final Logger LOG = LoggerFactory.getLogger(ChangingPartners.class);
+
+  /** The story is told by then. */
+  static final long LENGTH = 7 * Micros.SECOND;
+
+  private final World world;
+  private final DiskDamage damage;
+  private final Dice dice;
+  private Cancellable cut = Cancellable.NOTHING;
+
+  ChangingPartners(World world, DiskDamage damage, Dice dice) {
+    this.world = world;
+    this.damage = damage;
+    this.dice = dice;
+  }
+
+  /** Returns what stops the story. */
+  Runnable start(int node, long longAbsence) {
+    int[] holders = world.layout().holders(dice.pick(world.layout().lanesHeldBy(node)));
+    int[] others = Arrays.stream(holders).filter(holder -> holder != node).toArray();
+    if (others.length < 2) {
+      return () -> {};
+    }
+    int first = dice.below(2);
+    int partner = others[first];
+    int rival = others[1 - first];
+    damage.backUp(node);
+    cutOff(rival);
+    long healAt = Math.min(longAbsence, 2 * Micros.SECOND) + dice.between(0, Micros.SECOND);
+    long swapAt = healAt + dice.pick(0, 1) * dice.between(0, Micros.SECOND);
+    long backAt = swapAt + 1 + dice.between(Micros.SECOND, 2 * Micros.SECOND);
+    Runnable goBack =
+        () -> {
+          cutOff(rival);
+          (dice.oneIn(2) ? damage.wipe(node) : damage.rollBack(node)).run();
+        };
+    Cancellable[] steps = {
+      world.loop().schedule(healAt, () -> cut.cancel()),
+      world.loop().schedule(swapAt + 1, () -> cutOff(partner)),
+      world.loop().schedule(backAt, goBack)
+    };
+    return () -> {
+      Arrays.stream(steps).forEach(Cancellable::cancel);
+      cut.cancel();
+    };
+  }
+
+  private void cutOff(int node) {
+    LOG.info("Now node {} is the one that is cut off", node);
+    cut.cancel();
+    cut = world.network().isolate(node);
+  }
+}

@@ -1,0 +1,131 @@
+package io.tidemark.simulator.lane;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.World;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Links that break, and are never mended. All times are simulated. */
+class BrokenLinksTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 6);
+
+  private LaneRig rig;
+  private World world;
+
+  private void start(int nodes, int replicas) {
+    rig = new LaneRig(1, nodes, replicas, FencedLanes.LONG_ABSENCE);
+    world = rig.world;
+    rig.assertRecovers();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 1, true", "0, 2, true", "1, 2, true",
+    "0, 1, false", "1, 0, false", "0, 2, false",
+    "2, 0, false", "1, 2, false", "2, 1, false"
+  })
+  void theWholeClusterStartsAcrossABrokenLink(int from, int to, boolean bothWays) {
+    start(3, 3);
+    world.network().cutOneWay(from, to);
+    if (bothWays) {
+      world.network().cutOneWay(to, from);
+    }
+    for (int lost = -1; lost < 3; lost++) {
+      world.machines().forEach(Machine::crash);
+      if (lost >= 0) {
+        world.machine(lost).disk().wipe();
+      }
+      world.machines().forEach(Machine::start);
+      assertThat(world.runUntil(rig::atRest, 5 * SECOND)).as("lost disk: %d", lost).isTrue();
+      rig.assertRecovers();
+    }
+  }
+
+  @Test
+  void aHolderBehindABrokenLinkKeepsUpAndNoLeaderChanges() {
+    start(3, 3);
+    cut(0, 2);
+    assertThat(world.runUntil(() -> !rig.atRest(), 10 * SECOND)).isFalse();
+    assertThat(rig.lane(2, 0).committed()).isGreaterThan(rig.lane(0, 0).committed() - 25);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aHomeThatReachesNoOtherHolderStartsAndLeadsThroughAnOutsider(int replicas) {
+    start(6, replicas);
+    for (int holder : world.layout().holders(0)) {
+      if (holder != 0) {
+        cut(0, holder);
+      }
+    }
+    world.machines().forEach(Machine::crash);
+    world.machines().forEach(Machine::start);
+    assertThat(world.runUntil(rig.lane(0, 0)::leads, 10 * SECOND)).isTrue();
+    int before = rig.confirmed(0);
+    assertThat(world.runUntil(() -> !rig.lane(0, 0).leads(), 10 * SECOND)).isFalse();
+    assertThat(rig.confirmed(0) - before).isGreaterThan(450);
+  }
+
+  @Test
+  void whenTheHolderInBetweenDiesAnOutsiderTakesItsPlace() {
+    start(6, 3);
+    int[] holders = world.layout().holders(0);
+    cut(0, holders[1]);
+    world.runFor(3 * SECOND);
+    world.machine(holders[2]).crash();
+    world.runFor(300 * MILLI);
+    int before = rig.confirmed(0);
+    assertThat(world.runUntil(() -> rig.confirmed(0) > before, 2 * SECOND)).isTrue();
+  }
+
+  @Test
+  void aMendedLinkIsUsedAgain() {
+    start(3, 3);
+    cut(0, 1);
+    world.runFor(3 * SECOND);
+    world.network().heal();
+    world.runFor(500 * MILLI);
+    world.machine(2).crash();
+    assertThat(world.runUntil(() -> !rig.lane(0, 0).leads(), 3 * SECOND)).isFalse();
+  }
+
+  /** Its clock can't be checked, say, because it reaches too few regions. */
+  @Test
+  void aHomeThatDoesNotKnowTheTimeLeavesItsLaneToAnother() {
+    start(3, 3);
+    rig.timeless.add(0);
+    world.machines().forEach(Machine::crash);
+    world.machines().forEach(Machine::start);
+    assertThat(world.runUntil(rig.lane(1, 0)::leads, 5 * SECOND)).isTrue();
+    assertThat(world.runUntil(rig.lane(0, 0)::leads, 5 * SECOND)).isFalse();
+    rig.timeless.clear();
+    rig.assertRecovers();
+  }
+
+  @Test
+  void nothingConfirmedIsLostUnderRandomFaultsBesideABrokenLink() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      rig = new LaneRig(seed, 3, 3, SECOND);
+      world = rig.world;
+      rig.assertRecovers();
+      int node = seed % 3;
+      Runnable oneWay = () -> world.network().cutOneWay(node, (node + 1) % 3);
+      Torment torment =
+          new Torment(rig).with(seed % 2 == 0 ? oneWay : () -> cut(node, (node + 1) % 3));
+      assertThatCode(torment::run).as("seed %d", seed).doesNotThrowAnyException();
+    }
+  }
+
+  private void cut(int one, int other) {
+    world.network().cutOneWay(one, other);
+    world.network().cutOneWay(other, one);
+  }
+}

@@ -1,0 +1,149 @@
+package io.tidemark.simulator.lane;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.SimulatedDisk;
+import io.tidemark.simulator.world.World;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restarts while a holder is away. Lane 0 is held by nodes 0, 1 and 2. All times are simulated. */
+class PledgeTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 6);
+  private static final long LONG_ABSENCE = 4 * SECOND;
+
+  private final LaneRig rig = new LaneRig(1, 3, 3, LONG_ABSENCE);
+  private final World world = rig.world;
+
+  @BeforeEach
+  void start() {
+    rig.assertRecovers();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void whileOneIsLongGoneTheOthersRestartInTurnWithAnyDisk(int gone) {
+    SimulatedDisk[] backups =
+        world.machines().stream().map(one -> one.disk().snapshot()).toArray(SimulatedDisk[]::new);
+    world.machine(gone).crash();
+    world.runFor(LONG_ABSENCE + SECOND);
+    for (int turn = 0; turn < 6; turn++) {
+      Machine machine = world.machine((gone + 1 + turn % 2) % 3);
+      machine.crash();
+      if (turn >= 4) {
+        machine.disk().wipe();
+      } else if (turn >= 2) {
+        machine.disk().rollBackTo(backups[machine.node()]);
+      }
+      world.runFor(SECOND);
+      machine.start();
+      assertThat(confirmsWithin(3 * SECOND)).as("turn %d", turn).isTrue();
+      world.runFor(2 * SECOND);
+    }
+    world.machine(gone).start();
+    rig.assertRecovers();
+  }
+
+  @Test
+  void aPledgeOutlivesAStartThatFails() {
+    world.machine(2).crash();
+    world.runFor(LONG_ABSENCE + SECOND);
+    for (long life = 0; life < 600 * MILLI; life += 50 * MILLI) {
+      world.machine(1).crash();
+      world.machine(1).start();
+      world.runFor(life);
+    }
+    assertThat(confirmsWithin(2 * SECOND)).isTrue();
+  }
+
+  /** Why a pledge is needed: to nodes 0 and 1, this looks just like a plain restart of node 1. */
+  @Test
+  void aLeaderThatWasNeverDeposedMayStillLackWhatWasConfirmed() {
+    SimulatedDisk backup = world.machine(1).disk().snapshot();
+    world.machine(0).pause();
+    world.network().isolate(0);
+    world.runFor(200 * MILLI);
+    assertThat(confirmsWithin(2 * SECOND)).isTrue();
+    world.machine(0).resume();
+    world.machine(1).crash();
+    world.machine(1).disk().rollBackTo(backup);
+    assertThat(rig.lane(0, 0).leads()).isTrue();
+    goOnWithoutNodeTwo();
+  }
+
+  /** The price of a pledge. */
+  @Test
+  void aPledgedHolderDoesNotGoOnWithTheThirdWithoutItsPartner() {
+    world.network().isolate(2);
+    world.runFor(LONG_ABSENCE + SECOND);
+    world.network().heal();
+    world.network().isolate(0);
+    world.runFor(200 * MILLI);
+    assertThat(confirmsWithin(3 * SECOND)).isFalse();
+    world.network().heal();
+    rig.assertRecovers();
+  }
+
+  @Test
+  void halfASecondAfterTheThirdIsBackThePledgeIsOverForBoth() {
+    world.network().isolate(2);
+    world.runFor(LONG_ABSENCE + SECOND);
+    world.network().heal();
+    world.runFor(500 * MILLI);
+    world.network().isolate(0);
+    world.runFor(200 * MILLI);
+    assertThat(confirmsWithin(2 * SECOND)).isTrue();
+    world.machine(1).crash();
+    world.machine(1).disk().wipe();
+    goOnWithoutNodeTwo();
+  }
+
+  @Test
+  void aPartnerThatLacksEntriesDoesNotVouch() {
+    // Node 2 gets reports and no entries, so the last ones are only on nodes 0 and 1.
+    world.network().drop((from, to, message) -> to == 2 && LaneRig.isAppend(message));
+    world.runFor(SECOND);
+    world.machine(0).pause();
+    world.runFor(LONG_ABSENCE + SECOND);
+    world.machine(1).crash();
+    world.machine(1).disk().wipe();
+    world.runFor(SECOND);
+    world.network().heal();
+    world.machine(1).start();
+    assertThat(confirmsWithin(5 * SECOND)).isFalse();
+    world.machine(0).resume();
+    rig.assertRecovers();
+  }
+
+  @Test
+  void nothingConfirmedIsLostUnderRandomFaultsWhenPledgesAreHasty() {
+    for (long seed = 0; seed < SEEDS; seed++) {
+      LaneRig hasty = new LaneRig(seed, 3, 3, 300 * MILLI);
+      hasty.assertRecovers();
+      assertThatCode(new Torment(hasty)::run).as("seed %d", seed).doesNotThrowAnyException();
+    }
+  }
+
+  /** Node 2 alone has the last confirmed entries, so the others must wait for it. */
+  private void goOnWithoutNodeTwo() {
+    world.network().isolate(2);
+    world.runFor(200 * MILLI);
+    world.network().heal();
+    world.network().isolate(2);
+    world.machine(1).start();
+    assertThat(confirmsWithin(3 * LONG_ABSENCE)).isFalse();
+    world.network().heal();
+    rig.assertRecovers();
+  }
+
+  private boolean confirmsWithin(long micros) {
+    int before = rig.confirmed(0);
+    return world.runUntil(() -> rig.confirmed(0) > before, micros);
+  }
+}
