@@ -202,7 +202,7 @@ final class FencedLane implements Lane {
   }
 
   private void onAppend(Peer from, Append append) {
-    if (!admission.admitted() || append.term() < log.term()) {
+    if (!admission.admitted() || from.isMuted() || append.term() < log.term()) {
       return;
     }
     if (append.term() > log.term()) {

@@ -57,6 +57,9 @@ final class Peer {
   }
 
   void send(Append append) {
+    if (muted) {
+      return;
+    }
     int bytes = append.entryBytes();
     int count = append.entries().size();
     Writer out = append.writeTo(envelope(true, 144 + bytes + 20 * count));
@@ -109,10 +112,14 @@ final class Peer {
     return !reportIsCurrent ? null : muted ? report.muted() : report;
   }
 
-  /** While it is muted, no vote or acknowledgement passes either way. */
+  /** While it is muted, no vote, entry or acknowledgement passes either way. */
   void mute(boolean muted) {
     this.muted = muted;
     reportSoon();
+  }
+
+  boolean isMuted() {
+    return muted;
   }
 
   void reportSoon() {

@@ -6,9 +6,9 @@ import java.util.Set;
 
 /**
  * Lets a holder restart while another has long been away. Of three holders, the two that are left
- * pledge to each other to give the third no vote or acknowledgement, and to count none of its. From
- * then on, all that one of them does is known to its partner, which can therefore vouch for it
- * after a restart, whatever has become of its disk.
+ * pledge to each other to exchange no vote, entry or acknowledgement with the third. From then on,
+ * all that one of them does is known to its partner, which can therefore vouch for it after a
+ * restart, whatever has become of its disk.
  *
  * <p>Only the partner can end a pledge, and a new boot inherits it. It needs no disk, since every
  * boot hears from the partner before it takes part.
