@@ -42,7 +42,10 @@ public final class Layout {
             .toArray(int[][]::new);
     rows = formRows();
     rowOfNode = positions(rows);
-    holders = IntStream.range(0, size).mapToObj(lane -> nearest(lane, cluster.replicas())).toArray(int[][]::new);
+    holders =
+        IntStream.range(0, size)
+            .mapToObj(lane -> nearest(lane, cluster.replicas()))
+            .toArray(int[][]::new);
     groups = Groups.form(cluster, nodesByRegion, holders);
     groupOfNode = positions(groups);
     columns = Math.max(1, Math.min(groups.length, size / rows.length));

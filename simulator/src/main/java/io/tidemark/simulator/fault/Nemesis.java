@@ -134,10 +134,14 @@ public final class Nemesis {
 
   private Runnable cutLink(int node) {
     int peer = dice.pick(world.layout().holders(node));
-    LOG.info("The other end is node {}", peer);
+    boolean out = !dice.oneIn(4);
+    boolean back = !out || !dice.oneIn(3);
+    LOG.info("The other end is node {}. Cut on the way out: {}; back: {}", peer, out, back);
     return world
             .network()
-            .drop((from, to, message) -> from == node && to == peer || from == peer && to == node)
+            .drop(
+                (from, to, message) ->
+                    out && from == node && to == peer || back && from == peer && to == node)
         ::cancel;
   }
 
