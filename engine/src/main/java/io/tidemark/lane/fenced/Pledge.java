@@ -41,11 +41,10 @@ final class Pledge {
   /** For one that takes part: pledges when a holder is long away, and withdraws when it is back. */
   void review(long slack) {
     if (partner == null && holders.peers.size() == 2) {
-      for (Peer peer : holders.peers) {
-        if (peer.inTouch(slack) && isAway(third(peer))) {
-          pledgeTo(peer);
-        }
-      }
+      holders.peers.stream()
+          .filter(peer -> peer.inTouch(slack) && !isAway(peer) && isAway(third(peer)))
+          .findFirst()
+          .ifPresent(this::pledgeTo);
     } else if (partner != null && withdrawnAt == Micros.NEVER && !isAway(third(partner))) {
       withdrawnAt = clock.stamp();
       partner.reportSoon();
