@@ -39,6 +39,9 @@ final class FencedLane implements Lane {
   /** This node may have led in any term up to this one, and never leads twice in a term. */
   private long spentTerm = Micros.NEVER;
 
+  /** Until then only the home is told, or the news could reach it through another, too soon. */
+  private long handingOverUntil;
+
   private long adriftAt;
   private long abstainUntil;
   private Report announced;
@@ -169,7 +172,8 @@ final class FencedLane implements Lane {
       abstainUntil = clock.now() + patience.contact();
       stopLeading();
     } else if (leader != null && host.self() != id && leader.homeIsReady()) {
-      // The vote follows the last entries down the same link, so the home can lead on arrival.
+      // The vote follows the last entries down the same way, so the home can lead on arrival.
+      handingOverUntil = clock.now() + holders.peer(id).roundTrip() / 2;
       fence(holders.nextTermOf(id, log.term()));
     } else if (leader != null) {
       leader.tick();
@@ -293,7 +297,9 @@ final class FencedLane implements Lane {
   }
 
   private void send(Peer peer, Report own) {
-    peer.send(own.with(pledge.flagsFor(peer)));
+    if (peer.node == id || clock.now() >= handingOverUntil) {
+      peer.send(own.with(pledge.flagsFor(peer)));
+    }
   }
 
   private Report report() {

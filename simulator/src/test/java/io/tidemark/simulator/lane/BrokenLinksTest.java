@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.World;
+import io.tidemark.time.Cancellable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,6 +85,22 @@ class BrokenLinksTest {
     world.runFor(300 * MILLI);
     int before = rig.confirmed(0);
     assertThat(world.runUntil(() -> rig.confirmed(0) > before, 2 * SECOND)).isTrue();
+  }
+
+  /** The third holder could tell the home of its new term before the last entries are there. */
+  @Test
+  void aLaneGoesHomeByALongWayRound() {
+    start(4, 3);
+    int[] holders = world.layout().holders(2);
+    world.machine(2).kill();
+    world.runFor(2 * SECOND);
+    cut(2, holders[1]);
+    Cancellable shortWay =
+        world.network().drop((from, to, message) -> from == holders[2] && to == 2);
+    world.machine(2).start();
+    assertThat(world.runUntil(rig.lane(2, 2)::caughtUp, 3 * SECOND)).isTrue();
+    shortWay.cancel();
+    assertThat(world.runUntil(rig.lane(2, 2)::leads, 3 * SECOND)).isTrue();
   }
 
   @Test
