@@ -26,6 +26,7 @@ import javax.tools.ToolProvider;
  * # What the bug is.
  * breaks: RIGHT_ANSWERS|NOT_EARLY
  * needs: CRASH (optional: seeds without one of these faults are skipped, to save time)
+ * story: lane.PledgeTest aMethod (instead of those two, for a bug that chance would not find)
  * file: engine owner/Shard.java
  * - a line to find, without its indent
  * + what takes its place
@@ -51,6 +52,11 @@ record Plant(String name, List<String> lines) {
 
   List<String> needs() {
     return choices("needs: ");
+  }
+
+  /** The class and the method of the test that must catch it, or nothing if a seed must. */
+  List<String> story() {
+    return values(lines, "story: ").stream().flatMap(line -> Stream.of(line.split(" "))).toList();
   }
 
   private List<String> choices(String prefix) {

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,8 +20,7 @@ class PledgeTest {
   private final LaneRig rig = new LaneRig(1, 3, 3, LONG_ABSENCE);
   private final World world = rig.world;
 
-  @BeforeEach
-  void start() {
+  PledgeTest() {
     rig.assertRecovers();
   }
 
@@ -85,6 +83,24 @@ class PledgeTest {
     world.network().heal();
     world.network().isolate(0);
     world.runFor(200 * MILLI);
+    assertThat(confirmsWithin(3 * SECOND)).isFalse();
+    world.network().heal();
+    rig.assertRecovers();
+  }
+
+  @Test
+  void aHolderThatWasVouchedForIsStillPledged() {
+    world.network().isolate(2);
+    world.runFor(LONG_ABSENCE + SECOND);
+    world.machine(0).kill();
+    world.network().heal();
+    world.machine(0).start();
+
+    // It hears both, but its partner does not hear it again, and so goes on vouching for it.
+    world.runFor(100 * MILLI);
+    world.network().cutOneWay(0, 1);
+    world.runFor(100 * MILLI);
+    world.network().isolate(1);
     assertThat(confirmsWithin(3 * SECOND)).isFalse();
     world.network().heal();
     rig.assertRecovers();
