@@ -106,7 +106,7 @@ def finality(v):
         yield problem("a hold behind the frontier", v.hold(start, name="other"), 409)
         v.save([v.signal("held", id="s2", earliest=end + 5 + 10 * MS, latest=end + 5 + 10 * MS)])
     yield same("lifted", status(*result, wait="20s"), ["final"] * 2)
-    yield same("a signal in the next window", v.get(*result, "pairs").body, {"status": "final", "next": None, "pairs": [
+    yield same("a signal in the next window", v.get(*result, "pairs", wait="20s").body, {"status": "final", "next": None, "pairs": [
         {"authorization": "early", "signal": "s1", "grade": "certain"}, {"authorization": "late", "signal": "s2", "grade": "possible"}]})
     yield same("lifting no hold", v.lift().status, 204)
     for body in (b"", b"{}", b'{"from": "now"}', b'{"from": 1.5}', b"[]", b'{"from": null}'):
@@ -157,7 +157,7 @@ def calls(v):
         idle = v.result("idle", window, wait=wait)
         yield same(f"an idle key in {window}", [idle.get("totals"), values(idle.get("pairs", {}))], [
             {"status": status, "count": 0, "sum": 0, "sum_low": 0, "sum_high": 0, "signals": 0}, {"certain": 0, "likely": 0, "possible": 0}])
-        yield same("its pairs", v.get("windows", window, "keys", "idle", "pairs").body, {"status": status, "pairs": [], "next": None})
+        yield same("its pairs", v.get("windows", window, "keys", "idle", "pairs", wait=wait).body, {"status": status, "pairs": [], "next": None})
     for window in (0, soon):
         yield same("an empty window", ((reply := v.get("windows", window)).status, reply.body), (200, []))
     for window in (2**63 - 1, -(2**63) + SECOND):

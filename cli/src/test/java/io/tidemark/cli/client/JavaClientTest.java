@@ -223,7 +223,10 @@ class JavaClientTest {
 
   @Test
   void aHoldKeepsAWindowOpenForEventsWithTheirOwnStamps() throws Exception {
-    try (TidemarkClient client = connect(cluster.token())) {
+    // A node that stalls for 400 ms loses its lane, and its holds with it. This one shares its
+    // process with a majority, so nobody can take the lane meanwhile.
+    ClientConfig steady = config(cluster.token()).region(regionOf(VICTIM + 1));
+    try (TidemarkClient client = TidemarkClient.connect(steady)) {
       client.warmUp().get();
       long past = now() - 10 * Micros.SECOND;
       Held refused = client.hold(client.homeNode(), "late", past).get();
@@ -320,11 +323,14 @@ class JavaClientTest {
   }
 
   private static ClientConfig config(String token) {
-    String region = cluster.cluster().regions().names().get(cluster.cluster().region(VICTIM));
     return new ClientConfig(cluster.addresses())
-        .region(region)
+        .region(regionOf(VICTIM))
         .token(token)
         .tls(cluster.sslContext());
+  }
+
+  private static String regionOf(int node) {
+    return cluster.cluster().regions().names().get(cluster.cluster().region(node));
   }
 
   private static String token(Right right) {
