@@ -14,7 +14,6 @@ import io.tidemark.simulator.client.Subscriber;
 import io.tidemark.simulator.fault.Dice;
 import io.tidemark.simulator.log.SimulatedLog;
 import io.tidemark.simulator.world.Traffic;
-import io.tidemark.simulator.world.Weather;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
@@ -37,30 +36,24 @@ final class CalmRun {
   /** Long enough for the stand-ins that were asked during the start to be let go. */
   private static final long WARM_UP = 2_500 * Micros.MILLI;
 
-  /** What a lost packet costs its connection, at worst. */
-  private static final long RESENT_AFTER = 400 * Micros.MILLI;
+  private static final int WINDOWS = 3;
 
   private final World world;
   private final Fleet fleet;
   private final Merchants merchants;
   private final int size;
-  private final int windows;
 
-  private CalmRun(World world, int windows) {
+  private CalmRun(World world) {
     this.world = world;
-    this.windows = windows;
     fleet = new Fleet(world);
     size = fleet.size();
     merchants = new Merchants(world, 100 * size, new Dice(world.random()));
   }
 
-  static Outcome run(long seed, int nodes, int windows, double lateShare) {
+  static Outcome run(long seed, int nodes) {
     World world = new World(seed, Cluster.standard(nodes, Settings.DEFAULTS));
     SimulatedLog.follow(world);
-    world
-        .network()
-        .setWeather(new Weather(true, Weather.CALM.jitter(), 0, 0, lateShare, RESENT_AFTER));
-    return Outcome.of(seed, world, new CalmRun(world, windows)::play);
+    return Outcome.of(seed, world, new CalmRun(world)::play);
   }
 
   private Map<String, Double> play() {
@@ -75,18 +68,16 @@ final class CalmRun {
     world.runFor(start - world.now());
     int peersAtStart = peers().getMax();
     world.network().resetTraffic();
-    world.runFor(windows * window);
+    world.runFor(WINDOWS * window);
     Map<String, Double> figures = traffic();
     figures.put("peers_per_node_max_at_start", (double) peersAtStart);
 
-    long[] lags = new long[windows];
+    long[] lags = new long[WINDOWS];
     Arrays.setAll(
         lags,
         i -> subscribers.stream().mapToLong(s -> s.lag(start + i * window)).max().orElseThrow());
-    Arrays.sort(lags);
-    figures.put("totals_final_ms_p50", lags[windows / 2] / 1e3);
-    figures.put("totals_final_ms_p90", lags[windows * 9 / 10] / 1e3);
-    figures.put("totals_final_ms_max", lags[windows - 1] / 1e3);
+    figures.put("totals_final_ms_mean", Arrays.stream(lags).average().orElseThrow() / 1e3);
+    figures.put("totals_final_ms_max", Arrays.stream(lags).max().orElseThrow() / 1e3);
     subscribers.forEach(Subscriber::close);
     fleet.reckon();
     return figures;
@@ -134,6 +125,6 @@ final class CalmRun {
 
   private double rate(ToLongFunction<Traffic> count) {
     long total = IntStream.range(0, size).mapToObj(world.network()::traffic).mapToLong(count).sum();
-    return (double) total / size / windows;
+    return (double) total / size / WINDOWS;
   }
 }

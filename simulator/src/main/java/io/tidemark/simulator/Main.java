@@ -62,16 +62,6 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--calm", description = "No faults: measure messages and time to final instead.")
   private boolean calm;
 
-  @Option(names = "--windows", paramLabel = "N", description = "With --calm: how many to measure.")
-  private int windows = 3;
-
-  @Option(
-      names = "--late",
-      paramLabel = "SHARE",
-      description =
-          "With --calm: the share of messages that hold up their connection, as if resent.")
-  private double lateShare;
-
   @Option(names = "--threads", paramLabel = "N", description = "By default, one for each core.")
   private int threads = Runtime.getRuntime().availableProcessors();
 
@@ -96,9 +86,7 @@ public final class Main implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
     long[] range = parseSeeds();
-    require(
-        nodes >= 0 && threads > 0 && windows > 0,
-        "--nodes, --threads and --windows must be 1 or more.");
+    require(nodes >= 0 && threads > 0, "--nodes and --threads must be 1 or more.");
     SimulatedLog.show(verbose);
     ExecutorService pool = Executors.newFixedThreadPool(verbose ? 1 : threads);
     try {
@@ -112,9 +100,7 @@ public final class Main implements Callable<Integer> {
   }
 
   private Outcome run(long seed) {
-    return calm
-        ? CalmRun.run(seed, nodes == 0 ? CALM_NODES : nodes, windows, lateShare)
-        : Trial.run(seed, nodes);
+    return calm ? CalmRun.run(seed, nodes == 0 ? CALM_NODES : nodes) : Trial.run(seed, nodes);
   }
 
   private List<Outcome> gather(List<Future<Outcome>> runs)
