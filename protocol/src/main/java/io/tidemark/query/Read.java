@@ -18,6 +18,9 @@ final class Read implements Cancellable {
   private static final long PAUSE = 100 * Micros.MILLI;
   private static final long GIVE_UP = 4 * Micros.SECOND;
 
+  /** A second owner is asked in time for its final to come this much after the usual. */
+  private static final long LEEWAY = 30 * Micros.MILLI;
+
   /** An overdue ask is repeated but not withdrawn: its answer may only be large, or slow. */
   private static final int OPEN_ASKS = 4;
 
@@ -32,6 +35,7 @@ final class Read implements Cancellable {
   /** Any owner but the last one asked answers a token at once, so such a race proves nothing. */
   private final boolean races;
 
+  private long dueAt;
   private int started;
   private int opinions;
   private Answer best;
@@ -59,21 +63,33 @@ final class Read implements Cancellable {
     if (waitLeft() < Micros.NEVER / 2) {
       end = loop.schedule(waitLeft() + GIVE_UP, this::settleForLess);
     }
-    widen(dueIn);
+    dueAt = loop.now() + dueIn;
+    widen();
   }
 
   /** Asks one more owner. A suspect is never asked alone, so trying it again costs no time. */
-  private void widen(long dueIn) {
+  private void widen() {
     hedge.cancel();
     while (started < legs.size()) {
       Leg leg = legs.get(started++);
       leg.ask();
       if (!races || !suspects.contains(leg.node)) {
-        hedge =
-            loop.schedule(Math.max(dueIn, reads.roundTrip(leg.node)) + Reads.HEDGE, () -> widen(0));
+        hedge = loop.schedule(nextAskAt(leg) - loop.now(), this::widen);
         return;
       }
     }
+  }
+
+  /**
+   * A window waits for hundreds of owners, so one of them is often late. A far owner would come too
+   * late if it were asked only then, so for a final that is not due yet, the second stands by.
+   */
+  private long nextAskAt(Leg last) {
+    long soonest = loop.now() + reads.roundTrip(last.node);
+    if (races && started == 1 && legs.size() > 1 && dueAt > soonest) {
+      return Math.max(loop.now(), dueAt + LEEWAY - reads.roundTrip(legs.get(1).node));
+    }
+    return Math.max(dueAt, soonest) + Reads.HEDGE;
   }
 
   private void onAnswer(Leg leg, Answer answer) {
@@ -84,7 +100,7 @@ final class Read implements Cancellable {
       onRemoved(leg, gone);
       return;
     } else if (Worth.settles(query, answer)) {
-      legs.subList(0, legs.indexOf(leg)).forEach(beaten -> suspects.failed(beaten.node));
+      legs.subList(0, legs.indexOf(leg)).forEach(Leg::beaten);
       if (races) {
         suspects.succeeded(leg.node);
       }
@@ -103,7 +119,7 @@ final class Read implements Cancellable {
   private void onFailure(Leg leg) {
     suspects.failed(leg.node);
     if (leg == legs.get(started - 1)) {
-      widen(0);
+      widen();
     }
   }
 
@@ -116,7 +132,7 @@ final class Read implements Cancellable {
       settleForLess();
       return;
     }
-    widen(0);
+    widen();
     leg.timer =
         loop.schedule(
             GIVE_UP,
@@ -142,7 +158,7 @@ final class Read implements Cancellable {
       settleForLess();
     } else if (isOpinion) {
       if (legs.indexOf(hope.get()) >= started) {
-        widen(0);
+        widen();
       }
       end.cancel();
       end =
@@ -175,7 +191,7 @@ final class Read implements Cancellable {
     finished = true;
     hedge.cancel();
     end.cancel();
-    legs.forEach(Leg::withdraw);
+    legs.stream().filter(leg -> !leg.trailing).forEach(Leg::withdraw);
   }
 
   private long waitLeft() {
@@ -189,6 +205,9 @@ final class Read implements Cancellable {
     private Cancellable timer = Cancellable.NOTHING;
     private long askedAt;
     private boolean done;
+
+    /** It has lost the race, but is not late yet. */
+    private boolean trailing;
 
     Leg(int node) {
       this.node = node;
@@ -208,7 +227,29 @@ final class Read implements Cancellable {
     private void deliver(Answer answer) {
       if (!finished) {
         onAnswer(this, answer);
+      } else if (trailing && Worth.settles(query, answer)) {
+        suspects.succeeded(node);
+        trailing = false;
+        withdraw();
       }
+    }
+
+    /** Only an owner that is really late becomes a suspect: other reads avoid those too. */
+    void beaten() {
+      long timeLeft = dueAt + Reads.HEDGE - loop.now();
+      timer.cancel();
+      trailing = timeLeft > 0;
+      if (trailing) {
+        timer = loop.schedule(Math.min(timeLeft, Reads.HEDGE), this::failed);
+      } else {
+        failed();
+      }
+    }
+
+    private void failed() {
+      suspects.failed(node);
+      trailing = false;
+      withdraw();
     }
 
     private void onSilence() {

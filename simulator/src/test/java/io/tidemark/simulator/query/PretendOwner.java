@@ -26,7 +26,7 @@ final class PretendOwner implements Queries.Local {
   boolean catchingUp;
   boolean hasRemovedAll;
   int asks;
-  int blocksSent;
+  final List<Long> windowsSent = new ArrayList<>();
 
   PretendOwner(World world, int node) {
     this.world = world;
@@ -84,7 +84,7 @@ final class PretendOwner implements Queries.Local {
       long next = finals.from();
       for (; next < finalBefore() && blocks.size() < 3; next += WINDOW) {
         blocks.add(block(query, next, Stage.FINAL));
-        blocksSent++;
+        windowsSent.add(next);
       }
       return new Answer.Blocks(node, blocks, next);
     }

@@ -124,14 +124,29 @@ class ReadsTest {
   }
 
   @Test
-  void inSteadyStateOnlyTheNearestOwnerIsAskedOnceForEachWindow() {
+  void inSteadyStateTwoOwnersAreAskedOnceForEachWindow() {
     start(1);
     subscribe(ONE_KEY, Position.at(EPOCH));
     world.runFor(60 * SECOND);
 
     assertThat(recorder.delays).hasSize(59);
-    assertThat(owners.get(nearest).blocksSent).isEqualTo(59);
-    assertThat(asks()).isEqualTo(60);
+    assertThat(owners.get(nearest).windowsSent).hasSize(59);
+    assertThat(owners.get(nearest).asks).isEqualTo(60);
+    assertThat(owners).filteredOn(owner -> owner.asks > 0).hasSize(2).allMatch(o -> o.asks <= 60);
+  }
+
+  @Test
+  void anOwnerThatIsLateNowAndThenDelaysNoWindow() {
+    start(1);
+    subscribe(ONE_KEY, Position.at(EPOCH));
+    world.runFor(5500 * MILLI);
+    long usual = Collections.min(recorder.delays);
+    for (int second = 0; second < 30; second++) {
+      owners.get(nearest).lag = PretendOwner.USUAL_LAG + (second % 3 == 0 ? 200 * MILLI : 0);
+      world.runFor(SECOND);
+    }
+
+    assertThat(recorder.delays).hasSize(35).allMatch(delay -> delay < usual + 40 * MILLI);
   }
 
   @ParameterizedTest
@@ -165,7 +180,10 @@ class ReadsTest {
     world.runFor(60 * SECOND);
 
     assertThat(recorder.delays).hasSize(663);
-    assertThat(owners.stream().mapToInt(owner -> owner.blocksSent).sum()).isLessThan(663 + 15);
+    List<Long> sent = owners.stream().flatMap(owner -> owner.windowsSent.stream()).toList();
+    long backlogEnd = EPOCH + 603 * SECOND;
+    assertThat(sent).filteredOn(window -> window < backlogEnd).hasSizeLessThan(603 + 15);
+    assertThat(sent).filteredOn(window -> window >= backlogEnd).hasSizeLessThanOrEqualTo(2 * 60);
   }
 
   @Test
