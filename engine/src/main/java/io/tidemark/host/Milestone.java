@@ -4,7 +4,7 @@ package io.tidemark.host;
 public enum Milestone {
   PROMISED("its lane's frontier passed it"),
   SYNCED("that entry was on its own disk"),
-  COMMITTED("that entry was on a majority"),
+  COMMITTED("it knew that a lane's entry was on a majority"),
   RELAYED("it had all of its row's lanes"),
   FED("it had all rows"),
   COMPUTED("its totals were final, and sent");

@@ -4,17 +4,21 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * When this node reached each {@link Milestone} for the last few windows. Any thread may use it.
  */
 public final class Milestones {
+  private static final Logger LOG = LoggerFactory.getLogger(Milestones.class);
   private static final int WINDOWS = 31;
 
   private final Map<Milestone, TreeMap<Long, Long>> reachedAt = new EnumMap<>(Milestone.class);
 
   /** {@code now} is loop time. Of several times for one window, the last stands. */
   synchronized void reached(Milestone milestone, long windowEnd, long now) {
+    LOG.debug("{} {}", milestone, windowEnd);
     TreeMap<Long, Long> times = reachedAt.computeIfAbsent(milestone, first -> new TreeMap<>());
     times.put(windowEnd, now);
     if (times.size() > WINDOWS) {

@@ -10,7 +10,8 @@ public enum Topic {
   GOSSIP,
   QUERY,
   DIGEST,
-  SURVEY;
+  SURVEY,
+  RELIEF;
 
   public Writer message() {
     return message(64);

@@ -44,6 +44,9 @@ public interface Lane {
   /** The highest number known to be committed that {@link #read} can serve. */
   long committed();
 
+  /** Whether this copy learns of commits much later than it should, if at all. */
+  boolean lags();
+
   /** Calls the listener whenever {@link #committed} has grown. */
   void onCommit(Runnable listener);
 

@@ -88,7 +88,7 @@ public final class Node implements Service {
       Topic topic = TOPICS[in.below(TOPICS.length)];
       switch (topic) {
         case LANE, LANE_REPAIR -> lanes.receive(topic, from, in);
-        case ROUTE -> routes.receive(from, in);
+        case ROUTE, RELIEF -> routes.receive(topic, from, in);
         case GOSSIP -> gossip.receive(from, in);
         case QUERY -> queries.receive(from, in);
         case DIGEST -> owner.receive(from, in);

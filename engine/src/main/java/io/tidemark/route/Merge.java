@@ -1,6 +1,7 @@
 package io.tidemark.route;
 
 import io.tidemark.clock.Clock;
+import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Partitions;
 import io.tidemark.cluster.Settings;
@@ -17,6 +18,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -80,10 +82,24 @@ final class Merge {
       Source source = new Source(lanes[i], positions[i]);
       source.follower =
           streams.follow(
-              source, host.layout().holders(lanes[i]), Pace.windowBytes(2 * lanes.length));
+              source,
+              nearestFirst(host.layout().speakers(lanes[i])),
+              Pace.windowBytes(2 * lanes.length));
       sources.add(source);
     }
     alarm.ringBy(openedAt + Lane.IDLE_PERIOD);
+  }
+
+  private int[] nearestFirst(int[] nodes) {
+    Cluster cluster = host.layout().cluster();
+    int here = cluster.region(host.self());
+    return Arrays.stream(nodes)
+        .boxed()
+        .sorted(
+            Comparator.comparingLong(
+                node -> cluster.regions().roundTrip(here, cluster.region(node))))
+        .mapToInt(node -> node)
+        .toArray();
   }
 
   static long[] nowhere(Layout layout, int row) {

@@ -116,7 +116,7 @@ final class Relay implements Merge.Drain {
 
   private void time(Round round) {
     long windowEnd = host.layout().settings().windowOf(round.mark().frontier());
-    if (windowEnd > timedEnd && row == host.layout().rowOf(host.self())) {
+    if (windowEnd > timedEnd && host.layout().relays(row, column)[0] == host.self()) {
       timedEnd = windowEnd;
       host.reached(Milestone.RELAYED, windowEnd);
     }

@@ -3,6 +3,7 @@ package io.tidemark.route;
 import io.tidemark.clock.Clock;
 import io.tidemark.gossip.Progress;
 import io.tidemark.host.Host;
+import io.tidemark.host.Topic;
 import io.tidemark.lane.Lanes;
 import io.tidemark.route.stream.Follow;
 import io.tidemark.route.stream.Outlet;
@@ -19,6 +20,7 @@ public final class Routes implements Feeds.Opener {
   private final Clock clock;
   private final Progress progress;
   private final Streams streams;
+  private final Relief relief;
   private final Map<Integer, Taps> taps = new HashMap<>();
   private final Map<Crossing, Relay> relays = new HashMap<>();
 
@@ -26,8 +28,9 @@ public final class Routes implements Feeds.Opener {
     this.host = host;
     this.clock = clock;
     this.progress = progress;
+    this.relief = new Relief(host);
     this.streams = new Streams(host, this::serve);
-    lanes.all().forEach(lane -> taps.put(lane.id(), new Taps(host, lane)));
+    lanes.all().forEach(lane -> taps.put(lane.id(), new Taps(host, lane, relief)));
   }
 
   @Override
@@ -35,13 +38,17 @@ public final class Routes implements Feeds.Opener {
     return new RowFeeds(host, streams, progress, from, sink);
   }
 
-  public void receive(int from, Reader message) {
-    streams.receive(from, message);
+  public void receive(Topic topic, int from, Reader message) {
+    if (topic == Topic.RELIEF) {
+      relief.receive(from, message);
+    } else {
+      streams.receive(from, message);
+    }
   }
 
   /** Whether some owners of this node's events can't keep up, so that it should take in less. */
   public boolean ownersStrained() {
-    return taps.get(host.self()).isStrained();
+    return relief.isWanted();
   }
 
   private Outlet.Filler serve(Follow request, Outlet outlet) {

@@ -1,6 +1,7 @@
 package io.tidemark.route;
 
 import io.tidemark.host.Host;
+import io.tidemark.host.Milestone;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
 import io.tidemark.route.stream.Follow;
@@ -18,6 +19,7 @@ final class Taps {
 
   private final Host host;
   private final Lane lane;
+  private final Relief relief;
   private final long tick;
   private final Alarm alarm;
   private final List<Tap> taps = new ArrayList<>();
@@ -30,7 +32,8 @@ final class Taps {
   private long eventsAt = Micros.BEGINNING;
   private long rest;
 
-  Taps(Host host, Lane lane) {
+  Taps(Host host, Lane lane, Relief relief) {
+    this.relief = relief;
     this.host = host;
     this.lane = lane;
     this.tick = Pace.tick(host.layout());
@@ -57,6 +60,7 @@ final class Taps {
   private void promised(Entry entry) {
     if (host.layout().settings().endsWindow(frontier, entry.frontier())) {
       alarm.ringBy(host.loop().now());
+      host.reached(Milestone.COMMITTED, host.layout().settings().windowOf(entry.frontier()));
     }
     if (entry.reach() > reach || entry.bytes().length > Entry.HEADER_BYTES) {
       eventsAt = host.loop().now();
@@ -74,6 +78,7 @@ final class Taps {
       tap.pump();
       tap.beat(pumpedAt - BEAT_PERIOD);
     }
+    relief.pass(lane.id(), taps.stream().anyMatch(Tap::isStrained));
     if (!taps.isEmpty()) {
       alarm.ringBy(pumpedAt + 2 * Lane.IDLE_PERIOD + rest);
     }
@@ -81,11 +86,7 @@ final class Taps {
 
   /** Whether commits have stopped. A cut-off leader must not pass for a healthy one. */
   boolean isStale() {
-    return host.loop().now() - committedAt > 3 * Lane.IDLE_PERIOD / 2;
-  }
-
-  boolean isStrained() {
-    return taps.stream().anyMatch(Tap::isStrained);
+    return host.loop().now() - committedAt > 3 * Lane.IDLE_PERIOD / 2 || lane.lags();
   }
 
   long rest() {

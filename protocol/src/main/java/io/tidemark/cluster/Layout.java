@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
  * to decide it. The arrays that it returns are shared, and must not be changed.
  *
  * <p>Nodes form a grid. A row lies inside one region. A column is a few groups of owners, and each
- * row has one relay for it. An event goes along its row to the relay, then to the column's owners.
+ * row has one relay for it. An event goes from a holder of its lane to its row's relay, then to the
+ * column's owners.
  */
 public final class Layout {
   /** Small clusters get several partitions to a node, so that owners can use several cores. */
@@ -27,6 +28,7 @@ public final class Layout {
   private final int columns;
   private final int partitionsPerGroup;
   private final int[][] holders;
+  private final int[][] speakers;
   private final int[][] lanesHeld;
 
   public Layout(Cluster cluster) {
@@ -50,6 +52,7 @@ public final class Layout {
     groupOfNode = positions(groups);
     columns = Math.max(1, Math.min(groups.length, size / rows.length));
     partitionsPerGroup = (LEAST_PARTITIONS + groups.length - 1) / groups.length;
+    speakers = Arrays.stream(holders).map(Layout::orderSpeakers).toArray(int[][]::new);
     lanesHeld = invertHolders();
   }
 
@@ -73,6 +76,15 @@ public final class Layout {
   /** Who passes messages on between a lane's holders: they themselves, and one more node. */
   public int[] goBetweens(int lane) {
     return nearest(lane, Math.min(cluster.replicas() + 1, cluster.size()));
+  }
+
+  /**
+   * The same holders, in the order in which they are asked for the lane's entries. Of up to three,
+   * the nearest follower comes first: it knows that an entry is saved half a round trip before the
+   * home does.
+   */
+  public int[] speakers(int lane) {
+    return speakers[lane];
   }
 
   public int[] lanesHeldBy(int node) {
@@ -127,19 +139,20 @@ public final class Layout {
   }
 
   /**
-   * The relay, then its stand-ins. Those start with its lane's other holders, which are in other
-   * regions: if the whole row is cut off, that is where its lanes go on.
+   * The relay, then its stand-ins: the speakers of one of the row's lanes, so that in whichever
+   * region the lanes go on, there is a relay beside them.
    */
   public int[] relays(int row, int column) {
     int[] nodes = rows[row];
     // A relay that is itself in the column reaches its owners over the connections that feed it.
     int place =
         IntStream.range(0, nodes.length)
-            .filter(i -> groupOfNode[nodes[i]] >= 0 && columnOf(nodes[i]) == column)
+            .filter(i -> columnOf(speakers[nodes[i]][0]) == column)
             .findFirst()
             .orElse(column % nodes.length);
     return IntStream.concat(
-            Arrays.stream(holders[nodes[place]]), IntStream.of(nodes[(place + 1) % nodes.length]))
+            Arrays.stream(speakers[nodes[place]]),
+            IntStream.of(speakers[nodes[(place + 1) % nodes.length]][0]))
         .distinct()
         .toArray();
   }
@@ -179,6 +192,15 @@ public final class Layout {
       }
     }
     return chosen.stream().mapToInt(node -> node).toArray();
+  }
+
+  private static int[] orderSpeakers(int[] holders) {
+    int[] order = holders.clone();
+    if (holders.length / 2 == 1) {
+      order[0] = holders[1];
+      order[1] = holders[0];
+    }
+    return order;
   }
 
   private int[][] invertHolders() {

@@ -10,14 +10,22 @@ import java.util.List;
 /**
  * A stretch of the leader's log, perhaps empty.
  *
+ * @param synced how much of its log the leader has on its own disk
  * @param after the entry before the first
  * @param expired if the leader has removed all up to {@code after}, that entry's header; else null
  */
 record Append(
-    long term, long committed, Position after, Entry expired, long[] terms, List<Entry> entries) {
+    long term,
+    long committed,
+    long synced,
+    Position after,
+    Entry expired,
+    long[] terms,
+    List<Entry> entries) {
   static Append read(Reader in) {
     long term = Position.natural(in);
     long committed = Position.natural(in);
+    long synced = Position.natural(in);
     Position after = Position.read(in);
     Entry expired = in.bool() ? entry(in) : null;
     long[] terms = new long[in.count()];
@@ -26,11 +34,11 @@ record Append(
       terms[i] = Position.natural(in);
       entries.add(entry(in));
     }
-    return new Append(term, committed, after, expired, terms, entries);
+    return new Append(term, committed, synced, after, expired, terms, entries);
   }
 
   Writer writeTo(Writer out) {
-    after.writeTo(out.varint(term).varint(committed));
+    after.writeTo(out.varint(term).varint(committed).varint(synced));
     out.bool(expired != null);
     if (expired != null) {
       out.bytes(expired.bytes());

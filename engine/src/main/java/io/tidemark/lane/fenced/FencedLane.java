@@ -119,6 +119,13 @@ final class FencedLane implements Lane {
   }
 
   @Override
+  public boolean lags() {
+    return !ownsTerm()
+        && (replica.isBehind()
+            || !holders.peer(holders.ownerOf(log.term())).inTouch(patience.contact()));
+  }
+
+  @Override
   public void onCommit(Runnable listener) {
     replica.onCommit(listener);
   }
@@ -214,6 +221,7 @@ final class FencedLane implements Lane {
     }
     adriftAt = clock.now() + patience.silence();
     replica.accept(append);
+    commitWithLeader();
     admission.review();
     if (replica.hasGap()) {
       send(from, report());
@@ -266,9 +274,16 @@ final class FencedLane implements Lane {
     } else if (replica.saved().term() < log.term()) {
       awaitLeader();
     } else {
+      commitWithLeader();
       seekLeader(report());
     }
     announce(report());
+  }
+
+  private void commitWithLeader() {
+    if (holders.majority == 2) {
+      replica.commitWithLeader();
+    }
   }
 
   private void seekLeader(Report own) {

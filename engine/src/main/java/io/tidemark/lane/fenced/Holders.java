@@ -18,11 +18,16 @@ import java.util.function.ToLongFunction;
 final class Holders {
   final List<Peer> peers = new ArrayList<>();
   final int majority;
+
+  /** The holder that feeds the relays while all are well. */
+  final int speaker;
+
   private final int[] nodes;
   private final int self;
 
   Holders(Host host, AwakeClock clock, int lane, long boot) {
     nodes = host.layout().holders(lane);
+    speaker = host.layout().speakers(lane)[0];
     self = host.self();
     majority = nodes.length / 2 + 1;
     for (int node : nodes) {

@@ -4,6 +4,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
 import io.tidemark.lane.Entry;
+import io.tidemark.time.Micros;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,8 +17,8 @@ import java.util.function.Predicate;
 final class Leader {
   private record Pending(long number, long since, Consumer<Boolean> done) {}
 
-  /** The entry that ended a window, and the milestone that it has yet to reach. */
-  private record Timed(long number, long windowEnd, Milestone next) {}
+  /** An entry that came this long after the last is likely to be left alone for as long. */
+  private static final long LULL = 50 * Micros.MILLI;
 
   private final Host host;
   private final Replica replica;
@@ -29,7 +30,12 @@ final class Leader {
   private final long inherited;
   private final long since;
   private long homeWellSince;
-  private Timed timed;
+  private long appendedAt;
+
+  /** An entry whose sync the followers should hear of at once, and not with the next. Or 0. */
+  private long urgent;
+
+  private long urgentWindowEnd;
 
   Leader(Host host, Replica replica, Holders holders, AwakeClock clock, Patience patience) {
     this.host = host;
@@ -37,7 +43,7 @@ final class Leader {
     this.holders = holders;
     this.clock = clock;
     this.patience = patience;
-    holders.peers.forEach(peer -> pipes.add(new Pipe(peer, replica.log, clock)));
+    holders.peers.forEach(peer -> pipes.add(new Pipe(peer, replica, clock)));
     inherited = replica.log.last();
     since = clock.now();
     homeWellSince = since;
@@ -51,18 +57,22 @@ final class Leader {
     pending.add(new Pending(replica.log.last(), clock.now(), done));
     pipes.forEach(Pipe::pump);
     if (endsWindow) {
-      timed =
-          new Timed(replica.log.last(), settings.windowOf(entry.frontier()), Milestone.PROMISED);
-      time(Milestone.PROMISED, timed.number());
+      urgentWindowEnd = settings.windowOf(entry.frontier());
+      host.reached(Milestone.PROMISED, urgentWindowEnd);
     }
+    if (endsWindow || clock.now() - appendedAt > LULL) {
+      urgent = replica.log.last();
+    }
+    appendedAt = clock.now();
   }
 
-  private void time(Milestone milestone, long reachedBy) {
-    if (timed != null && timed.next() == milestone && reachedBy >= timed.number()) {
-      host.reached(milestone, timed.windowEnd());
-      timed =
-          new Timed(timed.number(), timed.windowEnd(), Milestone.values()[milestone.ordinal() + 1]);
+  private void announceSync() {
+    urgent = 0;
+    if (urgentWindowEnd != 0) {
+      host.reached(Milestone.SYNCED, urgentWindowEnd);
+      urgentWindowEnd = 0;
     }
+    pipes.stream().filter(pipe -> pipe.peer.node == holders.speaker).forEach(Pipe::probe);
   }
 
   void onReport(Peer from, Report report) {
@@ -75,13 +85,14 @@ final class Leader {
 
   /** Commits what a majority has synced. The leader's own disk is just one of them. */
   void commit() {
+    if (urgent > 0 && replica.saved().matched() >= urgent) {
+      announceSync();
+    }
     long[] synced = new long[pipes.size() + 1];
     Arrays.setAll(
         synced, i -> i < pipes.size() ? pipes.get(i).synced() : replica.saved().matched());
     Arrays.sort(synced);
     long number = synced[synced.length - holders.majority];
-    time(Milestone.SYNCED, Math.max(number, replica.saved().matched()));
-    time(Milestone.COMMITTED, number);
     // An inherited entry could still lose to a later term's, until one of this term seals it.
     if (number > inherited) {
       replica.commit(number);

@@ -23,6 +23,7 @@ final class Pipe {
   private record Sent(long upTo, int bytes) {}
 
   final Peer peer;
+  private final Replica replica;
   private final LaneLog log;
   private final AwakeClock clock;
   private final long term;
@@ -36,9 +37,10 @@ final class Pipe {
   private long awaited;
   private long awaitedSince;
 
-  Pipe(Peer peer, LaneLog log, AwakeClock clock) {
+  Pipe(Peer peer, Replica replica, AwakeClock clock) {
     this.peer = peer;
-    this.log = log;
+    this.replica = replica;
+    this.log = replica.log;
     this.clock = clock;
     term = log.term();
     sent = log.last();
@@ -84,8 +86,12 @@ final class Pipe {
   void tick() {
     pump();
     if (clock.now() - sentAt > PROBE_AFTER) {
-      send(List.of());
+      probe();
     }
+  }
+
+  void probe() {
+    send(List.of());
   }
 
   void pump() {
@@ -129,7 +135,13 @@ final class Pipe {
             : null;
     Append append =
         new Append(
-            term, log.committed(), new Position(log.termAt(after), after), expired, terms, entries);
+            term,
+            log.committed(),
+            replica.saved().matched(),
+            new Position(log.termAt(after), after),
+            expired,
+            terms,
+            entries);
     sent = after + entries.size();
     sentAt = clock.now();
     if (!entries.isEmpty()) {

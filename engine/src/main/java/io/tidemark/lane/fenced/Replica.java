@@ -28,6 +28,8 @@ final class Replica {
   private final List<Runnable> commitListeners = new ArrayList<>();
   private State saved;
   private long matched;
+  private long leaderSynced;
+  private boolean behind;
   private boolean abreast;
   private boolean gap;
   private long syncTime;
@@ -66,6 +68,7 @@ final class Replica {
   void fence(long term) {
     log.vote(term, log.votedFor());
     matched = log.committed();
+    leaderSynced = 0;
     abreast = false;
     gap = false;
     save();
@@ -93,6 +96,7 @@ final class Replica {
       fits = true;
     }
     gap = !fits;
+    behind = true;
     if (gap) {
       return;
     }
@@ -104,15 +108,39 @@ final class Replica {
       }
     }
     matched = Math.max(matched, number);
+    behind = matched < append.committed();
+    leaderSynced = Math.max(leaderSynced, append.synced());
     commit(append.committed());
     save();
   }
 
   /** Takes the leader's committed number. */
   void commit(long number) {
-    long before = log.committed();
-    log.committed(Math.min(number, matched));
+    commitUpTo(Math.min(number, matched));
     abreast |= number <= matched && log.termAt(log.committed()) == log.term();
+  }
+
+  /**
+   * For a follower whose disk and the leader's are a majority. It need not wait for its own
+   * acknowledgement to go there and back. As for the leader, only an entry of this term counts.
+   */
+  void commitWithLeader() {
+    long number = Math.min(leaderSynced, saved.matched());
+    if (saved.term() == log.term()
+        && number > log.committed()
+        && log.termAt(number) == log.term()) {
+      commitUpTo(number);
+    }
+  }
+
+  /** Whether the leader had committed entries that its last message did not bring this copy to. */
+  boolean isBehind() {
+    return behind;
+  }
+
+  private void commitUpTo(long number) {
+    long before = log.committed();
+    log.committed(number);
     if (log.committed() > before) {
       commitListeners.forEach(Runnable::run);
     }

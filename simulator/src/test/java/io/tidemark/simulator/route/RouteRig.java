@@ -61,7 +61,7 @@ final class RouteRig {
             Reader in = new Reader(message);
             Topic topic = Topic.values()[in.int8()];
             switch (topic) {
-              case ROUTE -> routes.receive(from, in);
+              case ROUTE, RELIEF -> routes.receive(topic, from, in);
               case GOSSIP -> gossip.receive(from, in);
               default -> lanes.receive(topic, from, in);
             }

@@ -93,19 +93,20 @@ class RoutesTest {
   @Test
   void aFeedThatIsOnlyQueuedIsNotAskedForAgain() {
     start(6, 24);
+    int owner = 9;
+    int relay = rig.world.layout().relays(1, rig.world.layout().columnOf(owner))[0];
     int[] requests = new int[24];
     rig.world
         .network()
         .drop(
             (from, to, message) -> {
               boolean isFollow = message[0] == Topic.ROUTE.ordinal() && message[1] == 0;
-              requests[from] += isFollow && to == 7 ? 1 : 0;
+              requests[from] += isFollow && to == relay ? 1 : 0;
               return false;
             });
-    rig.world.network().slow(7, 3 * SECOND);
+    rig.world.network().slow(relay, 3 * SECOND);
     rig.world.runFor(7 * SECOND);
-    int owner = 9;
-    assertThat(rig.world.layout().relays(1, rig.world.layout().columnOf(owner))).startsWith(7);
+    assertThat(relay).isNotEqualTo(owner);
     assertThat(requests[owner]).isZero();
   }
 
