@@ -44,6 +44,7 @@ final class Merge {
   private final Partitions partitions;
   private final long from;
   private final Drain drain;
+  private final Streams streams;
   private final List<Source> sources = new ArrayList<>();
   private final Writer[] pending;
   private final Alarm alarm;
@@ -73,9 +74,10 @@ final class Merge {
     this.partitions = partitions;
     this.from = from;
     this.drain = drain;
+    this.streams = streams;
     pending =
         IntStream.range(0, partitions.size()).mapToObj(i -> new Writer()).toArray(Writer[]::new);
-    alarm = new Alarm(host.loop(), this::flush);
+    alarm = new Alarm(host.loop(), this::flushUnlessDeaf);
     openedAt = flushedAt = host.loop().now();
     int[] lanes = host.layout().row(row);
     for (int i = 0; i < lanes.length; i++) {
@@ -144,6 +146,15 @@ final class Merge {
   void close() {
     alarm.cancel();
     sources.forEach(source -> source.follower.close());
+  }
+
+  /** A relay that hears nobody falls silent, so that its owners ask a stand-in soon. */
+  private void flushUnlessDeaf() {
+    if (pendingBytes == 0 && streams.isDeaf() && mark().stale()) {
+      alarm.ringBy(host.loop().now() + Lane.IDLE_PERIOD);
+    } else {
+      flush();
+    }
   }
 
   void flush() {

@@ -45,6 +45,7 @@ record Scenario(
           Fault.NODE_CUT,
           Fault.REGION_CUT,
           Fault.LINK_CUT,
+          Fault.ONE_WAY_CUT,
           Fault.SLOW_NODE,
           Fault.WIPED_DISK);
 

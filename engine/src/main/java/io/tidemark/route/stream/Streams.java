@@ -36,6 +36,7 @@ public final class Streams {
   private final Long2ObjectMap<Outlet> outlets = new Long2ObjectOpenHashMap<>();
   private final Set<Follower> followers = new LinkedHashSet<>();
   private long reviewedAt;
+  private long heardAt;
   private boolean skipped;
 
   public Streams(Host host, Server server) {
@@ -53,6 +54,7 @@ public final class Streams {
   }
 
   public void receive(int from, Reader in) {
+    heardAt = from == host.self() ? heardAt : host.loop().now();
     int type = in.below(GONE + 1);
     long stream = in.int64();
     if (type == FEED || type == GONE) {
@@ -77,6 +79,11 @@ public final class Streams {
     } else if (outlet != null && type == CLOSE) {
       outlets.remove(stream).close();
     }
+  }
+
+  /** Whether no other node has been heard on any stream for a while. */
+  public boolean isDeaf() {
+    return host.layout().cluster().size() > 1 && host.loop().now() - heardAt > Follower.PATIENCE;
   }
 
   private void open(int from, long stream, Follow request, Credit credit) {
