@@ -47,7 +47,7 @@ final class Producer {
   private boolean keep(int bytes) {
     if (draining) {
       room.release(bytes);
-      throw new TidemarkException(TidemarkClient.CLOSED);
+      throw new TidemarkException(TidemarkException.CLOSED);
     }
     return true;
   }

@@ -1,5 +1,7 @@
 package io.tidemark.client;
 
+import static io.tidemark.client.TidemarkException.CLOSED;
+
 import io.tidemark.binary.Frame;
 import io.tidemark.cluster.Layout;
 import io.tidemark.event.Event;
@@ -38,7 +40,6 @@ import java.util.stream.Stream;
  * listeners: they must not block.
  */
 public final class TidemarkClient implements AutoCloseable {
-  static final String CLOSED = "The client is closed.";
 
   private final SelectorLoop loop;
   private final Nodes nodes;

@@ -1,7 +1,6 @@
 package io.tidemark.cli.use;
 
 import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.client.ClientConfig;
 import io.tidemark.server.security.Credentials;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -14,13 +13,6 @@ import picocli.CommandLine.Spec;
 
 /** The options that say which cluster to use, and whether to print for people or for scripts. */
 final class ClusterOptions {
-  /** {@code token} and {@code tls} may be null. */
-  record Access(List<String> urls, String token, SSLContext tls) {
-    ClientConfig toClientConfig() {
-      return new ClientConfig(urls).token(token).tls(tls);
-    }
-  }
-
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
 

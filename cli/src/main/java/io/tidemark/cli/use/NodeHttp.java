@@ -31,10 +31,10 @@ final class NodeHttp {
   private static final int CONNECT_MILLIS = 3_000;
   private static final int SILENCE_MILLIS = 8_000;
 
-  private final ClusterOptions.Access access;
+  private final Access access;
   private int current;
 
-  NodeHttp(ClusterOptions.Access access) {
+  NodeHttp(Access access) {
     this.access = access;
   }
 
@@ -68,7 +68,7 @@ final class NodeHttp {
 
   /** Reads from that node alone. */
   NodeHttp only(String url) {
-    return new NodeHttp(new ClusterOptions.Access(List.of(url), access.token(), access.tls()));
+    return new NodeHttp(new Access(List.of(url), access.token(), access.tls()));
   }
 
   void moveOn() {
