@@ -27,6 +27,7 @@ import javax.tools.ToolProvider;
  * breaks: RIGHT_ANSWERS|NOT_EARLY
  * needs: CRASH (optional: seeds without one of these faults are skipped, to save time)
  * story: lane.PledgeTest aMethod (instead of those two, for a bug that chance would not find)
+ * first: 17 (optional: the search begins at this seed and goes round, to save time)
  * file: engine owner/Shard.java
  * - a line to find, without its indent
  * + what takes its place
@@ -57,6 +58,10 @@ record Plant(String name, List<String> lines) {
   /** The class and the method of the test that must catch it, or nothing if a seed must. */
   List<String> story() {
     return values(lines, "story: ").stream().flatMap(line -> Stream.of(line.split(" "))).toList();
+  }
+
+  int firstSeed() {
+    return values(lines, "first: ").stream().mapToInt(Integer::parseInt).findAny().orElse(1);
   }
 
   private List<String> choices(String prefix) {

@@ -26,6 +26,7 @@ import org.junit.platform.commons.support.ReflectionSupport;
 @Execution(ExecutionMode.CONCURRENT)
 class PlantsTest {
   private static final int MOST_SEEDS = 1_000;
+  private static final int QUICK_SEARCH = 10;
 
   @ParameterizedTest
   @MethodSource("forSeeds")
@@ -34,12 +35,15 @@ class PlantsTest {
       Method search =
           patched
               .loadClass(PlantsTest.class.getName())
-              .getDeclaredMethod("search", List.class, List.class);
+              .getDeclaredMethod("search", List.class, List.class, int.class);
       search.setAccessible(true);
-      Long seed = (Long) search.invoke(null, plant.breaks(), plant.needs());
+      Long seed = (Long) search.invoke(null, plant.breaks(), plant.needs(), plant.firstSeed());
 
       assertThat(seed).as("a seed in which %s breaks one of %s", plant, plant.breaks()).isNotNull();
       assertThat(Trial.run(seed, 0).violation()).as("seed %d without the plant", seed).isNull();
+      if (Math.floorMod(seed - plant.firstSeed(), MOST_SEEDS) > QUICK_SEARCH) {
+        System.out.printf("The plant %s is found sooner with the line 'first: %d'.%n", plant, seed);
+      }
     }
   }
 
@@ -65,8 +69,9 @@ class PlantsTest {
   }
 
   /** Runs among the patched classes. */
-  static Long search(List<String> promises, List<String> needs) {
-    for (long seed = 1; seed <= MOST_SEEDS; seed++) {
+  static Long search(List<String> promises, List<String> needs, int first) {
+    for (long tried = 0; tried < MOST_SEEDS; tried++) {
+      long seed = 1 + (first - 1 + tried) % MOST_SEEDS;
       List<Fault> faults = Scenario.draw(new Dice(new SplittableRandom(seed)), 0).faults();
       if (!needs.isEmpty() && faults.stream().map(Fault::name).noneMatch(needs::contains)) {
         continue;

@@ -31,10 +31,13 @@ import net.jqwik.api.ShrinkingMode;
 /** However events arrive, and whenever the owner restarts, its finals are the contract's. */
 @PropertyDefaults(shrinking = ShrinkingMode.OFF)
 class OwnerPropertiesTest {
+  /** So that a commit passes or fails for good. To search further, raise the tries. */
+  private static final String SEED = "1";
+
   private static final long ROOMY = 64 << 20;
   private static final long CRAMPED = 1 << 10;
 
-  @Property(tries = 24)
+  @Property(tries = 24, seed = SEED)
   void finalsAndPairListsAreThoseOfTheReferenceScript(
       @ForAll long seed, @ForAll boolean matchDevice, @ForAll boolean cramped) throws Exception {
     Settings settings = Settings.of(Map.of("match_device", String.valueOf(matchDevice)));
@@ -53,7 +56,7 @@ class OwnerPropertiesTest {
     assertThat(lines).isEqualTo(Reference.lines(events, matchDevice).stream().sorted().toList());
   }
 
-  @Property(tries = 40)
+  @Property(tries = 40, seed = SEED)
   void everyQueryAgreesWithBruteForceUnderAnySettings(
       @ForAll long seed, @ForAll("settings") Settings settings, @ForAll boolean cramped) {
     List<Event> events = EdgeCases.draw(settings, seed, 2, 80);
@@ -88,7 +91,7 @@ class OwnerPropertiesTest {
     }
   }
 
-  @Property(tries = 6)
+  @Property(tries = 6, seed = SEED)
   void ownersThatWereFedDifferentlyAgreeOnDigests(@ForAll long seed) {
     List<Event> events = EdgeCases.draw(Settings.DEFAULTS, seed, 1, 3000);
     List<Result> one =
