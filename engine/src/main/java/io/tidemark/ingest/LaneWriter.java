@@ -47,7 +47,7 @@ final class LaneWriter {
   private final LongSupplier wantedFrontier;
 
   private final Alarm alarm;
-  private final int pace;
+  private final Settings settings;
   private final Deque<Unconfirmed> unconfirmed = new ArrayDeque<>();
   private long appendedAt = Micros.BEGINNING;
   private long unconfirmedBytes;
@@ -58,7 +58,7 @@ final class LaneWriter {
     this.host = host;
     this.lane = lane;
     this.draft = draft;
-    this.pace = host.layout().settings().pace();
+    this.settings = host.layout().settings();
     this.wantedFrontier = wantedFrontier;
 
     this.alarm = new Alarm(host.loop(), this::run);
@@ -70,7 +70,8 @@ final class LaneWriter {
   boolean isBackedUp() {
     return unconfirmedBytes > MOST_UNCONFIRMED_BYTES
         || unconfirmedBytes > MOST_UNCONFIRMED_BYTES / 4 / host.layout().cluster().size()
-            && host.loop().now() - unconfirmed.getFirst().appendedAt() > pace * LONGEST_QUEUE;
+            && host.loop().now() - unconfirmed.getFirst().appendedAt()
+                > settings.paced(LONGEST_QUEUE);
   }
 
   /** To be called when the draft has grown. */
@@ -86,8 +87,8 @@ final class LaneWriter {
    * Short where receipts have no time to spare, and for a lone producer, who would gain nothing.
    */
   private long waitForCompany() {
-    if (pace > 1) {
-      return 2 * pace * SHORT_WAIT;
+    if (settings.pace() > 1) {
+      return settings.paced(2 * SHORT_WAIT);
     }
     return commitTook > SLOW_COMMIT || lastCompany <= 1 ? SHORT_WAIT : LONG_WAIT;
   }
@@ -105,9 +106,9 @@ final class LaneWriter {
     boolean moving = wanted > lane.promised();
     append(Math.max(lane.promised(), wanted));
     appendedAt = now;
-    Settings settings = host.layout().settings();
     long untilWindowEnd = settings.windowOf(wanted) + settings.window() - wanted;
-    alarm.ringBy(now + Math.min(moving ? untilWindowEnd : Micros.NEVER, pace * Lane.IDLE_PERIOD));
+    alarm.ringBy(
+        now + Math.min(moving ? untilWindowEnd : Micros.NEVER, settings.paced(Lane.IDLE_PERIOD)));
   }
 
   private void append(long frontier) {

@@ -192,7 +192,7 @@ final class Merge {
       current &= source.current || silent && source.position == Follow.NOWHERE;
       stale |= silent;
       rest = Math.min(rest, source.rest);
-      if (source.frontier < due - Pace.of(host, FAR_BEHIND + source.rest)
+      if (source.frontier < due - host.layout().settings().paced(FAR_BEHIND + source.rest)
           && (silent || source.current)) {
         laggards = Arrays.copyOf(laggards, laggards.length + 1);
         laggards[laggards.length - 1] = source.lane;

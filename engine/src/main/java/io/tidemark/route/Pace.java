@@ -1,7 +1,6 @@
 package io.tidemark.route;
 
 import io.tidemark.cluster.Layout;
-import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
 
 /** How often feeds are sent, and how much may be on the way. */
@@ -14,13 +13,6 @@ final class Pace {
    */
   static long tick(Layout layout) {
     return Math.max(20_000, Math.min(60_000, 1_500L * (layout.rows() + layout.columns())));
-  }
-
-  /**
-   * A lag of frontiers, which grows with the {@code pace} setting though event time does not slow.
-   */
-  static long of(Host host, long lag) {
-    return lag * host.layout().settings().pace();
   }
 
   /** For each of so many streams into one node. */

@@ -71,7 +71,9 @@ final class Relay implements Merge.Drain {
     since =
         passed == Micros.BEGINNING
             ? Micros.NEVER
-            : Math.max(firstFrom - Pace.of(host, SPREAD), passed - Pace.of(host, LOOK_BACK));
+            : Math.max(
+                firstFrom - host.layout().settings().paced(SPREAD),
+                passed - host.layout().settings().paced(LOOK_BACK));
     flushed = Merge.nowhere(host.layout(), row);
     shared = merge(host.layout().column(column), since, flushed, this);
   }

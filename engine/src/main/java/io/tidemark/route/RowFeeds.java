@@ -152,14 +152,14 @@ final class RowFeeds implements Feeds {
       long all = RowFeeds.this.frontier;
       return new Credit(
           bytes,
-          Math.max(from, all) + Math.max(Pace.of(host, LEAST_LEAD), sink.lead()),
+          Math.max(from, all) + Math.max(host.layout().settings().paced(LEAST_LEAD), sink.lead()),
           sink.storedBefore(),
           strain.isStrained(all));
     }
 
     @Override
     public long expectedFrontier() {
-      return progress.rowFrontier(number) - Pace.of(host, BEHIND_GOSSIP);
+      return progress.rowFrontier(number) - host.layout().settings().paced(BEHIND_GOSSIP);
     }
   }
 

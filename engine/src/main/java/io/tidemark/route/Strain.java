@@ -45,7 +45,8 @@ final class Strain {
     if (now - checkedAt >= PERIOD) {
       long newDone = workedBefore.getAsLong();
       boolean queued =
-          fed - newDone > Pace.of(host, LONG_QUEUE) || backlogBytes.getAsLong() > LONG_QUEUE_BYTES;
+          fed - newDone > host.layout().settings().paced(LONG_QUEUE)
+              || backlogBytes.getAsLong() > LONG_QUEUE_BYTES;
       long gained = newDone - done - (long) (GAINING * (now - checkedAt));
       gain = Math.max(0, Math.min(MOST_GAIN, (queued ? gain : gain / 2) + gained));
       strained = queued && wasQueued && gain == 0;

@@ -114,6 +114,11 @@ public record Settings(
     return map;
   }
 
+  /** A period, or a lag of frontiers, as the {@code pace} setting stretches it. */
+  public long paced(long micros) {
+    return micros * pace;
+  }
+
   /** The start of the window that holds {@code time}. */
   public long windowOf(long time) {
     return Math.floorDiv(time, window) * window;

@@ -146,7 +146,7 @@ public final class Follower {
       if (inlet != null
           && inlet.isHeard()
           && !isLate(inlet, now)
-          && inlet.mark().frontier() >= best.frontier() - NEAR * host.layout().settings().pace()) {
+          && inlet.mark().frontier() >= best.frontier() - host.layout().settings().paced(NEAR)) {
         if (inlet != favourite) {
           favourite = inlet;
           favouriteSince = now;

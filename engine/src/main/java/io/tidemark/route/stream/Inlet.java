@@ -110,7 +110,7 @@ final class Inlet {
     if (now - creditedAt >= (silence(now) > PROBE_PERIOD ? PROBE_PERIOD : CREDIT_PERIOD)
         || next.bytes() - credit.bytes() >= windowBytes / 2
         || next.limit() > credit.limit()
-            && mark.frontier() > credit.limit() - NEAR_LIMIT * host.layout().settings().pace()
+            && mark.frontier() > credit.limit() - host.layout().settings().paced(NEAR_LIMIT)
         || next.strained() != credit.strained()) {
       credit = next;
       creditedAt = now;

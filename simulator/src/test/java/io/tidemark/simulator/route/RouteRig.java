@@ -36,6 +36,7 @@ final class RouteRig {
   final World world;
   final Sink[] sinks;
   final List<String> broken = new ArrayList<>();
+  final Routes[] routesOf;
   private final Ingest[] ingests;
   private final List<Event> saved = new ArrayList<>();
   private int sent;
@@ -43,6 +44,7 @@ final class RouteRig {
   RouteRig(long seed, int nodes) {
     world = new World(seed, Cluster.standard(nodes, Settings.DEFAULTS));
     sinks = new Sink[nodes];
+    routesOf = new Routes[nodes];
     ingests = new Ingest[nodes];
     world.boot(
         host -> {
@@ -53,6 +55,7 @@ final class RouteRig {
           Lanes lanes =
               new FencedLanes(host, Journal.open(host), () -> true, FencedLanes.LONG_ABSENCE);
           Routes routes = new Routes(host, clock, lanes, progress);
+          routesOf[host.self()] = routes;
           ingests[host.self()] = new Ingest(host, clock, lanes, routes::ownersStrained);
           Sink sink = new Sink(host.self());
           sinks[host.self()] = sink;
@@ -118,6 +121,7 @@ final class RouteRig {
     Feeds feeds;
     long frontier = Micros.BEGINNING;
     long backlog;
+    long stuckAt = Micros.NEVER;
 
     Sink(int node) {
       this.node = node;
@@ -158,7 +162,7 @@ final class RouteRig {
 
     @Override
     public long workedBefore() {
-      return frontier;
+      return Math.min(frontier, stuckAt);
     }
 
     @Override

@@ -1,11 +1,13 @@
 package io.tidemark.simulator.route;
 
 import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.NEVER;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.host.Counter;
 import io.tidemark.host.Topic;
+import io.tidemark.route.Routes;
 import io.tidemark.simulator.world.Weather;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -108,6 +110,32 @@ class RoutesTest {
     rig.world.runFor(7 * SECOND);
     assertThat(relay).isNotEqualTo(owner);
     assertThat(requests[owner]).isZero();
+  }
+
+  @Test
+  void aNearestFollowerThatFallsBehindIsPassedOver() {
+    start(7, 24);
+    int[] holders = rig.world.layout().holders(4);
+    rig.world.network().cutOneWay(holders[0], holders[1]);
+    assertThat(rig.worstLag(5 * SECOND, rig.allBut())).isLessThan(1_200 * MILLI);
+    assertThat(rig.worstLag(2 * SECOND, rig.allBut())).isLessThan(800 * MILLI);
+  }
+
+  @Test
+  void everyHomeHearsWhenMostOwnersOfAKeyFallBehindButNotWhenOneDoes() {
+    start(8, 24);
+    int[] owners = rig.world.layout().owners(0);
+    rig.sinks[owners[0]].stuckAt = rig.world.now();
+    rig.world.runFor(3 * SECOND);
+    assertThat(rig.routesOf).noneMatch(Routes::ownersStrained);
+
+    rig.sinks[owners[1]].stuckAt = rig.world.now();
+    rig.world.runFor(3 * SECOND);
+    assertThat(rig.routesOf).allMatch(Routes::ownersStrained);
+
+    rig.sinks[owners[1]].stuckAt = NEVER;
+    rig.world.runFor(SECOND);
+    assertThat(rig.routesOf).noneMatch(Routes::ownersStrained);
   }
 
   private long detours() {
