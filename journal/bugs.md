@@ -42,3 +42,7 @@
 | BBR's probing delayed every second window by 30 to 300 ms | 100 virtual machines | sockets ask for Cubic |
 | The Kafka sink sent its first records before its hold was placed, and then placed it ahead of the frontier. Finals could flow while stamped records were still refused | `ConnectorsTest`, in one run of many | the hold stops the frontier where it is, before any record is sent |
 | The sink took its own standstill for a partition's silence, and moved its hold past a backlog | reading the code | only time spent polling counts as silence |
+| After a restart, one broken link between two holders kept their lanes from ever starting | 100 virtual machines | [messages take a way round](broken-links.md) |
+| A lane that was handed home by a detour never arrived: the news of the term overtook the last entries | the simulation, with links broken for good | only the home is told at first |
+| A home whose clock could not be checked led its lane, and never moved the frontier | the simulation, with links broken for good | it leaves the lane to another holder |
+| A holder pledged to both others at once, and took entries from neither | the simulation, with short absences | one partner, who must not be away itself |

@@ -54,8 +54,8 @@ message by two ways. We used two cores a node because a tunnel took more CPU tha
 In run 6, two machines were still cut off from one region after a partition had been lifted; that was
 the test network's own fault. Finals went on regardless. Then all nodes lost power, and four lanes
 never started: a holder that starts waits to hear from *both* others, since its own disk may be old
-([replication.md](replication.md)). `/v1/status` named the four. This is not fixed. The third holder
-hears both, and could pass their reports on.
+([replication.md](replication.md)). `/v1/status` named the four. Holders now send by a way round
+([broken-links.md](broken-links.md)).
 
 ## Every run
 

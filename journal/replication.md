@@ -49,7 +49,8 @@ state, repeated every 150 ms, so no request is ever retried and any message may 
   others don't, or commits nothing for 3 s.
 - **Time** counts only while a node's own timers run, and limits double when elections are frequent.
 - **Every start is distrusted** (`Admission`, `Peer`): a holder hears from all the others first, and
-  backs no log below their best until it has caught up.
+  backs no log below their best until it has caught up. [broken-links.md](broken-links.md) adds a way round
+  a broken link, and a way to do without a holder that is long gone.
 - **Two disks of three.** A copy is *blank* until it has once held the whole lane. If a majority is
   blank and anyone has entries, the blank ones stay out until `tidemark salvage` has marked a
   survivor. The frontier then resumes beyond the time of that command.
@@ -74,7 +75,7 @@ The last two rest on argument alone.
 
 ## Limits
 
-- A starting holder waits for every other, even with five. We tried three of four, which meets every
+- Without a pledge, a starting holder waits for every other, even with five. We tried three of four, which meets every
   majority, and a story in `FencedLanesTest` lost confirmed entries: the silent fourth was the leader,
   and still counted the acknowledgement of the disk that had been wiped. So five holders ride out two
   that are away, but none that starts meanwhile takes part until both are back.

@@ -5,12 +5,12 @@ Real processes give a few of them a minute, and never the same one twice.
 
 **Choice.** The production `Node` runs on a `Host` whose loops, network, disk and clock come from one
 seeded thread (`simulator.world`). A seed draws a cluster of 1 to 13 nodes, its settings, and a few
-of the 25 kinds of `Fault`. `Trial` runs load under those faults, heals them, requires recovery, and
+of the 26 kinds of `Fault`. `Trial` runs load under those faults, heals them, requires recovery, and
 then holds every receipt and answer against the logs. `check.Promise` lists what is checked.
 
 - **A few faults to a seed, most of them on one lane's holders.** With all faults at once the cluster
   is simply down. A quarter of the seeds get only faults that must be tolerated, one at a time; there
-  each window must be final within 2 s.
+  each window must be final within 2 s. In a third of the others, one or two links are never mended.
 - **Answers are judged at the end**, against all the logs, by a brute-force oracle. So a final that a
   later event would have changed is wrong, whenever it was given.
 - **"Synced" is checked without the journal's reader:** at each receipt and commit, the bytes must be
@@ -26,7 +26,7 @@ about 18 simulated seconds, 13 faults, 700 saved copies and 1,100 checked answer
 
 ## Does it find bugs?
 
-Fourteen plants are patches in `simulator/src/test/resources/plants`. `PlantsTest` compiles each into
+Eighteen plants are patches in `simulator/src/test/resources/plants`. `PlantsTest` compiles each into
 a class loader of its own, and requires a seed that fails with the plant and passes without it. A patch
 that no longer applies fails the test. Seeds that failed, of the first 40, when the plants were written:
 
@@ -45,7 +45,8 @@ blows in one place want thousands of seeds, and the 200 in the tests are only a 
 
 The fourteenth cuts an honest node's stamps off at a fast stand-in's promise. A fault made for it found
 it in 1 of 1,500 seeds, since a clock that leads by more than a hand-over takes is mostly noticed. With
-the honest clocks widened to the limit as well, it is 9 of 1,000.
+the honest clocks widened to the limit as well, it is 9 of 1,000. The last four each take a rule out of
+[the pledge](broken-links.md); two of them are caught by a written story instead of a seed.
 
 ## Scale
 
