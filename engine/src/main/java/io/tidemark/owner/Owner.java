@@ -38,6 +38,7 @@ public final class Owner {
   private Crew exact;
   private Preview preview;
   private long frontierLastSecond = Micros.BEGINNING;
+  private boolean stoodStill = true;
 
   private Owner(Host host, Clock clock, Feeds.Opener opener) {
     this.host = host;
@@ -119,7 +120,8 @@ public final class Owner {
     digests.tell();
     long frontier = exact.frontier();
     boolean heldBack = frontier + exact.lead() < clock.passed() - settings.grace();
-    boolean stuck = frontier == frontierLastSecond && frontier > Micros.BEGINNING;
+    stoodStill = frontier == frontierLastSecond;
+    boolean stuck = stoodStill && frontier > Micros.BEGINNING;
     frontierLastSecond = frontier;
     if (preview == null && heldBack && stuck && !stations.isEmpty() && isShortOfRoom(exact)) {
       LOG.warn(
@@ -158,13 +160,20 @@ public final class Owner {
       return fed;
     }
 
-    /** While there is room, lanes may run up to the present. Then their backlog waits on disk. */
+    /**
+     * While one lane is stuck and there is room, the others may run up to the present. Then their
+     * backlog waits on disk. A catch-up keeps them in step: what a long lead has let out can't be
+     * called back, and arrives whether there is room or not.
+     */
     @Override
     public long lead(Crew crew) {
       if (isShortOfRoom(crew)) {
         return SHORT_LEAD_MICROS;
+      } else if (preview != null) {
+        return SPARE_LEAD_MICROS;
       }
-      return Math.max(settings.horizon(), clock.passed() - crew.frontier()) + SPARE_LEAD_MICROS;
+      long toPresent = stoodStill ? clock.passed() - crew.frontier() : 0;
+      return Math.max(settings.horizon(), toPresent) + SPARE_LEAD_MICROS;
     }
 
     @Override

@@ -112,6 +112,12 @@ final class Customer implements Outlet.Filler, Merge.Drain {
     return new Credit(bytes, outlet.credit().limit(), Micros.BEGINNING, relay.isStrained());
   }
 
+  /** All that its merge has asked for ends up at the owner, beside that of each other row. */
+  @Override
+  public int peers() {
+    return relay.rows();
+  }
+
   @Override
   public void credited() {
     if (own != null) {

@@ -37,6 +37,9 @@ final class Merge {
     boolean hasRoom();
 
     Credit credit(long bytes);
+
+    /** About how many merges fill the memory that this one does, itself included. */
+    int peers();
   }
 
   private final Host host;
@@ -86,7 +89,7 @@ final class Merge {
           streams.follow(
               source,
               nearestFirst(host.layout().speakers(lanes[i])),
-              Pace.windowBytes(2 * lanes.length));
+              Pace.windowBytes(host, drain.peers() * lanes.length));
       sources.add(source);
     }
     alarm.ringBy(openedAt + Lane.IDLE_PERIOD);

@@ -1,6 +1,7 @@
 package io.tidemark.route;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
 
 /** How often feeds are sent, and how much may be on the way. */
@@ -15,9 +16,13 @@ final class Pace {
     return Math.max(20_000, Math.min(60_000, 1_500L * (layout.rows() + layout.columns())));
   }
 
-  /** For each of so many streams into one node. */
-  static long windowBytes(int streams) {
-    return Math.max(512 << 10, Math.min(8 << 20, (32 << 20) / streams));
+  /**
+   * For each of so many streams into one node. It all arrives whether the owner still has room or
+   * not, and takes over twice the space there, so it is a small part of the memory budget.
+   */
+  static long windowBytes(Host host, int streams) {
+    long all = Math.min(32 << 20, host.memoryBudget() / 8);
+    return Math.max(512 << 10, Math.min(8 << 20, all / streams));
   }
 
   /** How much longer than usual a stream without events may be silent. 0 on a small grid. */

@@ -162,12 +162,21 @@ final class Relay implements Merge.Drain {
     }
   }
 
+  int rows() {
+    return host.layout().rows();
+  }
+
   Writer scratch() {
     return scratch;
   }
 
   boolean isStrained() {
     return strained;
+  }
+
+  @Override
+  public int peers() {
+    return 2;
   }
 
   /** The shared merge never waits for an owner. */

@@ -48,7 +48,7 @@ final class RowFeeds implements Feeds {
           streams.follow(
               row,
               layout.relays(number, layout.columnOf(host.self())),
-              Pace.windowBytes(layout.rows()));
+              Pace.windowBytes(host, layout.rows()));
       rows.add(row);
     }
   }

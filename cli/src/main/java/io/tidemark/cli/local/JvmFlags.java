@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The flags of every JVM that runs nodes. {@code TIDEMARK_JAVA_OPTS} adds to and overrides them.
@@ -21,6 +23,11 @@ public final class JvmFlags {
   private static final long LEAST_WARM_MIB = 256;
 
   private static final long YOUNG_MIB = 768;
+
+  /** What a node's heap starts at. It holds 100,000 events a second on six nodes. */
+  private static final long START_MIB = 384;
+
+  private static final Pattern HEAP_LIMIT = Pattern.compile("(?i)-Xmx(\\d+)([mg])\\b");
 
   private JvmFlags() {}
 
@@ -42,22 +49,20 @@ public final class JvmFlags {
             "-XX:-UsePerfData",
             "-XX:+ExitOnOutOfMemoryError",
             "-Dio.netty.leakDetection.level=disabled"));
-    long heap = heapMib(nodes, processes);
+    String extra = System.getenv().getOrDefault("TIDEMARK_JAVA_OPTS", "").strip();
+    long heap = heapMib(nodes, processes, extra);
     flags.add("-Xmx" + heap + "m");
-    flags.addAll(processes > CROWD ? frugal() : fast(heap, processes));
+    flags.addAll(processes > CROWD ? frugal() : fast(processes));
     if (warmMib >= LEAST_WARM_MIB) {
-      // A virtual machine takes up to 2.5 ms for each MB that it touches for the first time.
-      flags.removeIf(flag -> flag.startsWith("-Xms"));
-      flags.addAll(
-          List.of("-Xms" + Math.min(heap, YOUNG_MIB + warmMib) + "m", "-XX:+AlwaysPreTouch"));
-      // What it grows by later is touched inside a pause, so it grows only when it must.
-      flags.addAll(List.of("-XX:MinHeapFreeRatio=5", "-XX:GCTimeRatio=4"));
+      flags.addAll(touchedInAdvance(Math.min(heap, YOUNG_MIB + warmMib)));
+    } else if (processes <= CROWD) {
+      long start = Math.min(GIB, Math.max(START_MIB * nodes, heap / 16));
+      flags.addAll(followingLiveData(Math.min(heap, start)));
     }
     if (processes > CROWD || processes >= 3 * Runtime.getRuntime().availableProcessors()) {
       // So many optimising compilers would keep the cores from the nodes for minutes.
       flags.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1"));
     }
-    String extra = System.getenv().getOrDefault("TIDEMARK_JAVA_OPTS", "").strip();
     if (!extra.isEmpty()) {
       if (extra.matches(".*-XX:\\+Use\\w+GC\\b.*")) {
         flags.removeIf(flag -> flag.matches("-XX:\\+Use\\w+GC"));
@@ -70,24 +75,48 @@ public final class JvmFlags {
   /**
    * A share of 30 GiB, or 2 GiB a node if that is more; but all heaps fit in 60% of the machine.
    */
-  private static long heapMib(int nodes, int processes) {
+  private static long heapMib(int nodes, int processes, String extra) {
+    Matcher chosen = HEAP_LIMIT.matcher(extra);
+    if (chosen.find()) {
+      return Long.parseLong(chosen.group(1)) * (chosen.group(2).equalsIgnoreCase("g") ? GIB : 1);
+    }
     var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     long affordable = (system.getTotalMemorySize() >> 20) * 6 / 10 / processes;
     return Math.max(96, Math.min(affordable, Math.max(30 * GIB / processes, 2 * GIB * nodes)));
+  }
+
+  /**
+   * Left to itself, G1 lets garbage fill the heap before it marks, and then grows the heap because
+   * it is full. It also grows it after slow pauses, which new memory only makes slower.
+   */
+  private static List<String> followingLiveData(long startMib) {
+    return List.of(
+        "-Xms" + startMib + "m",
+        "-XX:-G1UseAdaptiveIHOP",
+        "-XX:InitiatingHeapOccupancyPercent=55",
+        "-XX:GCTimeRatio=1");
+  }
+
+  /**
+   * A virtual machine takes up to 2.5 ms for each MB that it touches for the first time. What the
+   * heap grows by later is touched inside a pause, so it grows only when it must.
+   */
+  private static List<String> touchedInAdvance(long mib) {
+    return List.of(
+        "-Xms" + mib + "m", "-XX:+AlwaysPreTouch", "-XX:MinHeapFreeRatio=5", "-XX:GCTimeRatio=4");
   }
 
   private static List<String> frugal() {
     return List.of("-XX:+UseSerialGC", "-Xms32m", "-Xss512k");
   }
 
-  private static List<String> fast(long heap, int processes) {
+  private static List<String> fast(int processes) {
     int cores = Math.max(1, Runtime.getRuntime().availableProcessors() / processes);
     List<String> flags =
         new ArrayList<>(
             List.of(
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=10",
-                "-Xms" + Math.min(heap, GIB) + "m",
                 "-XX:MetaspaceSize=128m",
                 // A fifth less compiling, which every node process pays for in its first minute.
                 "-XX:MaxInlineLevel=8",
