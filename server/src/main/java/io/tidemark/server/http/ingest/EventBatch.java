@@ -1,6 +1,5 @@
 package io.tidemark.server.http.ingest;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.tidemark.cluster.Settings;
@@ -93,16 +92,6 @@ final class EventBatch {
       receipts.add(receipt);
     }
     boolean allSaved = receipts.stream().allMatch(Receipt.Saved.class::isInstance);
-    byte[] body = Json.write(128 * ids.size(), out -> write(out, receipts));
-    return Reply.of(allSaved ? 200 : 207, Reply.JSON, body);
-  }
-
-  private void write(JsonGenerator out, List<Receipt> receipts) throws IOException {
-    out.writeStartArray();
-    for (int position = 0; position < receipts.size(); position++) {
-      ReceiptJson.write(out, ids.get(position), receipts.get(position), settings);
-    }
-    out.writeEndArray();
-    out.writeRaw('\n');
+    return Reply.of(allSaved ? 200 : 207, Reply.JSON, ReceiptJson.array(ids, receipts, settings));
   }
 }
