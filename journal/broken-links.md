@@ -22,13 +22,19 @@ report that came round is exactly as fresh, and fences exactly as much, as a dir
 keeps no state and gives no opinion. So there is no new rule, and no plant.
 
 A third of the chaotic seeds now break one or two links for good, and the cluster must recover from all its
-other faults without them. That found two more stalls:
+other faults without them. That, and one-way cuts among the faults that must be tolerated, found
+three more stalls:
 
 - **A lane never got home.** The last entries took a long way round, and the news of the home's term took
   a short one, through the third holder. The home fenced off the entries that it needed, and lost the
   election, every 1.7 s. Now only the home is told, for half a round trip.
 - **A leader that did not know the time.** A home that reached its holders, but too few regions to check its
   clock, led its lane and never moved the frontier. Now it says so, and leaves the lane to another.
+- **A relay that heard nobody, but could still send,** kept its owners waiting: finals took up to 2.5 s in
+  2 of 800 seeds, once one-way cuts were held to the 2 s limit. Now it falls silent, and is replaced.
+
+After these fixes, 2,500 new seeds found nothing. On six real processes, a node that was emptied behind a
+broken link was ready 1.2 s after it first answered (one run).
 
 ## While a holder is away
 

@@ -26,7 +26,7 @@ about 18 simulated seconds, 13 faults, 700 saved copies and 1,100 checked answer
 
 ## Does it find bugs?
 
-Eighteen plants are patches in `simulator/src/test/resources/plants`. `PlantsTest` compiles each into
+Twenty plants are patches in `simulator/src/test/resources/plants`. `PlantsTest` compiles each into
 a class loader of its own, and requires a seed that fails with the plant and passes without it. A patch
 that no longer applies fails the test. Seeds that failed, of the first 40, when the plants were written:
 
@@ -45,8 +45,9 @@ blows in one place want thousands of seeds, and the 200 in the tests are only a 
 
 The fourteenth cuts an honest node's stamps off at a fast stand-in's promise. A fault made for it found
 it in 1 of 1,500 seeds, since a clock that leads by more than a hand-over takes is mostly noticed. With
-the honest clocks widened to the limit as well, it is 9 of 1,000. The last four each take a rule out of
-[the pledge](broken-links.md); two of them are caught by a written story instead of a seed.
+the honest clocks widened to the limit as well, it is 9 of 1,000. Four more each take a rule out of
+[the pledge](broken-links.md); two of them are caught by a written story instead of a seed. Two let
+a follower commit too soon.
 
 ## Scale
 
