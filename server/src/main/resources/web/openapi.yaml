@@ -17,6 +17,7 @@ paths:
       operationId: sendEvents
       x-right: send
       summary: Save a batch of up to 500,000 events and 32 MiB. A bad event affects no other.
+      description: A node that is flooded refuses whole calls unread, with a 503 whose code is `overloaded`.
       requestBody:
         required: true
         content:

@@ -235,4 +235,17 @@ class OwnerStorageTest {
         .allMatch(result -> result.totals().sum() == 20);
     assertThat(rig.feeds).hasSize(1);
   }
+
+  @Test
+  void aCatchUpNeverLetsAFeedRunOnToThePresent() {
+    OwnerRig rig = new OwnerRig(steady(60, 1));
+    rig.passed = ms(600_000);
+    for (long frontier = ms(0); frontier < ms(60_000); frontier += Micros.SECOND) {
+      rig.advanceTo(frontier);
+    }
+    assertThat(rig.feed().sink.lead()).isLessThan(60 * Micros.SECOND);
+
+    rig.world.runFor(3 * Micros.SECOND);
+    assertThat(rig.feed().sink.lead()).as("once it is stuck").isGreaterThan(540 * Micros.SECOND);
+  }
 }

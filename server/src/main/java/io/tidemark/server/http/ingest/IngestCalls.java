@@ -2,6 +2,7 @@ package io.tidemark.server.http.ingest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
 import io.tidemark.server.http.call.Call;
@@ -20,6 +21,7 @@ import java.util.concurrent.Executor;
 /** What producers call: events and holds. */
 public final class IngestCalls {
   private final Engine engine;
+  private final RefusalBudget refusals = new RefusalBudget(() -> System.nanoTime() / 1_000);
 
   public IngestCalls(Engine engine) {
     this.engine = engine;
@@ -28,17 +30,36 @@ public final class IngestCalls {
   public CompletableFuture<Reply> events(Call call) {
     Upload body = call.body();
     Executor worker = Workers.forBytes(body.length());
-    return CompletableFuture.supplyAsync(
-            () -> EventBatch.parse(body.array(), body.length(), engine.settings()), worker)
-        .thenCompose(batch -> submit(batch).thenApplyAsync(batch::reply, worker));
+    return CompletableFuture.supplyAsync(() -> parse(body), worker)
+        .thenCompose(batch -> submit(batch, body.length()).thenApplyAsync(batch::reply, worker));
   }
 
-  private CompletableFuture<List<Receipts>> submit(EventBatch batch) {
+  private EventBatch parse(Upload body) {
+    if (refusals.isSpent()) {
+      engine.counters().add(Refusal.OVERLOADED, 1);
+      throw Problem.refused(
+          Refusal.OVERLOADED,
+          "This node is being sent far more than the cluster can take. Nothing was read or saved."
+              + " Slow down, and send it again.");
+    }
+    return EventBatch.parse(body.array(), body.length(), engine.settings());
+  }
+
+  private CompletableFuture<List<Receipts>> submit(EventBatch batch, int bodyBytes) {
     engine.counters().add(Refusal.MALFORMED, batch.malformedCount());
     List<Receipts> receipts = new ArrayList<>();
     CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
     for (EventWriter run : batch.runs()) {
-      done = done.thenCompose(previous -> engine.submit(run)).thenAccept(receipts::add);
+      done =
+          done.thenCompose(previous -> engine.submit(run))
+              .thenAccept(
+                  ofRun -> {
+                    receipts.add(ofRun);
+                    if (ofRun.usual() instanceof Receipt.Refused refused
+                        && refused.refusal() == Refusal.OVERLOADED) {
+                      refusals.spend(bodyBytes / batch.runs().size());
+                    }
+                  });
     }
     return done.thenApply(last -> receipts);
   }

@@ -1,0 +1,35 @@
+package io.tidemark.server.http.ingest;
+
+import io.tidemark.time.Micros;
+import java.util.function.LongSupplier;
+
+/**
+ * Bounds the work that goes into JSON which is then refused as overloaded. Receipts need the body
+ * parsed, and that takes the processor from the events that could be saved. Thread-safe.
+ */
+final class RefusalBudget {
+  static final long BYTES_PER_SECOND = 2 << 20;
+  private static final long BURST = Micros.SECOND;
+
+  /** Less than the node's throttle can save up for, so no room goes unused meanwhile. */
+  static final long LONGEST_SHUT = 60 * Micros.MILLI;
+
+  private final LongSupplier micros;
+  private long spentUntil;
+
+  RefusalBudget(LongSupplier micros) {
+    this.micros = micros;
+    spentUntil = micros.getAsLong() - BURST;
+  }
+
+  /** While it is, whole calls are refused unread. */
+  synchronized boolean isSpent() {
+    return micros.getAsLong() < spentUntil;
+  }
+
+  synchronized void spend(int refusedBytes) {
+    long now = micros.getAsLong();
+    long cost = refusedBytes * Micros.SECOND / BYTES_PER_SECOND;
+    spentUntil = Math.min(Math.max(spentUntil, now - BURST) + cost, now + LONGEST_SHUT);
+  }
+}
