@@ -11,6 +11,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [counting-once.md](counting-once.md) | How are repeats dropped exactly, in any order? |
 | [trusting-a-clock.md](trusting-a-clock.md) | How does a node find out that its own clock is wrong? |
 | [gossip-shape.md](gossip-shape.md) | How do frontiers reach every owner without n x n messages? |
+| [distance.md](distance.md) | How is the way from a window's end to a subscriber kept short, also when packets are lost? |
 | [replication-library.md](replication-library.md) | Which consensus library, and what did it take to use it? |
 | [replication.md](replication.md) | Why did a log for one writer replace that library? |
 | [broken-links.md](broken-links.md) | How does a lane start across a broken link, or while a holder is away? |

@@ -46,3 +46,4 @@
 | A lane that was handed home by a detour never arrived: the news of the term overtook the last entries | the simulation, with links broken for good | only the home is told at first |
 | A home whose clock could not be checked led its lane, and never moved the frontier | the simulation, with links broken for good | it leaves the lane to another holder |
 | A holder pledged to both others at once, and took entries from neither | the simulation, with short absences | one partner, who must not be away itself |
+| A relay that heard nobody, but could still send, kept its owners waiting for over 2 s | the simulation, 2 of 800 seeds with one-way cuts | it falls silent, so that they ask a stand-in |

@@ -38,3 +38,6 @@ Without trouble, it is one ask and one block for each window. A stall of 600 s c
 result asks a second owner before it replies, since the first may be cut off; that costs a round trip to
 another region. With windows shorter than a round trip, finals come in bunches. Provisional results are
 not hedged on timing: any other owner would win by answering an unknown token at once.
+
+**Later.** On real networks the late window was not rare, so a second owner now stands by for every
+final, at twice the result traffic. [distance.md](distance.md) has the figures; those above are from before.
