@@ -42,6 +42,8 @@ final class PeerMessages implements Target {
     }
     world.runFor(800 * Micros.MILLI);
     world.machine(1).start();
+    // So light a load strains no owner, and so no holder would plead by itself.
+    world.machine(0).host().network().send(2, Topic.RELIEF.message().bool(true));
     world.runFor(Micros.SECOND);
   }
 
