@@ -141,10 +141,9 @@ public final class Housekeeper {
             .windows
             .subMap(ledger.releasedBefore, Math.max(ledger.releasedBefore, ledger.storedBefore))
             .values()) {
-      stored +=
-          window.pages.stream()
-              .mapToLong(slot -> slot.page == null ? 0 : slot.page.memoryBytes())
-              .sum();
+      for (PageSlot slot : window.pages) {
+        stored += slot.memoryBytes;
+      }
     }
     return new Usage(ledger.ids.heapBytes(), windows, windows - stored);
   }

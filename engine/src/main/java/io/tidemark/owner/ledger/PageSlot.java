@@ -16,6 +16,9 @@ public final class PageSlot {
   Extent extent;
   int count;
 
+  /** What the page takes while it is in memory. Summing these reads no page. */
+  long memoryBytes;
+
   private long earliest = Micros.NEVER;
   private long latest = Micros.BEGINNING;
   private long lastEarliest = Micros.BEGINNING;
@@ -26,6 +29,7 @@ public final class PageSlot {
     this.window = window;
     this.marks = new Marks(page.capacity());
     this.page = page;
+    this.memoryBytes = page.memoryBytes();
   }
 
   PageSlot(int number, PageView stored) {

@@ -59,7 +59,8 @@ public final class Pages {
   Page evict(PageSlot slot) {
     Page page = slot.page;
     slot.page = null;
-    memoryBytes -= page.memoryBytes();
+    memoryBytes -= slot.memoryBytes;
+    slot.memoryBytes = 0;
     return page;
   }
 
