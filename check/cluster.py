@@ -28,6 +28,15 @@ def read_ndjson(file):
         return [json.loads(line) for line in lines]
 
 
+@contextlib.contextmanager
+def sieve(file, unwanted):
+    """A pipe into the file, which drops the lines that match a pattern. They might not fit on the disk."""
+    os.mkfifo(pipe := file.with_suffix(".pipe"))
+    with open(file, "w") as out, subprocess.Popen(["grep", "-v", unwanted, pipe], stdout=out), open(pipe, "w"):
+        yield pipe
+    pipe.unlink()
+
+
 class Cluster:
     def __init__(self, folder, nodes, port=None, settings=(), flags=()):
         self.folder = Path(folder)
@@ -109,9 +118,10 @@ class Cluster:
         if self.data(name).exists():  # a node that died young may not have made it yet
             shutil.rmtree(self.data(name))
 
-    def audit(self):
-        """(exit code, what it said, saved copies, replayed results)"""
+    def audit(self, but=None):
+        """(exit code, what it said, saved copies, replayed results). Copies whose key starts with `but` are left out."""
         files = self.folder / "records.ndjson", self.folder / "results.ndjson"
-        done = self.command("audit", "--records", files[0], "--results", files[1])
+        with sieve(files[0], f'"key": *"{but}') if but else contextlib.nullcontext(files[0]) as records:
+            done = self.command("audit", "--records", records, "--results", files[1])
         exports = [read_ndjson(file) if file.exists() else [] for file in files]
         return done.returncode, (done.stdout + done.stderr)[-1500:], *exports

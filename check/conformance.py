@@ -8,6 +8,7 @@ import contract_http as http
 import contract_settings as settings
 import deployment
 import operations
+import spellings
 from cluster import Cluster, Trouble
 from visitor import Visitor
 
@@ -42,6 +43,9 @@ LONG = [
     (50, "A rolling restart that changes settings", deployment.rolling_restart, (3,)),
     (51, "An old disk and a lagging one are no majority", deployment.restart_beside_a_dead_node, (3,)),
     (52, "A hold dies with its node", deployment.hold_dies, (3,)),
+    (53, "Ids that differ only in case, length or dashes", spellings.ids, (3,)),
+    (54, "A crowded key's pairs, page by page", spellings.pages, (3,)),
+    (54, "The same with match_device=true", spellings.pages, (3, ("match_device=true",))),
 ]
 
 

@@ -1,7 +1,9 @@
 """Shows that the check can fail: each forgery alters one line of a good history, and one promise must notice."""
 import json
 
+from flood import is_flood
 from history import History
+from load import HOT
 from promises import PROMISES
 from rules import is_final
 
@@ -10,6 +12,10 @@ HOUR = 3_600_000_000
 
 def saved(line):
     return line["status"] == 200
+
+
+def about_flood(line):
+    return line["type"] == "streamed" and is_flood(line["body"]["key"])
 
 
 def final(line):
@@ -70,7 +76,8 @@ FORGERIES = [
      lambda line: line["pages"][0]["pairs"].pop()),
     (11, "gave pairs an empty list's digest", "streamed", lambda line: final(line) and line["body"]["pairs"]["possible"],
      lambda line: line["body"]["pairs"].update(digest="0" * 16)),
-    (12, "left a key out of a window", "window", lambda line: line.get("settled") and line["body"], lambda line: line["body"].pop()),
+    (12, "left a key out of a window", "window", lambda line: line.get("settled") and any(r["key"] == HOT for r in line["body"]),
+     lambda line: line.update(body=[r for r in line["body"] if r["key"] != HOT])),
     (13, "miscounted one event's pairs", "event", lambda line: line.get("settled") and "pairs" in line["body"],
      add(("body", "pairs", "likely"), 1)),
     (14, "skipped a final", "streamed", final, remove),
@@ -84,13 +91,22 @@ FORGERIES = [
     (21, "trusted a bad clock", *fails("clock-untrusted")),
     (22, "lost a node", *fails("survived")),
     (23, "failed without saying why", "result", lambda line: line["status"] == 421, lambda line: line.update(body="")),
-    (24, "replayed another sum", "audit", bool, add(("results", 0, "totals", "sum"), 1)),
+    (24, "replayed another sum", "audit", bool, lambda line: add(("totals", "sum"), 1)(next(r for r in line["results"] if not is_flood(r["key"])))),
+]
+# For the promises that not every run checks.
+LONG_FORGERIES = [
+    (27, "lost a batch", "poured", lambda line: line["saved"], None),
+    (27, "doubled a batch", "poured", lambda line: line["saved"], remove),
+    (27, "missed a pair in the flood", "streamed", lambda line: about_flood(line) and final(line), add(("body", "pairs", "likely"), 1)),
+    (27, "skipped a final in the flood", "streamed", lambda line: about_flood(line) and final(line), remove),
+    (28, "stopped for a link", *fails("goes round")),
+    (29, "waited for a region", *fails("does without")),
 ]
 
 
-def forgeries_are_caught(lines, honest):
-    for number, crime, kind, chosen, alter in FORGERIES:
-        at = next((at for at, line in enumerate(lines) if line["type"] == kind and chosen(line)), None)
+def forgeries_are_caught(lines, honest, checked):
+    for number, crime, kind, chosen, alter in FORGERIES + [forgery for forgery in LONG_FORGERIES if forgery[0] in checked]:
+        at = next((at for at, line in enumerate(lines) if line["type"] == kind and chosen(line) and (number == 27 or not about_flood(line))), None)
         if at is None:
             yield False, f"No line could be altered to show a cluster that {crime}."
             continue

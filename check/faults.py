@@ -12,6 +12,7 @@ from rules import Rules, is_final
 from web import SECOND, now
 
 PATIENCE = 30  # seconds; what has not happened by then counts as never
+LONG_ABSENCE = 30 + 5  # seconds: the guarantee's, and time to notice
 HOUR_MS = 3_600_000
 
 
@@ -112,8 +113,8 @@ class Faults:
             self.goes_on(victims)
             time.sleep(self.rules.horizon / SECOND if past_horizon else 0)
 
-    def roll_back(self):
-        victims, old = self.one(), self.cluster.folder.parent / "old-disk"
+    def roll_back(self, victims=None):
+        victims, old = victims or self.one(), self.cluster.folder.parent / "old-disk"
         data = self.cluster.data(victims[0])
         with self.paused(victims):
             time.sleep(0.1)
@@ -170,13 +171,63 @@ class Faults:
         self.control(victims, "clock", reset=True)
         self.client.note("bad clock", nodes=victims, began=began)
 
-    def lose_quorum(self):
-        """Kills a majority of one lane's holders, chosen so that some other lane keeps its own."""
+    def holders(self):
+        """{a lane's home: the nodes that hold it}"""
         holders = {node: [] for node in self.cluster.names}
         for node in self.cluster.names:
             for lane in self.cluster.status(node)["lanes"]:
                 holders[lane["lane"]].append(node)
-        majority = self.rules.replicas // 2 + 1
+        return holders
+
+    def serves(self, what, node, detail):
+        """The node must become ready, save a new event, and have its final."""
+        ready = web.eventually(lambda: self.cluster.status(node).get("ready"), 3 * PATIENCE)
+        saved = ready and self.save([node])
+        self.saw(what, self.shows([node], saved, is_final), [node, detail, saved or self.cluster.status(node)])
+
+    def restart(self, node, disk):
+        """Kills a node, and starts it with "its own", "an empty" or "an old" disk."""
+        if disk == "an old":
+            return self.roll_back([node])
+        self.cluster.kill([node])
+        if disk == "an empty":
+            self.wipe(node)
+        self.cluster.start([node])
+
+    def break_links(self, count):
+        """One holder of a lane loses its links to `count` of the others, and restarts. Only their ends know of the cut."""
+        node, *ends = self.random.sample(self.holders()[self.one()[0]], 1 + count)
+        self.control(ends, "cut", nodes=[node])
+        for disk in (None, *self.random.sample(DISKS, 2)):
+            if disk:
+                self.restart(node, disk)
+            for each in (node, *ends):
+                self.serves("goes round", each, [node, ends, disk])
+        self.control(ends, "cut", nodes=[])
+
+    def long_absence(self, by_cut):
+        """A region stays away, while holders of its lanes restart one after another. One dies just as it returns."""
+        holders, away = self.holders(), self.region()
+        pair = self.random.sample([node for node in holders[away[0]] if node not in away], 2)
+        if by_cut:
+            self.cluster.must("fault", "cut", ",".join(away))
+        else:
+            self.cluster.kill(away)
+        self.goes_on(away)
+        time.sleep(LONG_ABSENCE)
+        for node, disk in zip(pair * 2, self.random.sample(DISKS, 3)):
+            self.restart(node, disk)
+            self.serves("does without", node, [away, disk])
+        if by_cut:
+            self.cluster.must("fault", "heal")
+        else:
+            self.cluster.start(away)
+        time.sleep(self.random.uniform(0, 1))
+        self.restart(pair[1], "its own")
+
+    def lose_quorum(self):
+        """Kills a majority of one lane's holders, chosen so that some other lane keeps its own."""
+        holders, majority = self.holders(), self.rules.replicas // 2 + 1
         def whole(victims):
             return [lane for lane in self.others(victims) if len(set(holders[lane]) - set(victims)) >= majority]
         choices = [list(some) for nodes in holders.values() for some in itertools.combinations(nodes, majority)]
@@ -207,7 +258,8 @@ class Faults:
         victims, aside = self.one(), self.cluster.folder.parent / "small-disk"
         data = self.cluster.data(victims[0])
         aside.mkdir()
-        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=700m", "tmpfs", aside], capture_output=True).returncode:
+        size = 2 * sum(file.stat().st_size for file in data.rglob("*") if file.exists()) + 700 * 2**20
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", aside], capture_output=True).returncode:
             self.client.note("skipped", what="disk-full")
             return
         try:
@@ -237,7 +289,12 @@ def fill(file, size):
 
 CLOCKS = {"an hour ahead": {"jump_ms": HOUR_MS}, "an hour behind": {"jump_ms": -HOUR_MS}, "frozen": {"freeze": True},
           "at 1.5x": {"drift_ppm": 500_000}, "too wide": {"widen_ms": 400}}
+DISKS = ["its own", "an empty", "an old"]
+LINKS = {"break a link": (Faults.break_links, 1), "break two links": (Faults.break_links, 2)}
+ABSENCES = {"restart beside a dead region": (Faults.long_absence, False), "restart beside a cut region": (Faults.long_absence, True)}
 ALL = {
+    **LINKS,
+    **ABSENCES,
     "kill a node": (Faults.kill, Faults.one),
     "kill a region": (Faults.kill, Faults.region),
     "wipe a disk": (Faults.kill, Faults.one, Faults.wipe),

@@ -2,6 +2,7 @@
 from collections import Counter, defaultdict, namedtuple
 from functools import cached_property
 
+from flood import is_flood
 from rules import Rules, Truth, identity, saved_copy
 
 Copy = namedtuple("Copy", "post event receipt")
@@ -14,11 +15,25 @@ def frozen(record):
 
 class History:
     def __init__(self, lines):
-        self.of = defaultdict(list)
-        for line in lines:
+        self.of, self.flooded = defaultdict(list), []
+        for line in filter(None, map(self.without_flood, lines)):
             self.of[line["type"]].append(line)
         self.cluster, self.audit = self.of["cluster"][0], self.of["audit"][0]
         self.rules = Rules(self.cluster["settings"])
+
+    def without_flood(self, line):
+        """Moves the flood's results to `flooded`, as (the line, a result in it), since we have no record of its events."""
+        if line["type"] == "streamed" and is_flood(line["body"].get("key", "")):
+            self.flooded.append((line, line["body"]))
+            return None
+        if line["type"] == "audit" or line["type"] == "window" and line["status"] == 200:
+            part = "results" if line["type"] == "audit" else "body"
+            self.flooded += [(line, result) for result in line[part] if is_flood(result["key"])]
+            return {**line, part: [result for result in line[part] if not is_flood(result["key"])]}
+        return line
+
+    def endured(self, faults):
+        return any(line["name"] in faults for line in self.of["fault"])
 
     def answered(self, kind):
         return [line for line in self.of[kind] if line["status"] in (200, 207)]

@@ -7,15 +7,18 @@ import time
 import traceback
 from collections import deque
 
+import flood
 import web
 from client import Client
 from rules import STATE_CODES, Rules
+from spellings import twins
 from web import MS, SECOND, now
 
 HOT, EDGE, LAST = "hot", "edge", "last"  # the busiest key; the key of own stamps; the key that ends the run
 KEYS = [HOT, "a/b c?%", "~" * 64, *(f"m{n}" for n in range(60))]
 WATCHED = [*KEYS[:5], EDGE, LAST]
 TICK = 0.1
+FLOOD_PER_PROCESS = 100_000
 
 
 class Role:
@@ -55,6 +58,8 @@ class Role:
         spawn(self.client, self.look_up, looks)
         while self.running():
             batch = [self.event(sent=now()) for _ in range(size)]
+            if self.random.random() < 0.3:
+                self.make_twins(batch[:6])
             looks.append(batch[0])
             spawn(self.client, self.deliver, node, batch)
             if self.random.random() < 0.3:
@@ -62,6 +67,11 @@ class Role:
                 again = [{**e, "amount": e["amount"] // 2} if "amount" in e and self.random.random() < 0.3 else e for e in again]
                 spawn(self.client, self.deliver, self.any_node(), again, after=self.random.choice([0, 0, 0.1, 1, 3]))
             time.sleep(TICK)
+
+    def make_twins(self, events):
+        """Gives them one key, and ids that are nearly the same."""
+        for event, name in zip(events, self.random.sample(twins(self.random.getrandbits(128)), len(events))):
+            event.update(id=name, key=events[0]["key"])
 
     def look_up(self, events):
         while not self.plan.stop.wait(0.3):
@@ -172,9 +182,11 @@ def play(plan, process, roles):
         spawn(client, work, Role(client, plan, f"{process}{number}"), *arguments)
 
 
-def processes(names):
-    """{name of a process: its roles}"""
+def processes(names, flood_rate):
+    """{name of a process: its roles}. The subscribers' is "s"."""
+    pourers = -(-flood_rate // FLOOD_PER_PROCESS)
     return {
+        **{f"f{n}-": [(flood.pour, spawn, n, flood_rate // pourers)] for n in range(pourers)},
         "p": [(Role.produce, node) for node in names[::2]] + [(Role.misbehave,), (Role.dribble,), (Role.hang_up,)],
         "q": [(Role.produce, node) for node in names[1::2]] + [(Role.stamp, node) for node in names],
         "r": [(Role.read,)] * 4,

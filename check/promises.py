@@ -6,6 +6,7 @@ import bisect
 import itertools
 from collections import Counter, defaultdict
 
+import flood
 from history import frozen
 from load import LAST
 from rules import STATE_CODES, identity, is_final, saved_copy, values
@@ -258,6 +259,43 @@ def replay_agrees(history):
 @promise(25, "A node with a full disk says so")
 def full_disks_refuse(history):
     return seen(history, "disk-full")
+
+
+@promise(27, "Under a flood, each saved event counts once, and all nodes and the replay agree")
+def flood_adds_up(history):
+    replayed = {(r["key"], r["window"]): r for line, r in history.flooded if line["type"] == "audit"}
+    streamed, first = defaultdict(Counter), {}
+    for line, result in history.flooded:
+        if line["type"] != "audit" and is_final(result):
+            name = result["key"], result["window"]
+            digest = first.setdefault(name, result["pairs"]["digest"])
+            right = name in replayed and all(values(result[part]) == replayed[name][part] for part in ("totals", "pairs"))
+            yield right and digest == result["pairs"]["digest"], (line["node"], line["at"], result, replayed.get(name))
+            streamed[line.get("name")][name] += 1
+    due = Counter(name for name in replayed if name[1] <= history.of["end"][0]["last_window"]) if history.of["end"] else Counter()
+    for name in (line["name"] for line in history.of["subscribed"] if not line["keys"]):
+        yield from ((streamed[name][final] == 1, (name, final, f"came {streamed[name][final]} times")) for final in due)
+    batches = history.of["poured"]
+    for key, (figure, of_batch) in itertools.product(flood.KEYS, {"count": lambda _: 1, "signals": lambda _: 1, "sum": lambda b: b["amount"]}.items()):
+        total = sum(result["totals"][figure] for result in replayed.values() if result["key"] == key)
+        least, most = (flood.EACH * sum(map(of_batch, some)) for some in ([batch for batch in batches if batch["saved"]], batches))
+        yield least <= total <= most, (key, figure, least, total, most)
+
+
+def flood_summary(batches):
+    saved, seconds = sum(batch["saved"] for batch in batches), (batches[-1]["at"] - batches[0]["sent"]) / SECOND
+    return (f"The flood: {saved * flood.BATCH:,} events saved, {saved * flood.BATCH / seconds:,.0f} a second. Of {len(batches):,} batches, "
+            f"{sum(batch['tries'] > 1 for batch in batches):,} were resent, and {len(batches) - saved:,} stayed in doubt.")
+
+
+@promise(28, "With links broken, their ends restart, save events and have finals")
+def goes_round(history):
+    return seen(history, "goes round")
+
+
+@promise(29, "Once a region has been away for 30 s, the others may restart in turn, with any disk")
+def does_without(history):
+    return seen(history, "does without")
 
 
 def delays(history):

@@ -6,6 +6,7 @@ import random
 import time
 from types import SimpleNamespace
 
+import flood
 import load
 import web
 from client import Client
@@ -14,13 +15,13 @@ from faults import Faults
 from rules import Rules
 
 
-def record(cluster, folder, seed, rate, faults, linger):
+def record(cluster, folder, seed, rate, flood_rate, faults, linger):
     rules, pick = Rules(cluster.settings), random.Random(seed)
     plan = SimpleNamespace(urls=cluster.urls, settings=cluster.settings, folder=folder, seed=seed, rate=rate,
                            first_window=rules.start(web.now() - web.SECOND),
                            stop=multiprocessing.Event(), give_up=multiprocessing.Event())
     processes = {name: multiprocessing.Process(target=load.play, args=(plan, name, roles))
-                 for name, roles in load.processes(cluster.names).items()}
+                 for name, roles in load.processes(cluster.names, flood_rate).items()}
     for process in processes.values():
         process.start()
     client = Client(cluster.urls, folder / "main.part")
@@ -33,7 +34,7 @@ def record(cluster, folder, seed, rate, faults, linger):
             injector.run(name)
             time.sleep(0.5 + linger)
         plan.stop.set()
-        for name in "pqr":
+        for name in processes.keys() - {"s"}:
             processes[name].join()
         sweep(client, rules, pick, plan.first_window, end(client, rules))
         processes["s"].join(60)
@@ -45,7 +46,7 @@ def record(cluster, folder, seed, rate, faults, linger):
         for process in processes.values():
             process.join()
     cluster.must("down")
-    code, said, records, results = cluster.audit()
+    code, said, records, results = cluster.audit(but=flood.PREFIX)
     client.note("audit", code=code, said=said, records=records, results=results)
     return merge(folder)
 

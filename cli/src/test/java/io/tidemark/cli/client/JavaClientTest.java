@@ -231,8 +231,10 @@ class JavaClientTest {
       long past = now() - 10 * Micros.SECOND;
       Held refused = client.hold(client.homeNode(), "late", past).get();
       assertThat(((Held.Not) refused).why().refusal()).isEqualTo(Refusal.FRONTIER_PASSED);
-      long time = ((Held.At) client.holdAsFarAs(client.homeNode(), "late", past).get()).from();
-      assertThat(time).isGreaterThan(past);
+      long stopped = ((Held.At) client.holdAsFarAs(client.homeNode(), "late", past).get()).from();
+      assertThat(stopped).isGreaterThan(past);
+      long time = stopped + Micros.MILLI;
+      assertThat(client.hold(client.homeNode(), "late", time).get()).isEqualTo(new Held.At(time));
       Stamp stamp = new Stamp(time, time + 1);
       long window = stamp.window(Micros.SECOND);
       assertThat(client.result("held", window, Duration.ofSeconds(3)).get().stage())

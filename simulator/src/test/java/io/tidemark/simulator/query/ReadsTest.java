@@ -133,6 +133,7 @@ class ReadsTest {
     assertThat(owners.get(nearest).windowsSent).hasSize(59);
     assertThat(owners.get(nearest).asks).isEqualTo(60);
     assertThat(owners).filteredOn(owner -> owner.asks > 0).hasSize(2).allMatch(o -> o.asks <= 60);
+    assertThat(owners).allSatisfy(owner -> assertThat(owner.windowsSent).doesNotHaveDuplicates());
   }
 
   @Test
@@ -183,7 +184,10 @@ class ReadsTest {
     List<Long> sent = owners.stream().flatMap(owner -> owner.windowsSent.stream()).toList();
     long backlogEnd = EPOCH + 603 * SECOND;
     assertThat(sent).filteredOn(window -> window < backlogEnd).hasSizeLessThan(603 + 15);
-    assertThat(sent).filteredOn(window -> window >= backlogEnd).hasSizeLessThanOrEqualTo(2 * 60);
+    assertThat(sent)
+        .filteredOn(window -> window >= backlogEnd)
+        .allMatch(window -> Collections.frequency(sent, window) <= 2)
+        .hasSizeLessThanOrEqualTo(2 * 60);
   }
 
   @Test
