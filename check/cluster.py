@@ -57,8 +57,8 @@ class Cluster:
     def __exit__(self, *_):
         self.command("down")
 
-    def command(self, name, *arguments):
-        return tidemark(name, "--dir", self.folder, *arguments)
+    def command(self, name, *arguments, **options):
+        return tidemark(name, "--dir", self.folder, *arguments, **options)
 
     def must(self, name, *arguments):
         done = self.command(name, *arguments)
@@ -122,6 +122,6 @@ class Cluster:
         """(exit code, what it said, saved copies, replayed results). Copies whose key starts with `but` are left out."""
         files = self.folder / "records.ndjson", self.folder / "results.ndjson"
         with sieve(files[0], f'"key": *"{but}') if but else contextlib.nullcontext(files[0]) as records:
-            done = self.command("audit", "--records", records, "--results", files[1])
+            done = self.command("audit", "--records", records, "--results", files[1], timeout=1800)
         exports = [read_ndjson(file) if file.exists() else [] for file in files]
         return done.returncode, (done.stdout + done.stderr)[-1500:], *exports

@@ -13,6 +13,14 @@ def frozen(record):
     return tuple(sorted(record.items()))
 
 
+def receipts(post):
+    """A call that was turned away as overloaded has refused all its events. Any other failure says nothing."""
+    if post["status"] in (200, 207):
+        return post["body"]
+    turned_away = post["status"] == 503 and isinstance(post["body"], dict) and post["body"].get("code") == "overloaded"
+    return [{**post["body"], "status": "refused"} if turned_away else NO_RECEIPT] * len(post["events"])
+
+
 class History:
     def __init__(self, lines):
         self.of, self.flooded = defaultdict(list), []
@@ -41,8 +49,7 @@ class History:
     @cached_property
     def copies(self):
         """Every copy that left a producer."""
-        return [Copy(post, event, receipt) for post in self.of["post"] for event, receipt in
-                zip(post["events"], post["body"] if post["status"] in (200, 207) else [NO_RECEIPT] * len(post["events"]))]
+        return [Copy(post, event, receipt) for post in self.of["post"] for event, receipt in zip(post["events"], receipts(post))]
 
     @cached_property
     def saved(self):

@@ -101,3 +101,4 @@ the first is 1,075 at the median and 1,375 at most. So the lanes have little to 
 - A node that reaches no majority of regions can't check its clock after a start, and takes no events.
 - A lane that commits by a detour is slower by that much, and so is every final.
 - Damaged entries are fetched only over direct links, from whichever holder answers.
+- Queries take no detour. Reads and subscriptions turn to another owner instead.

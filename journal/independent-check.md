@@ -37,3 +37,19 @@ Someone who wrote none of these changes asked of each whether it is as strict as
 A shed event can't have been saved unnoticed. The client ends an event as `overloaded` only if no attempt is
 open or in doubt, and a refused copy that was counted all the same would show as `doubled`. A cluster that
 stays down fails by `missing_finals`.
+
+## A second review
+
+The same question, for the changes since e09c201.
+
+| change | as strict? | what was done |
+|---|---|---|
+| `ReadsTest` allows two owners' finals for each window (8fa3834) | As the standby requires; the backlog's limit is the same. But only the sum was bounded | No window may come thrice, nor twice from one owner |
+| `RoutesTest` works out the relay that it slows | Yes. It still fails if a silent stream is asked for again: we tried | |
+| `JavaClientTest` holds a node that can't lose its lane, and no longer retries (dea7b3b, bec7a1b) | **No.** No plain hold succeeded in it any more | One does. Clause 52 has the hold that is lost |
+| Two listings of pairs now wait for their final (bec7a1b) | Yes. Nothing promises that one node is final because another is. Clause 32 lists without waiting, once all owners are | |
+| `OwnerPropertiesTest` has a fixed seed (015571a) | It no longer searches. The seed hides nothing that we could find: ten times the tries passed on random seeds | |
+| `StreamProgressTest`, `PlantsTest`, three races (0ae376f) | Yes: the same expectations, and the same 1,000 seeds | |
+| The simulation breaks at most one link for good among three or four nodes, and asks no named owner across it | Both are limits of a new fault, and excuse no old one. The second was in no document | It is in the binary protocol's. Promise 28 reads across such links |
+| Four in five seeds shorten the 30 s before a pledge | Yes: a seed is too short to reach them. But nothing automatic ran the real 30 s on real nodes | Promise 29 does |
+| `bench` counts connections over the measured period only (0548049) | Yes: so the contract defines it, and no verdict depends on it. The higher figure of a start is [still given](gossip-shape.md) | |
