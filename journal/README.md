@@ -32,5 +32,6 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [simulation.md](simulation.md) | What does the seeded simulation show, and what not? |
 | [fuzzing.md](fuzzing.md) | What is fuzzed, and what counts as a finding? |
 | [independent-check.md](independent-check.md) | Who checks the promises without knowing the code? |
+| [tests-and-luck.md](tests-and-luck.md) | Which tests could fail by chance, and what do they need of a machine? |
 | [final-check.md](final-check.md) | Were the promises kept on the final code? |
 | [bugs.md](bugs.md) | Which bugs were found, and by what? |
