@@ -7,10 +7,10 @@ few lines of arithmetic on `regions.json` showed three places where we went furt
 ## Three changes
 
 **1. Which regions own a key together.** Groups were formed for balance alone. At 400 nodes that gave
-some keys to Virginia, London and Frankfurt, far from any subscriber in Asia, and every window waits
+one group's keys to Virginia, London and Frankfurt, far from any subscriber in Asia, and every window waits
 for the worst group. `Groups` now trades regions between groups until the worst-placed subscriber
 can't gain, and leaves up to one group in 16 without keys if it would hold up all the others. At 400
-nodes, four own nothing. Connections fell too, since every column now has nodes in every region.
+nodes, four own nothing.
 
 **2. A second owner stands by.** A lost packet between a relay and an owner costs a round trip of up to
 250 ms, and there are 7,000 such streams. The other two owners have the final on time, but were asked
@@ -51,6 +51,16 @@ so p99 is the worst window. Every answer was right. Each row adds to the one abo
 
 The groups alone show no gain here. With 36 nodes the old ones were nearly as good, and most windows
 lost a packet somewhere. The CPU may be up to a tenth higher; the first column of runs had other machines.
+
+**On one machine,** with `--wan` and no loss, at 1,000,000 events/s: totals p99, timed alternately,
+e09c201 against edbc420. Other changes lie between the two.
+
+| | before | after |
+|---|---|---|
+| 48 nodes | 426, 423, 422 | 401, 399, 404 |
+| 400 nodes, `pace` 5 | 2,988 (a fresh machine's first run), 678, 621 | 596, 521, 544 |
+
+CPU per event was the same, to within the noise.
 
 **Failures got shorter too,** which we had not planned. The relays already listen to the holder that
 takes over, and a stand-in relay asks the holder beside it first. In the simulation, with 24 nodes and

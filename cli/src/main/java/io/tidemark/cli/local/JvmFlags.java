@@ -20,7 +20,7 @@ public final class JvmFlags {
   private static final int CROWD = 64;
 
   /** A heap that is to hold less grows too slowly for its pauses to matter. */
-  private static final long LEAST_WARM_MIB = 256;
+  private static final long LEAST_WARM_MIB = 64;
 
   private static final long YOUNG_MIB = 768;
 
