@@ -31,9 +31,10 @@ public final class HotPages {
       List<String> kinds =
           List.of("first", "middle", "last", "likely", "certain", "one authorization", "10,000");
       String kind = kinds.get(n % kinds.size());
+      // In turn: just ended, final and in memory, and only on the disk.
+      int age = List.of(1, 2, 6).get(n / kinds.size() % 3);
       if (kind.equals("first")) {
-        // In turn: just ended, final and in memory, and only on the disk.
-        window = (System.currentTimeMillis() / 1000 - List.of(1, 2, 6).get(n / 7 % 3)) * SECOND;
+        window = (System.currentTimeMillis() / 1000 - age) * SECOND;
       }
       String query =
           switch (kind) {
@@ -50,6 +51,7 @@ public final class HotPages {
       double millis = (System.nanoTime() - start) / 1e6;
       note(kind, millis);
       note("all", millis);
+      note("all, " + age + " s old", millis);
       id = kind.equals("middle") && page.contains("signal") ? field(page, "authorization") : id;
       if (n < nodes || millis > 100 || !page.startsWith("HTTP/1.1 200")) {
         System.out.printf("page %d, %s: %.0f ms, %d bytes%n", n, kind, millis, page.length());

@@ -173,7 +173,7 @@ final class KeyAnswers {
     return open == null ? frontier : open.latest() + settings.within() + 1;
   }
 
-  private static Answer page(
+  static Answer.PairPage page(
       Query.Pairs query, boolean isFinal, List<PairList.Entry> entries, int limit) {
     return new Answer.PairPage(
         isFinal,

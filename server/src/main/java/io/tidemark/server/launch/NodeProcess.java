@@ -2,6 +2,7 @@ package io.tidemark.server.launch;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
+import io.tidemark.server.http.read.ReadCalls;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.CutFile;
 import io.tidemark.server.runtime.SetupException;
@@ -31,6 +32,11 @@ public final class NodeProcess {
 
   /** The exit code of a refusal to start. A restart won't help. */
   private static final int REFUSED = 78;
+
+  /** Once starting is over, and not on a machine that is crowded with processes. */
+  private static final int REHEARSE_AFTER_SECONDS = 5;
+
+  private static final int MOST_REHEARSING = 16;
 
   private final Path config;
   private final List<RunningNode> nodes = new ArrayList<>();
@@ -90,6 +96,12 @@ public final class NodeProcess {
                       failure instanceof CompletionException ? failure.getCause() : failure);
                 }
               });
+    }
+    if (Integer.getInteger("tidemark.processes", 1) <= MOST_REHEARSING) {
+      CompletableFuture.runAsync(
+          ReadCalls::rehearsePairs,
+          CompletableFuture.delayedExecutor(
+              REHEARSE_AFTER_SECONDS, TimeUnit.SECONDS, shared.threads().blocking()));
     }
   }
 

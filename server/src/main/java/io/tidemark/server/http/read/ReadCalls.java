@@ -7,7 +7,9 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
+import io.tidemark.owner.answers.Rehearsal;
 import io.tidemark.query.Answer;
+import io.tidemark.query.AnswerCodec;
 import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
 import io.tidemark.result.Pair;
@@ -19,7 +21,10 @@ import io.tidemark.server.http.call.Names;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.http.call.Reply;
 import io.tidemark.server.http.call.Workers;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -166,6 +171,18 @@ public final class ReadCalls {
                 .thenComparing(Result::key)));
     for (var result : results.subList(0, Math.min(limit, results.size()))) {
       ResultJson.writeLine(out, result.getKey(), result.getValue());
+    }
+  }
+
+  /** Without this, a process takes several times as long over its first pages of pairs. */
+  public static void rehearsePairs() {
+    try {
+      for (Answer page : Rehearsal.pages()) {
+        byte[] sent = AnswerCodec.write(new Writer(), page).toBytes();
+        toReply((Answer.PairPage) AnswerCodec.read(new Reader(sent)));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
