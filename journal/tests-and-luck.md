@@ -17,6 +17,9 @@ each of the conditions below.
 **The hold.** A node that is silent for 400 ms loses its lane, and its holds with it, as it should. The
 test now asks a node that shares its process with a majority. It then passed 37 runs of 37 under the same stops.
 
+**The pause.** Under the same stops, a node that the client's test had paused answered once.
+Our own stopping may have woken it. But `pause` also returned before its signal had taken effect, so now it waits.
+
 **The slow disk is left as it is.** After 3 s without a commit a leader steps down, which is right too. To
 allow for it, tests of a quiet cluster would have to accept refusals and try again, and would no longer notice
 a node that refuses for no reason. So the tests need a disk that syncs within 3 s.

@@ -157,7 +157,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public void pause(int node) {
-    processes.signal(pid(node), "STOP");
+    processes.pause(pid(node));
   }
 
   public void resume(int node) {

@@ -125,6 +125,14 @@ final class Processes {
     return await(() -> !alive(pid), Duration.ofSeconds(2));
   }
 
+  /**
+   * A signal takes effect only when the process next runs, and its other threads go on till then.
+   */
+  void pause(long pid) {
+    signal(pid, "STOP");
+    await(() -> paused(pid) || status(pid).isEmpty() || !alive(pid), Duration.ofSeconds(10));
+  }
+
   void signal(long pid, String signal) {
     if (alive(pid)) {
       try {
