@@ -4,6 +4,7 @@ import json
 import multiprocessing
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import flood
@@ -13,6 +14,8 @@ from client import Client
 from cluster import Trouble, read_ndjson
 from faults import Faults
 from rules import Rules
+
+SWEEPERS = 16  # with --wan, one reader would take longer than the faults did
 
 
 def record(cluster, folder, seed, rate, flood_rate, faults, linger):
@@ -66,13 +69,18 @@ def sweep(client, rules, pick, first_window, last_window):
     """Reads the whole past from the mended cluster. Now every answer must come, and be final."""
     settled = {"wait": "60s", "timeout": 70, "settled": True}
     windows, nodes = range(first_window, last_window + 1, rules.window), itertools.cycle(client.names)
-    for window in reversed(windows):
+
+    def read(window, key):
         if client.window(next(nodes), window, **settled).status != 200:
             raise Trouble(f"The mended cluster has no answer for window {window}.")
-        key = pick.choice([load.EDGE, *load.KEYS])
         for node in client.names:
             client.result(node, key, window, local="true", **settled)
         client.pairs(nodes, load.EDGE, window, 7)
+
+    keys = [pick.choice([load.EDGE, *load.KEYS]) for _ in windows]
+    read(windows[-1], keys[-1])  # once the last is final, all are
+    with ThreadPoolExecutor(SWEEPERS) as pool:
+        list(pool.map(read, windows[:-1], keys))
     posts = [line for line in read_ndjson(client.file.name.replace("main.part", "q.part")) if line["type"] == "post"]
     saved = [event for post in posts if post["status"] == 200 for event in post["events"] if "sent" in event]
     for event in pick.sample(saved, min(len(saved), 100)):
