@@ -47,3 +47,5 @@
 | A home whose clock could not be checked led its lane, and never moved the frontier | the simulation, with links broken for good | it leaves the lane to another holder |
 | A holder pledged to both others at once, and took entries from neither | the simulation, with short absences | one partner, who must not be away itself |
 | A relay that heard nobody, but could still send, kept its owners waiting for over 2 s | the simulation, 2 of 800 seeds with one-way cuts | it falls silent, so that they ask a stand-in |
+| A catch-up after a long stall nearly ran owners out of heap: each moment with room let the feeds run to the present | `bench` on `stall.json`, and the collector's log | [a bounded lead, and smaller windows](stalls-and-memory.md) |
+| `TIDEMARK_JAVA_OPTS=-Xmx768m` stopped every node at once, as the launcher's starting size was larger | `bench` on `stall.json` | sizes follow the given limit |

@@ -22,9 +22,8 @@ beside the shard's loop, and never delays totals.
 These were taken with a load average of about 150 on 32 cores, and so with shared cores and cold caches.
 
 **Listing.** The first version joined a key's whole window for a page, and cached the result. For the hot
-key that took 177 to 240 ms, from memory. Now a page is first looked for among the authorizations of a
-64th of the window after the cursor, and there is no cache. On a real node, from the archive, pages of
-1,000 at the start, middle and end of the 19.8 billion took 17 to 28 ms, and the very first one 83 ms. A
+key that took 177 to 240 ms, from memory. Now a page is [walked to](stalls-and-memory.md#pages-of-a-hot-merchants-pairs),
+one authorization at a time, without counting. Sparse pairs are joined, a 64th of the window first. There is no cache. A
 cursor names the last pair and nothing else, so any owner can go on from it.
 
 **Digest.** A sum of hashes of the key's authorizations in the window, and of the signals within reach of

@@ -50,6 +50,31 @@ moved a great deal with the machine's other work and with how far the compilers 
 sustained rate was not measured again for the better run. The first, fourth and fifth rows are from before owners dropped
 a copy that a doubled feed brings again without allocating.
 
+## Over HTTP
+
+Six nodes on three cores, and on two others a sender that keeps to its schedule, in batches of 200, and never resends.
+It counts receipts that come within 2 s. It does not check results.
+
+```sh
+taskset -c 0-2 ./tidemark up --dir /tmp/flood --nodes 6 --port 12500 --set keep=30s --detach
+taskset -c 3-4 java bench/probes/HttpLoad.java 12500 6 200 100000x8 300000x12 450000x15 550000x15 650000x15 1300000x30
+```
+
+At first, nodes that held about 500,000/s saved 354,000 to 520,000 of 1,000,000. Reading and writing JSON took 31% of
+the processor, over half of it for events that were refused. Writing a batch's shared receipt only once was not enough.
+Now `RefusalBudget` lets a node give receipts for 2 MB of refused JSON a second. Beyond that it refuses whole calls,
+unread, with a 503. Three runs each, alternately, in events saved a second:
+
+| | offered 650,000 | offered 1,300,000 | the second against the first |
+|---|---|---|---|
+| every refusal gets receipts | 637,000; 545,000; 486,000 | 421,000; 484,000; 361,000 | 66%, 89%, 74% |
+| with the budget | 526,000; 481,000; 481,000 | 630,000; 565,000; 463,000 | 120%, 118%, 96% |
+
+The first column flatters the ratio, as the compilers were still at work then, and capacity moved with the machine's other
+load. The most that we saw sustained was 686,000, in a longer run on the same code, which then saved 570,000, 539,000 and
+881,000 of 1,200,000. Against that rate the three runs saved 92%, 82% and **67%**. So the bar is met against each run's own
+rate, but not in every run against the best. The frontier was under half a second behind at the end of each flood.
+
 ## What failed
 
 - The first throttle cut its limit by a share of the *last* 300 ms, as TCP does. But a congested node
@@ -66,5 +91,3 @@ a copy that a doubled feed brings again without allocating.
 On starved cores a collection took 200 to 450 ms, which is longer than a feed's or a lane's patience.
 The overloaded runs had over 300 detours and 33 to 43 takeovers each, and owners were fed a fifth to
 a third of their events twice. Patience that stretches with load would win that back.
-
-HTTP bodies are parsed before they are refused, and overload through HTTP has not been measured.
