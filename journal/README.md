@@ -27,6 +27,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [real-machines.md](real-machines.md) | What broke on separate machines that had not on one? |
 | [baseline.md](baseline.md) | How fast was the first whole version, and what has been gained since? |
 | [where-the-cpu-goes.md](where-the-cpu-goes.md) | What does an event cost, and what made it cheaper? |
+| [bytes-per-event.md](bytes-per-event.md) | What limits the rate on one machine, and was it the disk? |
 | [audit.md](audit.md) | How is any length of history replayed on a fixed heap? |
 | [checking-every-answer.md](checking-every-answer.md) | How does `bench` check every final without slowing the run? |
 | [simulation.md](simulation.md) | What does the seeded simulation show, and what not? |

@@ -6,7 +6,7 @@ and a restart must not take longer as history grows. Reading the lanes for these
 **Choice.** Each partition has an archive in `finals/<partition>/`: for every 60 windows a data file (pages of
 events as they came, which of them were dropped, and the finals) and an index of 76-byte seals. Seals form a
 chain and carry the checksums, so a missing part shows like a corrupt one. 1.8 million events with ids of 16
-characters and a key of 3 took 22.9 bytes each. A restart reads two horizons, and is fed from there.
+characters and a key of 3 took 22.9 bytes each, before [ids were packed](bytes-per-event.md). A restart reads two horizons, and is fed from there.
 
 **It is derived data**, which settles the rest:
 - It is synced every 4 MB or 10 s. Each seal says how far the syncs had come, which tells a torn tail from

@@ -55,5 +55,33 @@ were the same, at 4.06, 4.08 and 5.45 against 4.00, 4.05 and 4.22 (timed alterna
 fresh machine's first run). And that a machine's first run is like the others: the guest's first
 touch of each page cost up to 2 more cores in the kernel.
 
-**Next.** Direct I/O for the journal, to spare the page cache's work. Id slots of 32 bits. Class data
-and profiles saved ahead of time, so that each process need not compile the same code again.
+## The second round
+
+We were then at 0.603 times the peer's CPU, and the profile was flat: no method had over 4% of it.
+
+| change | outcome |
+|---|---|
+| Packed ids and direct writes | Kept: see [bytes per event](bytes-per-event.md). |
+| An owner parses a batch once, into columns, and copies and tallies each stretch that shares a stamp in one go. A key's row has 32 bytes that every event changes, and not 64. | Kept. `OwnerBenchmark 250000 125 100 0`, side by side on a busy machine, twice: 223–277 ns to take an event, against 257–324. Ids were packed in the new one too. |
+| Reading the id table's second cache line only if the first looks crowded | **Dropped.** 248–350 ns against 248–392: no gain above the noise. |
+| Compiling later (thresholds 13 to 20 times as high) | **Dropped.** The compilers fell from 0.7 cores to 0.2, but the nodes' loops rose from 0.67 to 1.11. |
+| Compiling sooner (thresholds a twentieth) | Kept, where a process has four cores. Code that runs once a tick needed minutes to reach the usual thresholds. From about the 10th second of the load, the compilers took 0.36 and 0.39 cores, against 0.56 on another machine. **That mostly moves work into the warm-up**; a node that has run for an hour gains nothing. |
+| No speculation, so that nothing is compiled twice | **Dropped.** The owners' loops took 2.23 cores against 1.68 and 1.80. |
+
+Where it goes now, in a run with thresholds an eighth of the usual (2.16 CPU s per million; its twin had 2.31):
+
+| threads | cores in user code | in the kernel | per million events |
+|---|---|---|---|
+| owners' loops | 1.68 | 0.07 | 0.88 |
+| workers | 0.80 | 0.27 | 0.54 |
+| nodes' loops | 0.60 | 0.30 | 0.45 |
+| the compilers | 0.41 | 0.01 | 0.21 |
+| the collector | 0.10 | 0.01 | 0.06 |
+
+On this machine a cache line costs 11 ns even when misses overlap perfectly, and over 200 when one must wait
+for another (a loop in C, over 256 MB). Each event needs several, in each of three owners.
+On a host that others kept busy, the same code took 2.7 to 3.05: compare only runs that lie side by side.
+
+**Not tried.** Id slots of 32 bits: beside a locator they leave so few bits of fingerprint that false
+matches would go to the disk all the time. Class data and profiles saved ahead of time, which need a
+training run in every build.
