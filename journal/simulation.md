@@ -22,7 +22,7 @@ then holds every receipt and answer against the logs. `check.Promise` lists what
 
 A seed costs about 0.2 CPU seconds once the JVM is warm (1,501 seeds in 297 s, on earlier code). It has
 about 18 simulated seconds, 13 faults, 700 saved copies and 1,100 checked answers. What it found is in
-[bugs.md](bugs.md). The last 40,000 seeds [found nothing](final-check.md).
+[bugs.md](bugs.md). 10,000 new seeds on the final code [found nothing](final-check.md).
 
 ## Does it find bugs?
 
