@@ -46,8 +46,9 @@ not answer, while the test network reported links missing. One lost packet on an
 streams costs 200 ms or more, and a stand-in is asked only after 350. So we blame the network, but
 have not proved it: there were also bursts of retransmissions with no late window.
 
-The next thing to try is a shorter patience for a stream that owes a window's end, or sending that one
-message by two ways. We used two cores a node because a tunnel took more CPU than the node itself.
+Losing packets on purpose gave the same tail, and a second owner cured it: [distance.md](distance.md).
+In run 12 only two windows took over 520 ms, and in both one node in Frankfurt was late as holder, relay
+and owner at once. We used two cores a node because a tunnel took more CPU than the node itself.
 
 ## One broken link can stall a restarted cluster
 
@@ -73,6 +74,9 @@ never started: a holder that starts waits to hear from *both* others, since its 
 | 8 | c4d381c | 400 x 2, 2,000,000, 310 | no faults | All right. Totals 479 / **827**, pairs 663 / **1,015**, receipts 80 / 88 |
 | 9 | c4d381c | 400 x 2, 2,000,000, 120 | two faults | All right. Kill 782, region cut 1,208. Windows stayed near 600 after the cut, with some links still missing |
 | 10 | 6c60d75 | 18 x 1, 60,000, 310 | run 1's faults again | All right, and the audit matches. 6,773 at the power cut of all, else at most 1,254 |
+| 11 | f8f8e20 | 18 x 1, 60,000, 310 | the same, and a broken link during the power cut of all | All right, and the audit matches. 10,971 at that power cut, else at most 957 |
+| 12 | f8f8e20 | 400 x 2, 2,000,000, 310 | no faults | All right. Totals 415 / 469, pairs 660 / 748, receipts 82 / **101** |
+| 13 | f8f8e20 | 400 x 2, 2,000,000, 70 | two faults | All right. Kill 431, region cut 1,185 |
 
 Runs 1, 3 and 6 also report wrong, lost and doubled events. They left 67,000 to 440,000 copies without
 a receipt unresolved, and `bench` can't judge a window that has such a copy, so those runs prove

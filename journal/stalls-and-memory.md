@@ -117,7 +117,8 @@ java -cp "$(echo target/dist/*)/*" bench/probes/HotPages.java PORT NODES 23
 **Wrong guess:** that less work would be enough. A first page that read nothing still took up to 118 ms, so each
 process now lists some made-up pairs 5 s after it starts, unless the machine runs over 16 of them.
 
-**What is left.** A few pages still pass 100 ms on these crowded cores, and we did not run the full workload again. With
+**What is left.** A few pages still pass 100 ms on these crowded cores. In one run of the full workload on 32 cores
+(12 nodes, f8f8e20) none of 115 did: the median was 16 ms and the slowest 92. With
 `match_device` a page spans hundreds of authorizations, so it still joins, and misses the bar. `authorization=ID` in
 a window older than two horizons reads that whole window.
 
