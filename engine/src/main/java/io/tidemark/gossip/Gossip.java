@@ -9,9 +9,9 @@ import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 
 /**
- * Swaps {@link Progress} and clock samples with a few random peers, at a rate that does not grow
- * with the cluster. Windows are closed by the frontiers that ride on feeds; this is how a node
- * learns that its own feed or its own clock is off.
+ * Swaps {@link Progress}, {@link Liveness} and clock samples with a few random peers, at a rate
+ * that does not grow with the cluster. Windows are closed by the frontiers that ride on feeds; this
+ * is how a node learns that its own feed or its own clock is off.
  */
 public final class Gossip {
   private static final long PERIOD = 200 * Micros.MILLI;
@@ -23,6 +23,7 @@ public final class Gossip {
   private final CheckedClock clock;
   private final Progress progress;
   private final View view;
+  private final Liveness liveness;
 
   /** Tells answers to this run from answers to an earlier one, whose monotonic time was another. */
   private final long run;
@@ -33,9 +34,14 @@ public final class Gossip {
     this.clock = clock;
     this.progress = progress;
     this.view = new View(host, seats);
+    this.liveness = new Liveness(host);
     this.run = host.random().nextLong();
     host.loop().execute(this::round);
     host.loop().every(PERIOD, this::round);
+  }
+
+  public Liveness liveness() {
+    return liveness;
   }
 
   public void receive(int from, Reader in) {
@@ -43,17 +49,20 @@ public final class Gossip {
     long askersRun = in.int64();
     long askedAt = in.int64();
     progress.merge(in);
+    liveness.merge(from, in);
     if (type == PING) {
       // Answered even by a node that doubts its clock, or a cold start would deadlock.
       host.network()
           .send(from, Readings.write(message(PONG, askersRun, askedAt), host.clock().read()));
     } else if (askersRun == run && askedAt <= host.loop().now()) {
       view.answered(from);
+      liveness.answered(from);
       clock.sample(from, Readings.read(in), askedAt);
     }
   }
 
   private void round() {
+    liveness.review();
     for (int pings = clock.isChecked() ? 1 : seats.count(); pings > 0; pings--) {
       host.network().send(view.next(), message(PING, run, host.loop().now()));
     }
@@ -62,6 +71,7 @@ public final class Gossip {
   private Writer message(int type, long askersRun, long askedAt) {
     Writer out = Topic.GOSSIP.message().varint(type).int64(askersRun).int64(askedAt);
     progress.writeTo(out);
+    liveness.writeTo(out);
     return out;
   }
 }

@@ -6,7 +6,11 @@ import java.util.random.RandomGenerator;
 
 /** All that one node gets from the world. The server gives the real thing, the simulator a fake. */
 public interface Host {
+  /** The newest layout that this node knows. Any thread may call it. */
   Layout layout();
+
+  /** Makes a newer layout the one that {@link #layout} gives. */
+  void adopt(Layout newer);
 
   /** This node's number. */
   int self();

@@ -91,4 +91,9 @@ public record PacedHost(Host real, Loop loop) implements Host {
   public void halt(String reason, Throwable cause) {
     real.halt(reason, cause);
   }
+
+  @Override
+  public void adopt(Layout newer) {
+    real.adopt(newer);
+  }
 }

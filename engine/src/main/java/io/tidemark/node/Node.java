@@ -2,6 +2,9 @@ package io.tidemark.node;
 
 import io.tidemark.clock.CheckedClock;
 import io.tidemark.clock.Seats;
+import io.tidemark.cluster.Change;
+import io.tidemark.cluster.ChangeOutcome;
+import io.tidemark.cluster.Layout;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
@@ -149,6 +152,16 @@ public final class Node implements Service {
                         name(lane.id()), lane.leads(), lane.caughtUp(), lane.committed()))
             .toList(),
         ingest.holds().byName());
+  }
+
+  @Override
+  public void propose(Change change, Consumer<ChangeOutcome> done) {
+    done.accept(new ChangeOutcome.Rejected("The members of a cluster are fixed."));
+  }
+
+  /** Takes a layout that a peer has shown, if it is newer than this node's. */
+  public void learn(Layout other) {
+    host.adopt(host.layout().upTo(other.history()));
   }
 
   public Lanes lanes() {

@@ -1,5 +1,7 @@
 package io.tidemark.node;
 
+import io.tidemark.cluster.Change;
+import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.query.Asker;
@@ -23,6 +25,12 @@ public interface Service {
 
   /** Returns whether there was such a hold. */
   boolean liftHold(String name);
+
+  /**
+   * Saves a change to the cluster in this node's lane, and calls back when all nodes must judge it
+   * alike, or after some seconds if finals are stalled.
+   */
+  void propose(Change change, Consumer<ChangeOutcome> done);
 
   /** Reaches any node's owner, this one's included. */
   Asker asker();

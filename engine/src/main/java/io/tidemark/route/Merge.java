@@ -88,7 +88,7 @@ final class Merge {
       source.follower =
           streams.follow(
               source,
-              nearestFirst(host.layout().speakers(lanes[i])),
+              () -> nearestFirst(host.layout().speakers(source.lane)),
               Pace.windowBytes(host, drain.peers() * lanes.length));
       sources.add(source);
     }

@@ -118,9 +118,11 @@ final class Relay implements Merge.Drain {
 
   private void time(Round round) {
     long windowEnd = host.layout().settings().windowOf(round.mark().frontier());
-    if (windowEnd > timedEnd && host.layout().relays(row, column)[0] == host.self()) {
+    if (windowEnd > timedEnd) {
       timedEnd = windowEnd;
-      host.reached(Milestone.RELAYED, windowEnd);
+      if (host.layout().relays(row, column)[0] == host.self()) {
+        host.reached(Milestone.RELAYED, windowEnd);
+      }
     }
   }
 

@@ -47,7 +47,7 @@ final class RowFeeds implements Feeds {
       row.follower =
           streams.follow(
               row,
-              layout.relays(number, layout.columnOf(host.self())),
+              () -> host.layout().relays(row.number, layout.columnOf(host.self())),
               Pace.windowBytes(host, layout.rows()));
       rows.add(row);
     }

@@ -1,61 +1,122 @@
 package io.tidemark.cluster;
 
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * Who holds which lane and who owns which keys: a pure function of the cluster, so that nobody has
- * to decide it. The arrays that it returns are shared, and must not be changed.
+ * Who holds which lane and who owns which keys. It is a pure function of the cluster as it was
+ * founded and of the changes accepted since, so nobody has to decide it. It is immutable, and the
+ * arrays that it returns are shared and must not be changed.
  *
- * <p>Nodes form a grid. A row lies inside one region. A column is a few groups of owners, and each
- * row has one relay for it. An event goes from a holder of its lane to its row's relay, then to the
- * column's owners.
+ * <p>Events travel over a grid. A row is some lanes of one region. A column is a range of
+ * partitions, and each row has one relay for it. An event goes from a holder of its lane to its
+ * row's relay, then to the column's owners. The partitions and columns never change; rows grow as
+ * nodes join.
  */
 public final class Layout {
-  /** Small clusters get several partitions to a node, so that owners can use several cores. */
-  private static final int LEAST_PARTITIONS = 8;
-
+  private final Cluster founding;
+  private final List<Proposal> history;
+  private final Tables tables;
   private final Cluster cluster;
   private final int[][] nodesByRegion;
-  private final int[][] rows;
-  private final int[] rowOfNode;
-  private final int[][] groups;
-  private final int[] groupOfNode;
-  private final int columns;
-  private final int partitionsPerGroup;
-  private final int[][] holders;
-  private final int[][] speakers;
+  private final int[][] regionsByDistance;
+  private final int[][] rowsOfNode;
   private final int[][] lanesHeld;
+  private final int[][] partitionsOwned;
 
-  public Layout(Cluster cluster) {
-    this.cluster = cluster;
-    int size = cluster.size();
-    nodesByRegion =
-        IntStream.range(0, cluster.regions().names().size())
-            .mapToObj(
-                region ->
-                    IntStream.range(0, size)
-                        .filter(node -> cluster.region(node) == region)
-                        .toArray())
-            .toArray(int[][]::new);
-    rows = formRows();
-    rowOfNode = positions(rows);
-    holders =
-        IntStream.range(0, size)
-            .mapToObj(lane -> nearest(lane, cluster.replicas()))
-            .toArray(int[][]::new);
-    groups = Groups.form(cluster, nodesByRegion, holders);
-    groupOfNode = positions(groups);
-    columns = Math.max(1, Math.min(groups.length, size / rows.length));
-    partitionsPerGroup = (LEAST_PARTITIONS + groups.length - 1) / groups.length;
-    speakers = Arrays.stream(holders).map(Layout::orderSpeakers).toArray(int[][]::new);
-    lanesHeld = invertHolders();
+  /** The layout of a new cluster. */
+  public Layout(Cluster founding) {
+    this(founding, List.of(), Tables.found(founding));
   }
 
+  private Layout(Cluster founding, List<Proposal> history, Tables tables) {
+    this.founding = founding;
+    this.history = history;
+    this.tables = tables;
+    cluster = tables.cluster();
+    nodesByRegion = Tables.activeByRegion(cluster, tables.members());
+    regionsByDistance = new int[nodesByRegion.length][];
+    Arrays.setAll(regionsByDistance, cluster.regions()::byDistanceFrom);
+    rowsOfNode = invert(tables.rows());
+    lanesHeld = invert(tables.holders());
+    partitionsOwned = invert(tables.owners());
+  }
+
+  /** Why this layout would reject the change, in words for an operator. */
+  public Optional<String> objection(Change change) {
+    return ChangeRules.objection(this, change);
+  }
+
+  /**
+   * The layout with one more change.
+   *
+   * @throws IllegalArgumentException if there is an {@link #objection}
+   */
+  public Layout after(Proposal proposal) {
+    Optional<String> objection = objection(proposal.change());
+    if (objection.isPresent()) {
+      throw new IllegalArgumentException(objection.get());
+    }
+    List<Proposal> longer = new ArrayList<>(history);
+    longer.add(proposal);
+    return new Layout(founding, List.copyOf(longer), Rebalancer.apply(tables, proposal));
+  }
+
+  /**
+   * This layout, brought up to another node's {@link #history} if that is longer.
+   *
+   * @throws MalformedException if the two are not histories of one cluster
+   */
+  public Layout upTo(List<Proposal> other) {
+    int shared = Math.min(other.size(), history.size());
+    if (!other.subList(0, shared).equals(history.subList(0, shared))) {
+      throw new MalformedException("The changes to the members differ from those known here.");
+    }
+    Layout layout = this;
+    try {
+      for (Proposal proposal : other.subList(shared, other.size())) {
+        layout = layout.after(proposal);
+      }
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException("A change to the members is impossible: " + e.getMessage());
+    }
+    return layout;
+  }
+
+  public Writer writeTo(Writer out) {
+    return ClusterCodec.write(out, founding, founding.settings().toMap())
+        .list(history, (to, proposal) -> proposal.writeTo(to));
+  }
+
+  public static Layout read(Reader in) {
+    return new Layout(ClusterCodec.read(in)).upTo(in.list(Proposal::read));
+  }
+
+  /** The cluster as it was founded. */
+  public Cluster founding() {
+    return founding;
+  }
+
+  /** The accepted changes, in order. */
+  public List<Proposal> history() {
+    return history;
+  }
+
+  /** How many changes have been accepted. Layouts of one cluster and version are the same. */
+  public int version() {
+    return history.size();
+  }
+
+  /** Every node that ever was a member, removed ones too, so that numbers never change. */
   public Cluster cluster() {
     return cluster;
   }
@@ -64,137 +125,83 @@ public final class Layout {
     return cluster.settings();
   }
 
+  public MemberState state(int node) {
+    return tables.members().get(node).state();
+  }
+
+  /** Whether there is such a node, and it has not been removed. */
+  public boolean isMember(int node) {
+    return node >= 0 && node < cluster.size() && state(node) != MemberState.REMOVED;
+  }
+
+  /** The nodes that have not been removed. */
+  public int[] members() {
+    return IntStream.range(0, cluster.size()).filter(this::isMember).toArray();
+  }
+
+  public int[] nodes(MemberState state) {
+    return IntStream.range(0, cluster.size()).filter(node -> state(node) == state).toArray();
+  }
+
+  /** A region's active nodes. */
   public int[] nodesIn(int region) {
     return nodesByRegion[region];
   }
 
-  /** A lane has its home node's number. Its holders: the home, then the others, nearest first. */
+  /** What a node's {@link Change.Joiner} said of it. Empty for a founder. */
+  public Map<String, String> details(int node) {
+    return history.stream()
+        .flatMap(one -> (one.change() instanceof Change.Join j ? j.nodes() : noJoiners()).stream())
+        .filter(joiner -> joiner.name().equals(cluster.name(node)))
+        .map(Change.Joiner::details)
+        .findFirst()
+        .orElse(Map.of());
+  }
+
+  private static List<Change.Joiner> noJoiners() {
+    return List.of();
+  }
+
+  /**
+   * The lane saves nothing before this time, and from it on finals wait for the lane. It is {@code
+   * BEGINNING} for a founder's, and {@code NEVER} until a node is activated.
+   */
+  public long countedFrom(int lane) {
+    return tables.members().get(lane).countedFrom();
+  }
+
+  /**
+   * A lane has its home node's number. Its holders when all are well: the home, unless that has
+   * left, and then the others, nearest first. None if the node was removed while it was joining.
+   */
   public int[] holders(int lane) {
-    return holders[lane];
+    return tables.holders()[lane];
+  }
+
+  /** The same, with a stand-in for each that is not available, as far as there are nodes left. */
+  public int[] holders(int lane, IntPredicate available) {
+    return withStandIns(holders(lane), available, absent -> lane);
   }
 
   /** Who passes messages on between a lane's holders: they themselves, and one more node. */
   public int[] goBetweens(int lane) {
-    return nearest(lane, Math.min(cluster.replicas() + 1, cluster.size()));
+    int[] holders = holders(lane);
+    int extra = standIn(holders, node -> true, lane);
+    return extra < 0
+        ? holders
+        : IntStream.concat(IntStream.of(holders), IntStream.of(extra)).toArray();
   }
 
-  /**
-   * The same holders, in the order in which they are asked for the lane's entries. Of up to three,
-   * the nearest follower comes first: it knows that an entry is saved half a round trip before the
-   * home does.
-   */
+  /** A lane's usual holders, in the order in which they are asked for its entries. */
   public int[] speakers(int lane) {
-    return speakers[lane];
-  }
-
-  public int[] lanesHeldBy(int node) {
-    return lanesHeld[node];
-  }
-
-  public int partitions() {
-    return groups.length * partitionsPerGroup;
-  }
-
-  public int partitionOf(String key) {
-    return Keys.partition(Keys.hash(key), partitions());
-  }
-
-  public int[] owners(int partition) {
-    return groups[partition / partitionsPerGroup];
-  }
-
-  /** Empty for the few nodes that are left over when groups are formed. */
-  public Partitions ownedBy(int node) {
-    int group = groupOfNode[node];
-    return group < 0
-        ? new Partitions(0, 0)
-        : new Partitions(group * partitionsPerGroup, (group + 1) * partitionsPerGroup);
-  }
-
-  public int rows() {
-    return rows.length;
-  }
-
-  public int[] row(int row) {
-    return rows[row];
-  }
-
-  public int rowOf(int node) {
-    return rowOfNode[node];
-  }
-
-  public int columns() {
-    return columns;
-  }
-
-  /** The column that feeds this node. */
-  public int columnOf(int node) {
-    int group = groupOfNode[node];
-    return group < 0 ? node % columns : group * columns / groups.length;
-  }
-
-  public Partitions column(int column) {
-    return new Partitions(
-        firstGroupOf(column) * partitionsPerGroup, firstGroupOf(column + 1) * partitionsPerGroup);
+    return orderSpeakers(holders(lane));
   }
 
   /**
-   * The relay, then its stand-ins: the speakers of one of the row's lanes, so that in whichever
-   * region the lanes go on, there is a relay beside them.
+   * Of up to three holders, the nearest follower is asked first: it knows that an entry is saved
+   * half a round trip before the leader does.
    */
-  public int[] relays(int row, int column) {
-    int[] nodes = rows[row];
-    // A relay that is itself in the column reaches its owners over the connections that feed it.
-    int place =
-        IntStream.range(0, nodes.length)
-            .filter(i -> columnOf(speakers[nodes[i]][0]) == column)
-            .findFirst()
-            .orElse(column % nodes.length);
-    return IntStream.concat(
-            Arrays.stream(speakers[nodes[place]]),
-            IntStream.of(speakers[nodes[(place + 1) % nodes.length]][0]))
-        .distinct()
-        .toArray();
-  }
-
-  private int firstGroupOf(int column) {
-    return (column * groups.length + columns - 1) / columns;
-  }
-
-  private int[][] formRows() {
-    List<int[]> formed = new ArrayList<>();
-    for (int[] nodes : nodesByRegion) {
-      int count =
-          (int)
-              Math.max(
-                  Math.min(1, nodes.length), Math.round(nodes.length / Math.sqrt(cluster.size())));
-      for (int i = 0; i < count; i++) {
-        formed.add(
-            IntStream.iterate(i, k -> k < nodes.length, k -> k + count)
-                .map(k -> nodes[k])
-                .toArray());
-      }
-    }
-    return formed.toArray(int[][]::new);
-  }
-
-  /** One node from each region in order of distance, and round again if regions are too few. */
-  private int[] nearest(int lane, int count) {
-    int home = cluster.region(lane);
-    int place = Arrays.binarySearch(nodesByRegion[home], lane);
-    Set<Integer> chosen = new LinkedHashSet<>();
-    for (int round = 0; chosen.size() < count; round++) {
-      for (int region : cluster.regions().byDistanceFrom(home)) {
-        int[] nodes = nodesByRegion[region];
-        if (nodes.length > 0 && chosen.size() < count) {
-          chosen.add(nodes[(place + round) % nodes.length]);
-        }
-      }
-    }
-    return chosen.stream().mapToInt(node -> node).toArray();
-  }
-
-  private static int[] orderSpeakers(int[] holders) {
+  public static int[] orderSpeakers(int[] holders) {
     int[] order = holders.clone();
     if (holders.length / 2 == 1) {
       order[0] = holders[1];
@@ -203,30 +210,173 @@ public final class Layout {
     return order;
   }
 
-  private int[][] invertHolders() {
-    List<List<Integer>> held = new ArrayList<>();
-    for (int node = 0; node < holders.length; node++) {
-      held.add(new ArrayList<>());
-    }
-    for (int lane = 0; lane < holders.length; lane++) {
-      for (int node : holders[lane]) {
-        held.get(node).add(lane);
-      }
-    }
-    return held.stream()
-        .map(lanes -> lanes.stream().mapToInt(lane -> lane).toArray())
-        .toArray(int[][]::new);
+  /** The lanes that a node holds when all are well. */
+  public int[] lanesHeldBy(int node) {
+    return lanesHeld[node];
   }
 
-  /** For each node, which of {@code sets} has it, or -1. */
-  private int[] positions(int[][] sets) {
-    int[] position = new int[cluster.size()];
-    Arrays.fill(position, -1);
-    for (int set = 0; set < sets.length; set++) {
-      for (int node : sets[set]) {
-        position[node] = set;
+  public int partitions() {
+    return tables.owners().length;
+  }
+
+  public int partitionOf(String key) {
+    return Keys.partition(Keys.hash(key), partitions());
+  }
+
+  /** The nodes that compute a partition when all are well. */
+  public int[] owners(int partition) {
+    return tables.owners()[partition];
+  }
+
+  /** The same, with a stand-in for each that is not available, as far as there are nodes left. */
+  public int[] owners(int partition, IntPredicate available) {
+    return withStandIns(owners(partition), available, absent -> absent);
+  }
+
+  /** The partitions that a node computes when all are well, in order. There may be none. */
+  public int[] partitionsOf(int node) {
+    return partitionsOwned[node];
+  }
+
+  /** Right only until the members first change: use {@link #partitionsOf}. */
+  public Partitions ownedBy(int node) {
+    int[] owned = partitionsOf(node);
+    return owned.length == 0
+        ? new Partitions(0, 0)
+        : new Partitions(owned[0], owned[owned.length - 1] + 1);
+  }
+
+  public int rows() {
+    return tables.rows().length;
+  }
+
+  /** A row's lanes, without those of removed nodes. There may be none. */
+  public int[] row(int row) {
+    return IntStream.of(tables.rows()[row]).filter(this::isMember).toArray();
+  }
+
+  /** Those of a row's lanes that may hold something at or after a time. */
+  public int[] row(int row, long fromMicros) {
+    return IntStream.of(tables.rows()[row])
+        .filter(lane -> tables.members().get(lane).reach() >= fromMicros)
+        .toArray();
+  }
+
+  /** The row of a node's lane, or -1 while that is not counted. */
+  public int rowOf(int node) {
+    return rowsOfNode[node].length == 0 ? -1 : rowsOfNode[node][0];
+  }
+
+  public int columns() {
+    return tables.columnStarts().length - 1;
+  }
+
+  public Partitions column(int column) {
+    return new Partitions(tables.columnStarts()[column], tables.columnStarts()[column + 1]);
+  }
+
+  public int columnOfPartition(int partition) {
+    return tables.columnOfPartition(partition);
+  }
+
+  /** The column of a node's first partition, or any column if it owns none. */
+  public int columnOf(int node) {
+    int[] owned = partitionsOf(node);
+    return owned.length == 0 ? node % columns() : columnOfPartition(owned[0]);
+  }
+
+  /** The relay and then its stand-ins, when all are well. */
+  public int[] relays(int row, int column) {
+    return relays(row, column, node -> true);
+  }
+
+  /**
+   * The relay, then its stand-ins: the speakers of one of the row's lanes, so that in whichever
+   * region the lanes go on, there is a relay beside them.
+   */
+  public int[] relays(int row, int column, IntPredicate available) {
+    int[] open = row(row);
+    int[] lanes = open.length > 0 ? open : tables.rows()[row];
+    // A relay that is itself in the column reaches its owners over the connections that feed it.
+    int place =
+        IntStream.range(0, lanes.length)
+            .filter(i -> columnOf(speakers(lanes[i])[0]) == column)
+            .findFirst()
+            .orElse(column % lanes.length);
+    int[] first = orderSpeakers(holders(lanes[place], available));
+    int[] second = orderSpeakers(holders(lanes[(place + 1) % lanes.length], available));
+    return IntStream.concat(IntStream.of(first), IntStream.of(second).limit(1))
+        .distinct()
+        .toArray();
+  }
+
+  /** {@code origin} gives, for an absent node, the node near which a stand-in is looked for. */
+  private int[] withStandIns(int[] usual, IntPredicate available, IntUnaryOperator origin) {
+    int[] chosen = usual;
+    for (int place = 0; place < usual.length; place++) {
+      if (!available.test(usual[place])) {
+        chosen = chosen == usual ? usual.clone() : chosen;
+        chosen[place] = -1;
       }
     }
-    return position;
+    if (chosen == usual) {
+      return usual;
+    }
+    // Places that can stay in their regions go first, so that no other takes such a region.
+    for (int place = 0; place < usual.length; place++) {
+      int region = cluster.region(usual[place]);
+      if (chosen[place] < 0) {
+        chosen[place] = nextIn(region, rankOf(usual[place]), chosen, available);
+      }
+    }
+    for (int place = 0; place < usual.length; place++) {
+      if (chosen[place] < 0) {
+        chosen[place] = standIn(chosen, available, origin.applyAsInt(usual[place]));
+      }
+    }
+    return IntStream.of(chosen).filter(node -> node >= 0).toArray();
+  }
+
+  /** A node in the nearest region that has no copy, or else in any region; or -1. */
+  private int standIn(int[] chosen, IntPredicate available, int origin) {
+    int crowded = -1;
+    for (int region : regionsByDistance[cluster.region(origin)]) {
+      int node = nextIn(region, rankOf(origin), chosen, available);
+      if (node >= 0 && IntStream.of(chosen).noneMatch(n -> n >= 0 && cluster.region(n) == region)) {
+        return node;
+      }
+      crowded = crowded < 0 ? node : crowded;
+    }
+    return crowded;
+  }
+
+  /** Going round a region from a rank spreads the work of many absent nodes evenly. */
+  private int nextIn(int region, int rank, int[] chosen, IntPredicate available) {
+    int[] nodes = nodesByRegion[region];
+    for (int step = 0; step < nodes.length; step++) {
+      int node = nodes[(rank + step) % nodes.length];
+      if (available.test(node) && IntStream.of(chosen).noneMatch(other -> other == node)) {
+        return node;
+      }
+    }
+    return -1;
+  }
+
+  /** A node's place among its region's active nodes, or where it would be. */
+  private int rankOf(int node) {
+    int found = Arrays.binarySearch(nodesByRegion[cluster.region(node)], node);
+    return found >= 0 ? found : -found - 1;
+  }
+
+  /** For each node, the numbers of the sets that have it. */
+  private int[][] invert(int[][] sets) {
+    IntStream.Builder[] found = new IntStream.Builder[cluster.size()];
+    Arrays.setAll(found, node -> IntStream.builder());
+    for (int set = 0; set < sets.length; set++) {
+      for (int node : sets[set]) {
+        found[node].add(set);
+      }
+    }
+    return Arrays.stream(found).map(numbers -> numbers.build().toArray()).toArray(int[][]::new);
   }
 }

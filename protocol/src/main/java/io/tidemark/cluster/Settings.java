@@ -12,6 +12,9 @@ import java.util.Set;
  * @param keep how long logs and finals are kept; 0 keeps them for ever
  * @param memoryBytes what a node's owner may hold before it spills; 0 derives it from the heap
  * @param pace how many times longer nodes batch, and wait for each other: for nodes short of a core
+ * @param partitions the least number of partitions that a new cluster gets; it gets more if it
+ *     needs them to give every node one
+ * @param awayAfter how long a node is silent before others take over its lanes and partitions
  */
 public record Settings(
     long window,
@@ -25,7 +28,9 @@ public record Settings(
     String signalKind,
     long keep,
     long memoryBytes,
-    int pace) {
+    int pace,
+    int partitions,
+    long awayAfter) {
 
   public static final Settings DEFAULTS =
       new Settings(
@@ -40,10 +45,13 @@ public record Settings(
           "signal",
           0,
           0,
-          1);
+          1,
+          8,
+          5 * Micros.SECOND);
 
   /** These change only timing and space, so they may differ between nodes and between starts. */
-  private static final Set<String> FREE = Set.of("grace", "keep", "memory_mb", "pace");
+  private static final Set<String> FREE =
+      Set.of("grace", "keep", "memory_mb", "pace", "away_after");
 
   public Settings {
     require(
@@ -62,6 +70,8 @@ public record Settings(
             && !signalKind.isBlank()
             && !authorizationKind.equals(signalKind),
         "authorization_kind and signal_kind must be two different names");
+    require(partitions >= 1 && partitions <= 4096, "partitions must be from 1 to 4096");
+    require(awayAfter >= Micros.SECOND, "away_after must be at least 1s");
     require(pace >= 1 && pace <= 10, "pace must be from 1 to 10");
     require(keep >= 0 && memoryBytes >= 0, "keep and memory_mb can't be negative");
   }
@@ -87,7 +97,9 @@ public record Settings(
         all.get("signal_kind"),
         duration(all, "keep"),
         (long) number(all, "memory_mb") << 20,
-        number(all, "pace"));
+        number(all, "pace"),
+        number(all, "partitions"),
+        duration(all, "away_after"));
   }
 
   public Map<String, String> toMap() {
@@ -104,6 +116,8 @@ public record Settings(
     map.put("keep", Micros.format(keep));
     map.put("memory_mb", String.valueOf(memoryBytes >> 20));
     map.put("pace", String.valueOf(pace));
+    map.put("partitions", String.valueOf(partitions));
+    map.put("away_after", Micros.format(awayAfter));
     return map;
   }
 

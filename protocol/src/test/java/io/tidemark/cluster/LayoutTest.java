@@ -2,10 +2,16 @@ package io.tidemark.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,5 +86,116 @@ class LayoutTest {
     Layout layout = new Layout(Cluster.standard(400, Settings.DEFAULTS));
     assertThat(layout.rows()).isEqualTo(18);
     assertThat(layout.columns()).isEqualTo(22);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 6, 7, 12, 24, 48, 400})
+  void oneMoreNodeMovesAtMostTwiceItsShareOfTheCopies(int nodes) {
+    Layout before = new Layout(Cluster.standard(nodes, Settings.DEFAULTS));
+    Layout after = grow(before, 1);
+    long moved =
+        IntStream.range(0, before.partitions())
+            .flatMap(
+                p ->
+                    IntStream.of(after.owners(p))
+                        .filter(o -> IntStream.of(before.owners(p)).noneMatch(b -> b == o)))
+            .count();
+    assertThat(moved).isLessThanOrEqualTo(2L * 3 * before.partitions() / nodes);
+    assertThat(moved).isEqualTo(after.partitionsOf(nodes).length);
+    if (before.partitions() * 3 >= 2 * nodes) {
+      assertThat(moved).isPositive();
+    }
+    requireSound(after);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 6, 13, 48})
+  void copiesStayInDifferentRegionsThroughAnyChanges(int nodes) {
+    SplittableRandom random = new SplittableRandom(nodes);
+    Layout layout = new Layout(Cluster.standard(nodes, Settings.DEFAULTS));
+    for (int step = 0; step < 40; step++) {
+      int[] active = layout.nodes(MemberState.ACTIVE);
+      int node = active[random.nextInt(active.length)];
+      Change leave = new Change.Leave(List.of(node));
+      if (random.nextBoolean() || layout.objection(leave).isPresent()) {
+        layout = grow(layout, 1 + random.nextInt(2));
+      } else {
+        layout =
+            after(
+                after(layout, leave), new Change.Retire(List.of(new Change.ClosedLane(node, 50))));
+        assertThat(layout.row(layout.rowOf(node), 50)).contains(node);
+        assertThat(layout.row(layout.rowOf(node), 51)).doesNotContain(node);
+      }
+      requireSound(layout);
+    }
+    Layout copy = Layout.read(new Reader(layout.writeTo(new Writer()).toBytes()));
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      assertThat(copy.owners(partition)).isEqualTo(layout.owners(partition));
+    }
+  }
+
+  @Test
+  void ofTwoRemovalsThatTogetherLeaveTooFewTheSecondIsRejected() {
+    Layout layout = new Layout(Cluster.standard(4, Settings.DEFAULTS));
+    assertThat(layout.objection(new Change.Leave(List.of(1)))).isEmpty();
+    assertThat(after(layout, new Change.Leave(List.of(0))).objection(new Change.Leave(List.of(1))))
+        .hasValueSatisfying(why -> assertThat(why).contains("would leave 2 nodes"));
+  }
+
+  @Test
+  void standInsKeepThreeRegionsAndShareTheWorkOfALostOne() {
+    Layout layout = new Layout(Cluster.standard(48, Settings.DEFAULTS));
+    Cluster cluster = layout.cluster();
+    IntPredicate available = node -> cluster.region(node) != 0 && node != 2;
+    int[] owned = new int[48];
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      int[] owners = layout.owners(partition, available);
+      assertThat(IntStream.of(owners).filter(available).map(cluster::region).distinct()).hasSize(3);
+      IntStream.of(owners).forEach(node -> owned[node]++);
+    }
+    assertThat(IntStream.of(owned).max().orElseThrow()).isLessThanOrEqualTo(3);
+    for (int lane = 0; lane < 48; lane++) {
+      assertThat(
+              IntStream.of(layout.holders(lane, available))
+                  .filter(available)
+                  .map(cluster::region)
+                  .distinct())
+          .hasSize(3);
+    }
+    assertThat(cluster.name(layout.holders(2, available)[0])).isEqualTo("london-1");
+  }
+
+  private static void requireSound(Layout layout) {
+    int[] active = layout.nodes(MemberState.ACTIVE);
+    long regions =
+        Math.min(3, IntStream.of(active).map(layout.cluster()::region).distinct().count());
+    Stream.concat(
+            IntStream.range(0, layout.partitions()).mapToObj(layout::owners),
+            IntStream.range(0, layout.cluster().size()).mapToObj(layout::holders))
+        .forEach(
+            copies -> {
+              assertThat(copies).doesNotHaveDuplicates().hasSize(Math.min(3, active.length));
+              assertThat(active).contains(copies);
+              assertThat(IntStream.of(copies).map(layout.cluster()::region).distinct().count())
+                  .isEqualTo(regions);
+            });
+    assertThat(
+            IntStream.range(0, layout.rows())
+                .flatMap(row -> IntStream.of(layout.row(row)))
+                .toArray())
+        .containsExactlyInAnyOrder(active);
+  }
+
+  private static Layout grow(Layout layout, int count) {
+    List<Integer> numbers =
+        IntStream.range(0, count).mapToObj(i -> layout.cluster().size() + i).toList();
+    Change join =
+        new Change.Join(
+            numbers.stream().map(n -> new Change.Joiner("new-" + n, n % 6, Map.of())).toList());
+    return after(after(layout, join), new Change.Activate(numbers));
+  }
+
+  private static Layout after(Layout layout, Change change) {
+    return layout.after(new Proposal(layout.version(), 0, change));
   }
 }

@@ -97,6 +97,8 @@ record Scenario(
         Settings.DEFAULTS.signalKind(),
         !tolerable && dice.oneIn(5) ? dice.between(1, 5) * Micros.SECOND : 0,
         0,
-        1);
+        1,
+        Settings.DEFAULTS.partitions(),
+        Settings.DEFAULTS.awayAfter());
   }
 }

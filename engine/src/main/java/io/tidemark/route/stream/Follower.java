@@ -4,7 +4,11 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Sections;
 import io.tidemark.time.Micros;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Keeps one source's events coming, from whichever of its servers is on time. When one is late it
@@ -25,6 +29,9 @@ public final class Follower {
 
   /** A stream whose frontier is this close to the best one's is as good. */
   private static final long NEAR = 250 * Micros.MILLI;
+
+  /** How often the order of the servers is looked at while a stream does well. */
+  private static final long RANK_PERIOD = Micros.SECOND;
 
   /** What uses the events. */
   public interface Listener {
@@ -48,24 +55,63 @@ public final class Follower {
   private final Streams streams;
   private final Listener listener;
   private final Follow.Source kind;
-  private final int[] servers;
+  private final Supplier<int[]> preferred;
   private final long windowBytes;
-  private final Inlet[] inlets;
-  private final boolean[] retried;
+  private int[] servers = {};
+  private Inlet[] inlets = {};
+  private boolean[] retried = {};
+  private long rankedAt;
   private Inlet favourite;
   private long favouriteSince;
 
-  /** The servers come in order of preference. */
-  Follower(Host host, Streams streams, Listener listener, int[] servers, long windowBytes) {
+  /** {@code preferred} gives the servers as of now, in order of preference. */
+  Follower(
+      Host host, Streams streams, Listener listener, Supplier<int[]> preferred, long windowBytes) {
     this.host = host;
     this.streams = streams;
     this.listener = listener;
     this.kind = listener.request().kind();
-    this.servers = servers;
+    this.preferred = preferred;
     this.windowBytes = windowBytes;
-    inlets = new Inlet[servers.length];
-    retried = new boolean[servers.length];
-    open(0);
+    rankServers(host.loop().now());
+  }
+
+  /**
+   * Takes the present order of preference. A server that is no longer in it keeps its stream, at
+   * the end of the order, until a better one has proved itself.
+   */
+  private void rankServers(long now) {
+    rankedAt = now;
+    int[] wanted = preferred.get();
+    if (Arrays.equals(wanted, servers)) {
+      return;
+    }
+    IntStream inUse =
+        IntStream.range(0, servers.length)
+            .filter(
+                rank ->
+                    inlets[rank] != null
+                        && inlets[rank].isHeard()
+                        && inlets[rank].silence(now) <= SILENT_AFTER)
+            .map(rank -> servers[rank]);
+    IntList ranked = IntArrayList.toList(IntStream.concat(IntStream.of(wanted), inUse).distinct());
+    Inlet[] kept = new Inlet[ranked.size()];
+    boolean[] keptRetried = new boolean[ranked.size()];
+    for (int rank = 0; rank < servers.length; rank++) {
+      int newRank = ranked.indexOf(servers[rank]);
+      if (newRank < 0) {
+        close(rank);
+      } else {
+        kept[newRank] = inlets[rank];
+        keptRetried[newRank] = retried[rank];
+      }
+    }
+    servers = ranked.toIntArray();
+    inlets = kept;
+    retried = keptRetried;
+    if (servers.length > 0 && inlets[0] == null) {
+      open(0);
+    }
   }
 
   /** The newest mark of the stream that is furthest on, or null if all are silent. */
@@ -108,6 +154,9 @@ public final class Follower {
   }
 
   void review(long now) {
+    if (favourite == null || now - rankedAt > RANK_PERIOD) {
+      rankServers(now);
+    }
     boolean anyOnTime = false;
     for (int rank = 0; rank < inlets.length; rank++) {
       Inlet inlet = inlets[rank];

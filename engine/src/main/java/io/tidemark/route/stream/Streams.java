@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * All of a node's streams, in both directions: their messages, and the one timer that minds them.
@@ -47,7 +48,7 @@ public final class Streams {
   }
 
   /** Follows a source, with at most {@code windowBytes} on the way from each of its servers. */
-  public Follower follow(Follower.Listener listener, int[] servers, long windowBytes) {
+  public Follower follow(Follower.Listener listener, Supplier<int[]> servers, long windowBytes) {
     Follower follower = new Follower(host, this, listener, servers, windowBytes);
     followers.add(follower);
     return follower;

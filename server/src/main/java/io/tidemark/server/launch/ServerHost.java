@@ -30,8 +30,11 @@ final class ServerHost implements Host {
   private final Halt halt;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
+  private volatile Layout layout;
+
   ServerHost(Neighbourhood shared, PeerSetup setup, Network network, Disk disk, ClockSource clock) {
     this.shared = shared;
+    layout = shared.layout();
     this.network = network;
     this.disk = disk;
     this.clock = clock;
@@ -45,7 +48,12 @@ final class ServerHost implements Host {
 
   @Override
   public Layout layout() {
-    return shared.layout();
+    return layout;
+  }
+
+  @Override
+  public void adopt(Layout newer) {
+    layout = newer;
   }
 
   @Override

@@ -95,8 +95,8 @@ final class ClusterFileReader {
 
   private static Member member(TomlTable node, Regions regions) {
     String name = node.text("name");
-    if (!name.matches("[A-Za-z0-9][\\w.-]{0,62}") || name.equals("ca")) {
-      throw node.bad("name", "must be 1 to 63 letters, digits, dots and dashes, and not 'ca'");
+    if (!Member.isValidName(name)) {
+      throw node.bad("name", Member.NAME_RULE);
     }
     int region = regions.names().indexOf(node.text("region"));
     if (region < 0) {

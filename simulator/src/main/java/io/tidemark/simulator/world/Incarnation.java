@@ -29,12 +29,14 @@ final class Incarnation implements Host {
   private final long monotonicShift;
   private final Deque<Runnable> waiting = new ArrayDeque<>();
   private Program.Receiver receiver;
+  private Layout layout;
   private boolean alive = true;
   private boolean paused;
 
   Incarnation(Machine machine) {
     this.machine = machine;
     world = machine.world;
+    layout = world.layout();
     random = machine.random.split();
     monotonicShift = random.nextLong(-1L << 40, 1L << 40) - world.now();
     loop = new SimulatedLoop(this, machine);
@@ -119,7 +121,12 @@ final class Incarnation implements Host {
 
   @Override
   public Layout layout() {
-    return world.layout();
+    return layout;
+  }
+
+  @Override
+  public void adopt(Layout newer) {
+    layout = newer;
   }
 
   @Override

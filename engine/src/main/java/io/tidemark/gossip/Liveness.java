@@ -1,0 +1,181 @@
+package io.tidemark.gossip;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Host;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The failure detector. Each gossip message says how long ago every node was last known to be
+ * working, and the receiver keeps the most recent news. Its verdicts decide only where work is
+ * done: a wrong one wastes some work, and never changes an answer. Use it on the node's loop.
+ */
+public final class Liveness {
+  private static final Logger LOG = LoggerFactory.getLogger(Liveness.class);
+
+  /** An age is sent as one byte, in these units. The highest value means "longer, or never". */
+  private static final long AGE_UNIT_MICROS = 50 * Micros.MILLI;
+
+  private static final int NO_NEWS = 255;
+
+  /** A node that has had no answer for this long may be deaf, and stops vouching for itself. */
+  private static final long ANSWERED_WITHIN_MICROS = 1_500 * Micros.MILLI;
+
+  /** The wait before a node that returns is used again doubles up to this many times. */
+  private static final int MOST_DOUBLINGS = 5;
+
+  /** Each stretch of this length without an absence undoes one doubling. */
+  private static final long FORGIVE_AFTER_MICROS = 120 * Micros.SECOND;
+
+  private static final class Peer {
+    final long knownSince;
+    long workingAt = Micros.BEGINNING;
+    boolean away;
+    int absences;
+
+    /** While it is away, since when it has been heard steadily; else when it was last forgiven. */
+    long steadySince;
+
+    Peer(long knownSince) {
+      this.knownSince = knownSince;
+    }
+  }
+
+  private final Host host;
+  private final List<Peer> peers = new ArrayList<>();
+  private long answeredAt = Micros.BEGINNING;
+  private long inTouchSince = Micros.NEVER;
+  private long reviewedAt;
+  private int version;
+
+  public Liveness(Host host) {
+    this.host = host;
+    reviewedAt = host.loop().now();
+    peer(host.layout().cluster().size() - 1);
+  }
+
+  /**
+   * Whether others should do a node's work: it has been silent for the {@code away_after} setting,
+   * or has come back only lately. This node is never away in its own eyes.
+   */
+  public boolean isAway(int node) {
+    return node < peers.size() && peers.get(node).away;
+  }
+
+  /** The opposite of {@link #isAway}, for the methods of {@link Layout} that place stand-ins. */
+  public boolean isAvailable(int node) {
+    return !isAway(node);
+  }
+
+  /** How long ago a node was last known to be working, or at most since this process started. */
+  public long silenceMicros(int node) {
+    Peer peer = peer(node);
+    return node == host.self() ? 0 : host.loop().now() - Math.max(peer.workingAt, peer.knownSince);
+  }
+
+  /** Grows whenever a verdict changes, so that a caller can tell when to work out places anew. */
+  public int version() {
+    return version;
+  }
+
+  /** Notes that a peer has answered this node, which shows that it can both send and receive. */
+  void answered(int peer) {
+    if (peer != host.self()) {
+      answeredAt = host.loop().now();
+    }
+  }
+
+  void writeTo(Writer out) {
+    long now = host.loop().now();
+    if (now - answeredAt < host.layout().settings().paced(ANSWERED_WITHIN_MICROS)) {
+      peer(host.self()).workingAt = now;
+    }
+    out.varint(peers.size());
+    for (Peer peer : peers) {
+      // Rounded up, or news that goes round and round would never grow old.
+      out.int8((int) Math.min(NO_NEWS, (now - peer.workingAt) / AGE_UNIT_MICROS + 1));
+    }
+  }
+
+  void merge(int from, Reader in) {
+    int known = host.layout().cluster().size();
+    long sentAt = host.loop().now() - host.layout().cluster().roundTrip(host.self(), from) / 2;
+    for (int node = 0, count = in.count(); node < count; node++) {
+      int age = in.int8();
+      if (age != NO_NEWS && node < known && node != host.self()) {
+        peer(node).workingAt = Math.max(peer(node).workingAt, sentAt - age * AGE_UNIT_MICROS);
+      }
+    }
+  }
+
+  /** Brings the verdicts up to date. Call it several times a second. */
+  void review() {
+    Settings settings = host.layout().settings();
+    long awayAfter = settings.paced(settings.awayAfter());
+    long now = host.loop().now();
+    boolean wasPaused = now - reviewedAt > awayAfter / 2;
+    reviewedAt = now;
+    inTouchSince =
+        wasPaused || !hearsMost(awayAfter * 3 / 4) ? Micros.NEVER : Math.min(inTouchSince, now);
+    // A node that was itself cut off or paused must not blame everybody else.
+    boolean mayJudge = now - inTouchSince > awayAfter / 2;
+    for (int node : host.layout().members()) {
+      Peer peer = peer(node);
+      long silence = silenceMicros(node);
+      if (!peer.away && mayJudge && silence > awayAfter) {
+        peer.absences = Math.min(peer.absences + 1, MOST_DOUBLINGS + 1);
+        setAway(node, true);
+      } else if (peer.away && silence > awayAfter * 3 / 4) {
+        peer.steadySince = now;
+      } else if (peer.away && now - peer.steadySince > awayAfter / 4 << peer.absences - 1) {
+        setAway(node, false);
+      } else if (!peer.away && peer.absences > 0 && now - peer.steadySince > FORGIVE_AFTER_MICROS) {
+        peer.absences--;
+        peer.steadySince = now;
+      }
+    }
+  }
+
+  private void setAway(int node, boolean away) {
+    peer(node).away = away;
+    peer(node).steadySince = host.loop().now();
+    version++;
+    LOG.info(
+        away
+            ? "{} is away. Other nodes take over its work."
+            : "{} is back, and gets its work back.",
+        host.layout().cluster().name(node));
+  }
+
+  /** Whether it has news from most regions, or with fewer than three regions, of most nodes. */
+  private boolean hearsMost(long withinMicros) {
+    Layout layout = host.layout();
+    int[] members = layout.members();
+    boolean byRegion = IntStream.of(members).map(layout.cluster()::region).distinct().count() >= 3;
+    BitSet all = new BitSet();
+    BitSet heard = new BitSet();
+    for (int node : members) {
+      int seat = byRegion ? layout.cluster().region(node) : node;
+      all.set(seat);
+      if (node == host.self() || host.loop().now() - peer(node).workingAt < withinMicros) {
+        heard.set(seat);
+      }
+    }
+    return 2 * heard.cardinality() > all.cardinality();
+  }
+
+  private Peer peer(int node) {
+    while (peers.size() <= node) {
+      peers.add(new Peer(host.loop().now()));
+    }
+    return peers.get(node);
+  }
+}

@@ -1,0 +1,97 @@
+package io.tidemark.cluster;
+
+import io.tidemark.time.Micros;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Which changes a layout accepts. All nodes apply these rules to the same proposals in the same
+ * order, so of two that conflict, the later is rejected everywhere.
+ */
+final class ChangeRules {
+  /** With copies in fewer regions than this, the loss of one region could stop a lane. */
+  private static final int SAFE_REGIONS = 3;
+
+  private ChangeRules() {}
+
+  static Optional<String> objection(Layout layout, Change change) {
+    if (change instanceof Change.Join join) {
+      return toJoin(layout.cluster(), join.nodes());
+    } else if (change instanceof Change.Activate activate) {
+      return unlessIn(layout, activate.nodes(), EnumSet.of(MemberState.JOINING));
+    } else if (change instanceof Change.Leave leave) {
+      return unlessIn(layout, leave.nodes(), EnumSet.of(MemberState.JOINING, MemberState.ACTIVE))
+          .or(() -> tooFewLeft(layout, leave.nodes()));
+    }
+    List<Change.ClosedLane> lanes = ((Change.Retire) change).lanes();
+    if (lanes.stream().anyMatch(one -> !Micros.isTime(one.reach()))) {
+      return Optional.of("A closed lane's reach is out of range.");
+    }
+    return unlessIn(
+        layout,
+        lanes.stream().map(Change.ClosedLane::lane).toList(),
+        EnumSet.of(MemberState.LEAVING));
+  }
+
+  private static Optional<String> toJoin(Cluster cluster, List<Change.Joiner> joiners) {
+    Set<String> names = new HashSet<>();
+    for (Change.Joiner joiner : joiners) {
+      if (!Member.isValidName(joiner.name())) {
+        return Optional.of("A node's name " + Member.NAME_RULE + ".");
+      } else if (cluster.numberOf(joiner.name()) >= 0 || !names.add(joiner.name())) {
+        return Optional.of(
+            "The name %s is taken. A name is never used twice, even after its node is removed."
+                .formatted(joiner.name()));
+      } else if (joiner.region() < 0 || joiner.region() >= cluster.regions().names().size()) {
+        return Optional.of(
+            "%s must be in one of the regions %s."
+                .formatted(joiner.name(), cluster.regions().names()));
+      }
+    }
+    return joiners.isEmpty() ? Optional.of("Name at least one node.") : Optional.empty();
+  }
+
+  private static Optional<String> unlessIn(
+      Layout layout, List<Integer> nodes, Set<MemberState> states) {
+    if (nodes.isEmpty() || new HashSet<>(nodes).size() < nodes.size()) {
+      return Optional.of("Name at least one node, and each only once.");
+    }
+    for (int node : nodes) {
+      if (node < 0 || node >= layout.cluster().size()) {
+        return Optional.of("There is no node number " + node + ".");
+      } else if (!states.contains(layout.state(node))) {
+        String state = layout.state(node).name().toLowerCase(Locale.ROOT);
+        return Optional.of(layout.cluster().name(node) + " is " + state + ".");
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<String> tooFewLeft(Layout layout, List<Integer> leaving) {
+    Cluster cluster = layout.cluster();
+    int[] now = layout.nodes(MemberState.ACTIVE);
+    int[] left = IntStream.of(now).filter(node -> !leaving.contains(node)).toArray();
+    int leastNodes = Math.min(now.length, cluster.settings().replicas());
+    if (left.length < leastNodes) {
+      return Optional.of(
+          "That would leave %d nodes, and all data needs %d copies. Add nodes first."
+              .formatted(left.length, leastNodes));
+    }
+    long leastRegions = Math.min(regions(cluster, now), Math.min(leastNodes, SAFE_REGIONS));
+    if (regions(cluster, left) < leastRegions) {
+      return Optional.of(
+          "That would leave nodes in %d regions, and copies must be in %d. Add nodes first."
+              .formatted(regions(cluster, left), leastRegions));
+    }
+    return Optional.empty();
+  }
+
+  private static long regions(Cluster cluster, int[] nodes) {
+    return IntStream.of(nodes).map(cluster::region).distinct().count();
+  }
+}

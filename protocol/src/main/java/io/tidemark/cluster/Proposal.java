@@ -1,0 +1,31 @@
+package io.tidemark.cluster;
+
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.Comparator;
+
+/**
+ * A change as it is saved in a lane. Like an event, it has a time that the lane's frontier had not
+ * yet passed, so a node whose frontier has passed that time has seen every earlier proposal.
+ *
+ * @param id a random number, which tells proposals of the same time apart
+ */
+public record Proposal(long timeMicros, long id, Change change) {
+  /** The order in which all nodes judge proposals. */
+  public static final Comparator<Proposal> ORDER =
+      Comparator.comparingLong(Proposal::timeMicros).thenComparingLong(Proposal::id);
+
+  public Writer writeTo(Writer out) {
+    return change.writeTo(out.int64(timeMicros).int64(id));
+  }
+
+  public static Proposal read(Reader in) {
+    long timeMicros = in.int64();
+    if (timeMicros <= Micros.BEGINNING || timeMicros >= Micros.NEVER) {
+      throw new MalformedException("A proposal's time is out of range.");
+    }
+    return new Proposal(timeMicros, in.int64(), Change.read(in));
+  }
+}

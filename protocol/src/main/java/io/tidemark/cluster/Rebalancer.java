@@ -1,0 +1,318 @@
+package io.tidemark.cluster;
+
+import io.tidemark.cluster.Tables.Tenure;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Works out the tables after one change, and moves as few copies as it can. Every node runs it on
+ * the same changes, so what it decides is part of the disk and wire formats.
+ */
+final class Rebalancer {
+  /**
+   * A new lane is counted this long after the change, so that feeds have time to take it in without
+   * holding up a window. Only speed depends on the figure.
+   */
+  static final long ACTIVATION_DELAY_MICROS = 3 * Micros.SECOND;
+
+  /** One copy of a partition: {@code owners[partition][place]}. */
+  private record Copy(int partition, int place) {}
+
+  private final Tables before;
+  private final List<Tenure> members;
+  private final List<int[]> holders;
+  private final List<int[]> rows;
+  private final int[][] owners;
+  private Cluster cluster;
+  private int[] active;
+  private int[] lanesHeld;
+  private int[] partitionsOwned;
+
+  private Rebalancer(Tables before) {
+    this.before = before;
+    cluster = before.cluster();
+    members = new ArrayList<>(before.members());
+    holders = new ArrayList<>(Arrays.asList(before.holders()));
+    rows = new ArrayList<>(Arrays.asList(before.rows()));
+    owners = before.owners().clone();
+  }
+
+  /** The change must be one that {@link ChangeRules} has no objection to. */
+  static Tables apply(Tables before, Proposal proposal) {
+    Rebalancer next = new Rebalancer(before);
+    Change change = proposal.change();
+    if (change instanceof Change.Join join) {
+      next.join(join);
+    } else if (change instanceof Change.Activate activate) {
+      next.activate(activate.nodes(), proposal.timeMicros() + ACTIVATION_DELAY_MICROS);
+    } else if (change instanceof Change.Leave leave) {
+      next.leave(leave.nodes());
+    } else {
+      ((Change.Retire) change).lanes().forEach(next::retire);
+    }
+    return new Tables(
+        next.cluster,
+        List.copyOf(next.members),
+        next.holders.toArray(int[][]::new),
+        next.owners,
+        next.rows.toArray(int[][]::new),
+        before.columnStarts());
+  }
+
+  private void join(Change.Join join) {
+    List<Member> all = new ArrayList<>(cluster.members());
+    for (Change.Joiner joiner : join.nodes()) {
+      all.add(new Member(joiner.name(), joiner.region()));
+      members.add(new Tenure(MemberState.JOINING, Micros.NEVER, Micros.NEVER));
+    }
+    cluster = new Cluster(List.copyOf(all), cluster.regions(), cluster.settings());
+    count();
+    int[] present = IntStream.of(active).filter(node -> !join.away().contains(node)).toArray();
+    int copies = Math.min(cluster.settings().replicas(), active.length + 1);
+    for (int lane = holders.size(); lane < cluster.size(); lane++) {
+      holders.add(new int[] {lane});
+      lanesHeld[lane]++;
+      fillHolders(lane, present.length + 1 >= copies ? present : active, copies);
+    }
+  }
+
+  private void activate(List<Integer> nodes, long countedFrom) {
+    nodes.forEach(n -> members.set(n, new Tenure(MemberState.ACTIVE, countedFrom, Micros.NEVER)));
+    count();
+    nodes.forEach(this::addToRow);
+    mendHolders();
+    mendOwners();
+    nodes.forEach(this::takeLanes);
+    for (boolean moved = true; moved; ) {
+      moved = false;
+      for (int node : nodes) {
+        moved |= takePartition(node);
+      }
+    }
+  }
+
+  private void leave(List<Integer> nodes) {
+    for (int node : nodes) {
+      Tenure tenure = members.get(node);
+      if (tenure.state() == MemberState.JOINING) {
+        members.set(node, new Tenure(MemberState.REMOVED, Micros.NEVER, Micros.BEGINNING));
+        holders.set(node, new int[0]);
+      } else {
+        members.set(node, new Tenure(MemberState.LEAVING, tenure.countedFrom(), Micros.NEVER));
+      }
+    }
+    count();
+    mendHolders();
+    mendOwners();
+  }
+
+  private void retire(Change.ClosedLane closed) {
+    long countedFrom = members.get(closed.lane()).countedFrom();
+    members.set(closed.lane(), new Tenure(MemberState.REMOVED, countedFrom, closed.reach()));
+  }
+
+  private void count() {
+    active = IntStream.range(0, cluster.size()).filter(this::isActive).toArray();
+    lanesHeld = new int[cluster.size()];
+    holders.forEach(nodes -> IntStream.of(nodes).forEach(node -> lanesHeld[node]++));
+    partitionsOwned = new int[cluster.size()];
+    Arrays.stream(owners).flatMapToInt(IntStream::of).forEach(node -> partitionsOwned[node]++);
+  }
+
+  /** Into the shortest row of its region, or a new one if that is long already. */
+  private void addToRow(int lane) {
+    Optional<Integer> shortest =
+        IntStream.range(0, rows.size())
+            .boxed()
+            .filter(row -> cluster.region(rows.get(row)[0]) == cluster.region(lane))
+            .min(Comparator.comparingLong(this::openLanesIn))
+            .filter(row -> openLanesIn(row) < 2 * Math.sqrt(active.length));
+    if (shortest.isPresent()) {
+      rows.set(shortest.get(), with(rows.get(shortest.get()), lane));
+    } else {
+      rows.add(new int[] {lane});
+    }
+  }
+
+  private long openLanesIn(int row) {
+    return IntStream.of(rows.get(row)).filter(this::isActive).count();
+  }
+
+  /**
+   * Gives each lane its number of holders in the nearest regions, and keeps those that already fit.
+   */
+  private void mendHolders() {
+    int copies = Math.min(cluster.settings().replicas(), active.length);
+    for (int lane = 0; lane < holders.size(); lane++) {
+      int[] old = holders.get(lane);
+      boolean homeStays = isActive(lane) || members.get(lane).state() == MemberState.JOINING;
+      if (old.length > 0) {
+        IntStream.of(old).forEach(node -> lanesHeld[node]--);
+        holders.set(lane, homeStays ? new int[] {lane} : new int[0]);
+        lanesHeld[lane] += homeStays ? 1 : 0;
+        fillHolders(lane, active, copies);
+      }
+    }
+  }
+
+  private void fillHolders(int lane, int[] candidates, int copies) {
+    int[] old = lane < before.holders().length ? before.holders()[lane] : new int[0];
+    int home = cluster.region(lane);
+    while (holders.get(lane).length < copies) {
+      int[] chosen = holders.get(lane);
+      int best =
+          IntStream.of(candidates)
+              .boxed()
+              .filter(node -> !contains(chosen, node))
+              .min(
+                  Comparator.<Integer>comparingLong(node -> sharingRegion(chosen, node))
+                      .thenComparingLong(node -> distance(home, cluster.region(node)))
+                      .thenComparing(node -> !contains(old, node))
+                      .thenComparingInt(node -> lanesHeld[node]))
+              .orElseThrow();
+      holders.set(lane, with(chosen, best));
+      lanesHeld[best]++;
+    }
+  }
+
+  /** A new node relieves the busiest holders of its region, of the lanes with least history. */
+  private void takeLanes(int node) {
+    for (int lane = holders.size() - 1; lane >= 0; lane--) {
+      int[] nodes = holders.get(lane);
+      for (int place = 0; place < nodes.length && !contains(holders.get(lane), node); place++) {
+        int donor = nodes[place];
+        if (donor != lane
+            && cluster.region(donor) == cluster.region(node)
+            && lanesHeld[donor] > lanesHeld[node] + 1) {
+          holders.set(lane, replaced(nodes, place, node));
+          lanesHeld[donor]--;
+          lanesHeld[node]++;
+        }
+      }
+    }
+  }
+
+  /** Gives each partition its number of owners, and keeps those that are still active. */
+  private void mendOwners() {
+    int copies = Math.min(cluster.settings().replicas(), active.length);
+    for (int partition = 0; partition < owners.length; partition++) {
+      owners[partition] = IntStream.of(owners[partition]).filter(this::isActive).toArray();
+      while (owners[partition].length < copies) {
+        int[] chosen = owners[partition];
+        int column = before.columnOfPartition(partition);
+        int best =
+            IntStream.of(active)
+                .boxed()
+                .filter(node -> !contains(chosen, node))
+                .min(
+                    Comparator.<Integer>comparingLong(node -> sharingRegion(chosen, node))
+                        .thenComparingInt(node -> partitionsOwned[node])
+                        .thenComparingLong(node -> farthestReader(with(chosen, node)))
+                        .thenComparing(node -> !isFedBy(node, column)))
+                .orElseThrow();
+        owners[partition] = with(chosen, best);
+        partitionsOwned[best]++;
+      }
+    }
+  }
+
+  /** Moves one copy to a new node from an owner with more, if one can be spared. */
+  private boolean takePartition(int node) {
+    Optional<Copy> best =
+        IntStream.range(0, owners.length)
+            .boxed()
+            .flatMap(p -> IntStream.range(0, owners[p].length).mapToObj(at -> new Copy(p, at)))
+            .filter(copy -> isWorthMoving(copy, node))
+            .min(
+                Comparator.<Copy>comparingInt(copy -> -partitionsOwned[donorOf(copy)])
+                    .thenComparing(copy -> cluster.region(donorOf(copy)) != cluster.region(node))
+                    .thenComparing(
+                        copy -> !isFedBy(node, before.columnOfPartition(copy.partition()))));
+    best.ifPresent(
+        copy -> {
+          partitionsOwned[donorOf(copy)]--;
+          partitionsOwned[node]++;
+          owners[copy.partition()] = replaced(owners[copy.partition()], copy.place(), node);
+        });
+    return best.isPresent();
+  }
+
+  /**
+   * A move must bring a partition into one more region, or else even out the load without costing
+   * it a region or leaving a reader much further from it.
+   */
+  private boolean isWorthMoving(Copy copy, int node) {
+    int[] old = owners[copy.partition()];
+    if (contains(old, node)) {
+      return false;
+    }
+    int[] next = replaced(old, copy.place(), node);
+    long gained = regionsOf(next) - regionsOf(old);
+    return gained > 0
+        || gained == 0
+            && partitionsOwned[donorOf(copy)] > partitionsOwned[node] + 1
+            && farthestReader(next) <= farthestReader(old) * 5 / 4;
+  }
+
+  private int donorOf(Copy copy) {
+    return owners[copy.partition()][copy.place()];
+  }
+
+  /** Whether the node already has the feeds of a column, so that one more partition adds none. */
+  private boolean isFedBy(int node, int column) {
+    return IntStream.range(before.columnStarts()[column], before.columnStarts()[column + 1])
+        .anyMatch(partition -> contains(owners[partition], node));
+  }
+
+  /** The longest round trip from any active node to the nearest of these. */
+  private long farthestReader(int[] nodes) {
+    return IntStream.of(active)
+        .map(cluster::region)
+        .distinct()
+        .mapToLong(
+            reader ->
+                IntStream.of(nodes)
+                    .mapToLong(node -> distance(reader, cluster.region(node)))
+                    .min()
+                    .orElseThrow())
+        .max()
+        .orElseThrow();
+  }
+
+  private long distance(int region, int other) {
+    return region == other ? 0 : cluster.regions().roundTrip(region, other);
+  }
+
+  private long sharingRegion(int[] nodes, int node) {
+    return IntStream.of(nodes).filter(n -> cluster.region(n) == cluster.region(node)).count();
+  }
+
+  private long regionsOf(int[] nodes) {
+    return IntStream.of(nodes).map(cluster::region).distinct().count();
+  }
+
+  private boolean isActive(int node) {
+    return members.get(node).state() == MemberState.ACTIVE;
+  }
+
+  private static boolean contains(int[] nodes, int node) {
+    return IntStream.of(nodes).anyMatch(other -> other == node);
+  }
+
+  private static int[] with(int[] nodes, int node) {
+    int[] longer = Arrays.copyOf(nodes, nodes.length + 1);
+    longer[nodes.length] = node;
+    return longer;
+  }
+
+  private static int[] replaced(int[] nodes, int place, int node) {
+    int[] copy = nodes.clone();
+    copy[place] = node;
+    return copy;
+  }
+}
