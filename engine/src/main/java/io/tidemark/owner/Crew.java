@@ -1,5 +1,6 @@
 package io.tidemark.owner;
 
+import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
@@ -85,7 +86,7 @@ final class Crew implements FeedSink {
       station.loop.execute(() -> policy.open(shard, station.partition));
     }
     if (stations.isEmpty()) {
-      onLoop(() -> feeds = opener.open(Micros.BEGINNING, this));
+      onLoop(() -> feeds = opener.open(PartitionSet.NONE, Micros.BEGINNING, this));
     }
     return this;
   }
@@ -240,7 +241,11 @@ final class Crew implements FeedSink {
             from = Math.min(from, shardFrom);
             if (++opened == shards.size()) {
               frontier = from;
-              feeds = opener.open(from, Crew.this);
+              feeds =
+                  opener.open(
+                      PartitionSet.of(stations.stream().mapToInt(station -> station.partition)),
+                      from,
+                      Crew.this);
             }
           });
     }

@@ -33,4 +33,11 @@ public interface FeedSink {
 
   /** All windows before this are final and on this owner's disk. */
   long storedBefore();
+
+  /**
+   * Whether producers should be slowed if this owner falls behind. Not while it replays the past.
+   */
+  default boolean maySlowIngest() {
+    return true;
+  }
 }

@@ -1,10 +1,15 @@
 package io.tidemark.route;
 
+import io.tidemark.cluster.PartitionSet;
+
 /** An owner's view of all lanes, through one relay in each row. */
 public interface Feeds {
   interface Opener {
-    /** Starts feeding {@code sink} from {@code from}, which may be {@code Micros.BEGINNING}. */
-    Feeds open(long from, FeedSink sink);
+    /**
+     * Starts feeding {@code sink} from {@code from}, which may be {@code Micros.BEGINNING}. The
+     * partitions must lie in one column. Feeds without any partition carry only the frontier.
+     */
+    Feeds open(PartitionSet partitions, long from, FeedSink sink);
   }
 
   /** The lowest frontier of any lane, as far as its events have arrived here. */

@@ -3,7 +3,7 @@ package io.tidemark.route;
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
-import io.tidemark.cluster.Partitions;
+import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
@@ -44,7 +44,7 @@ final class Merge {
 
   private final Host host;
   private final Clock clock;
-  private final Partitions partitions;
+  private final PartitionSet partitions;
   private final long from;
   private final Drain drain;
   private final Streams streams;
@@ -68,7 +68,7 @@ final class Merge {
       Clock clock,
       Streams streams,
       int row,
-      Partitions partitions,
+      PartitionSet partitions,
       long from,
       long[] positions,
       Drain drain) {
@@ -79,7 +79,9 @@ final class Merge {
     this.drain = drain;
     this.streams = streams;
     pending =
-        IntStream.range(0, partitions.size()).mapToObj(i -> new Writer()).toArray(Writer[]::new);
+        IntStream.range(partitions.first(), partitions.end())
+            .mapToObj(i -> new Writer())
+            .toArray(Writer[]::new);
     alarm = new Alarm(host.loop(), this::flushUnlessDeaf);
     openedAt = flushedAt = host.loop().now();
     int[] lanes = host.layout().row(row);

@@ -1,7 +1,7 @@
 package io.tidemark.route;
 
 import io.tidemark.clock.Clock;
-import io.tidemark.cluster.Partitions;
+import io.tidemark.cluster.PartitionSet;
 import io.tidemark.gossip.Progress;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
@@ -75,7 +75,7 @@ final class Relay implements Merge.Drain {
                 firstFrom - host.layout().settings().paced(SPREAD),
                 passed - host.layout().settings().paced(LOOK_BACK));
     flushed = Merge.nowhere(host.layout(), row);
-    shared = merge(host.layout().column(column), since, flushed, this);
+    shared = merge(PartitionSet.of(host.layout().column(column)), since, flushed, this);
   }
 
   Customer serve(Follow request, Outlet outlet) {
@@ -130,16 +130,14 @@ final class Relay implements Merge.Drain {
   private void tally() {
     Map<Integer, Long> stored = new HashMap<>();
     Map<Integer, Set<Integer>> strainedOwners = new HashMap<>();
-    int partitionsHeardOf = 0;
     for (Customer customer : customers) {
-      Partitions group = customer.request().partitions();
+      PartitionSet partitions = customer.request().partitions();
       Credit credit = customer.outlet().credit();
-      if (group.size() > 0) {
-        partitionsHeardOf += stored.containsKey(group.first()) ? 0 : group.size();
-        stored.merge(group.first(), credit.storedBefore(), Math::max);
+      for (int i = 0; i < partitions.size(); i++) {
+        stored.merge(partitions.get(i), credit.storedBefore(), Math::max);
         if (credit.strained()) {
           strainedOwners
-              .computeIfAbsent(group.first(), first -> new HashSet<>())
+              .computeIfAbsent(partitions.get(i), unused -> new HashSet<>())
               .add(customer.outlet().follower());
         }
       }
@@ -147,12 +145,12 @@ final class Relay implements Merge.Drain {
     strained =
         strainedOwners.values().stream()
             .anyMatch(owners -> owners.size() > host.layout().cluster().replicas() / 2);
-    if (partitionsHeardOf == host.layout().column(column).size()) {
+    if (stored.size() == host.layout().column(column).size()) {
       progress.columnStored(column, Collections.min(stored.values()));
     }
   }
 
-  Merge merge(Partitions partitions, long from, long[] positions, Merge.Drain drain) {
+  Merge merge(PartitionSet partitions, long from, long[] positions, Merge.Drain drain) {
     return new Merge(host, clock, streams, row, partitions, from, positions, drain);
   }
 

@@ -1,6 +1,6 @@
 package io.tidemark.route;
 
-import io.tidemark.cluster.Partitions;
+import io.tidemark.cluster.PartitionSet;
 import io.tidemark.lane.Sections;
 import io.tidemark.route.stream.Mark;
 import io.tidemark.route.stream.Outlet;
@@ -10,14 +10,15 @@ import java.util.Arrays;
 /**
  * What a merge gathered in one tick.
  *
- * @param events a run for each of the merge's partitions, from {@code firstPartition} on
+ * @param events a run for each partition from {@code firstPartition} up to the merge's last
  * @param reach the highest {@code earliest} in this round and all before it
  */
 record Round(Mark mark, int firstPartition, byte[][] events, long reach, long madeAt) {
   /** Returns how many bytes of events that was. */
-  int sendTo(Outlet outlet, Partitions wanted, Writer scratch) {
+  int sendTo(Outlet outlet, PartitionSet wanted, Writer scratch) {
     scratch.clear();
-    for (int partition = wanted.first(); partition < wanted.end(); partition++) {
+    for (int i = 0; i < wanted.size(); i++) {
+      int partition = wanted.get(i);
       byte[] run = events[partition - firstPartition];
       if (run.length > 0) {
         Sections.write(scratch, partition, run, 0, run.length);

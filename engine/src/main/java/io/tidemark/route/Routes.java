@@ -1,6 +1,8 @@
 package io.tidemark.route;
 
 import io.tidemark.clock.Clock;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.PartitionSet;
 import io.tidemark.gossip.Progress;
 import io.tidemark.host.Host;
 import io.tidemark.host.Topic;
@@ -8,6 +10,7 @@ import io.tidemark.lane.Lanes;
 import io.tidemark.route.stream.Follow;
 import io.tidemark.route.stream.Outlet;
 import io.tidemark.route.stream.Streams;
+import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import java.util.HashMap;
 import java.util.Map;
@@ -34,8 +37,17 @@ public final class Routes implements Feeds.Opener {
   }
 
   @Override
-  public Feeds open(long from, FeedSink sink) {
-    return new RowFeeds(host, streams, progress, from, sink);
+  public Feeds open(PartitionSet partitions, long from, FeedSink sink) {
+    return new RowFeeds(
+        host, streams, progress, partitions, columnOf(partitions, host.self()), from, sink);
+  }
+
+  /** The column whose relays feed these partitions to a node. */
+  private int columnOf(PartitionSet partitions, int node) {
+    Layout layout = host.layout();
+    return partitions.size() == 0
+        ? node % layout.columns()
+        : layout.columnOfPartition(partitions.first());
   }
 
   public void receive(Topic topic, int from, Reader message) {
@@ -56,10 +68,11 @@ public final class Routes implements Feeds.Opener {
       Taps lane = taps.get(request.source());
       return lane == null ? null : lane.open(request, outlet);
     }
-    if (!request.partitions().equals(host.layout().ownedBy(outlet.follower()))) {
-      return null;
+    int column = columnOf(request.partitions(), outlet.follower());
+    if (request.partitions().end() > host.layout().column(column).end()) {
+      throw new MalformedException("A feed's partitions must lie in one column.");
     }
-    Crossing crossing = new Crossing(request.source(), host.layout().columnOf(outlet.follower()));
+    Crossing crossing = new Crossing(request.source(), column);
     return relays
         .computeIfAbsent(
             crossing,

@@ -1,7 +1,7 @@
 package io.tidemark.route;
 
 import io.tidemark.cluster.Layout;
-import io.tidemark.cluster.Partitions;
+import io.tidemark.cluster.PartitionSet;
 import io.tidemark.gossip.Progress;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Sections;
@@ -27,6 +27,7 @@ final class RowFeeds implements Feeds {
 
   private final Host host;
   private final Progress progress;
+  private final PartitionSet partitions;
   private final long from;
   private final FeedSink sink;
   private final Strain strain;
@@ -35,9 +36,17 @@ final class RowFeeds implements Feeds {
   private long removedBefore = Micros.BEGINNING;
   private boolean caughtUp;
 
-  RowFeeds(Host host, Streams streams, Progress progress, long from, FeedSink sink) {
+  RowFeeds(
+      Host host,
+      Streams streams,
+      Progress progress,
+      PartitionSet partitions,
+      int column,
+      long from,
+      FeedSink sink) {
     this.host = host;
     this.progress = progress;
+    this.partitions = partitions;
     this.from = from;
     this.sink = sink;
     this.strain = new Strain(host, sink::workedBefore, sink::backlogBytes);
@@ -47,7 +56,7 @@ final class RowFeeds implements Feeds {
       row.follower =
           streams.follow(
               row,
-              () -> host.layout().relays(row.number, layout.columnOf(host.self())),
+              () -> host.layout().relays(row.number, column),
               Pace.windowBytes(host, layout.rows()));
       rows.add(row);
     }
@@ -104,11 +113,7 @@ final class RowFeeds implements Feeds {
     @Override
     public Follow request() {
       return new Follow(
-          Follow.Source.ROW,
-          number,
-          host.layout().ownedBy(host.self()),
-          Math.max(from, frontier),
-          Follow.NOWHERE);
+          Follow.Source.ROW, number, partitions, Math.max(from, frontier), Follow.NOWHERE);
     }
 
     /** A relay always starts at or before the time that it was asked for. */
@@ -123,9 +128,9 @@ final class RowFeeds implements Feeds {
         removedBefore = mark.removedBefore();
         sink.removedBefore(removedBefore);
       }
-      Partitions owned = host.layout().ownedBy(host.self());
+
       while (events.next()) {
-        if (owned.contains(events.partition())) {
+        if (partitions.contains(events.partition())) {
           sink.events(events.partition(), events.array(), events.offset(), events.length());
         }
       }
@@ -154,7 +159,7 @@ final class RowFeeds implements Feeds {
           bytes,
           Math.max(from, all) + Math.max(host.layout().settings().paced(LEAST_LEAD), sink.lead()),
           sink.storedBefore(),
-          strain.isStrained(all));
+          strain.isStrained(all) && sink.maySlowIngest());
     }
 
     @Override

@@ -104,7 +104,7 @@ final class Tap implements Outlet.Filler {
     for (Entry entry : entries) {
       Sections sections = entry.sections();
       while (sections.next() && sections.partition() < request.partitions().end()) {
-        if (sections.partition() >= request.partitions().first()) {
+        if (request.partitions().contains(sections.partition())) {
           sections.copyTo(out);
         }
       }

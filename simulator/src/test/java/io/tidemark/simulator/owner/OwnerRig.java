@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
@@ -174,7 +175,7 @@ final class OwnerRig implements Clock {
     private final BitSet delivered = new BitSet();
     private long frontier = Micros.BEGINNING;
 
-    Feed(long from, FeedSink sink) {
+    Feed(PartitionSet partitions, long from, FeedSink sink) {
       this.from = from;
       this.sink = sink;
       feeds.add(this);

@@ -3,6 +3,7 @@ package io.tidemark.simulator.route;
 import io.tidemark.clock.CheckedClock;
 import io.tidemark.clock.Seats;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Partitions;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
@@ -59,7 +60,9 @@ final class RouteRig {
           ingests[host.self()] = new Ingest(host, clock, lanes, routes::ownersStrained);
           Sink sink = new Sink(host.self());
           sinks[host.self()] = sink;
-          sink.feeds = routes.open(Micros.BEGINNING, sink);
+          sink.feeds =
+              routes.open(
+                  PartitionSet.of(host.layout().ownedBy(host.self())), Micros.BEGINNING, sink);
           return (from, message) -> {
             Reader in = new Reader(message);
             Topic topic = Topic.values()[in.int8()];
