@@ -33,7 +33,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     put:
       operationId: placeHold
-      x-right: send
+      x-right: hold
       summary: Keep this node's frontier back, for at most one horizon. 409 if it has passed `from`.
       requestBody:
         required: true
@@ -52,7 +52,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: liftHold
-      x-right: send
+      x-right: hold
       summary: Lift a hold, if there is one.
       responses:
         "204": {$ref: "#/components/responses/Done"}
@@ -448,6 +448,10 @@ components:
         simulated: {type: boolean}
         clock: {$ref: "#/components/schemas/Clock"}
         holds: {type: object, additionalProperties: {$ref: "#/components/schemas/Time"}}
+        holds_placed_by:
+          description: For each hold, the name of the token that placed it or last moved it.
+          type: object
+          additionalProperties: {type: string}
         refused: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
         settings: {type: object, additionalProperties: {type: string}}
         lanes:

@@ -134,6 +134,11 @@ public final class TidemarkClient implements AutoCloseable {
     return room;
   }
 
+  /** Whether the token has the right to place and lift holds. */
+  public boolean mayHold() {
+    return nodes.rights().mayHold();
+  }
+
   /** Keeps a node's frontier at {@code from}, for events with their own stamps. */
   public CompletableFuture<Held> hold(int node, String name, long from) {
     return hold(node, name, from, false);

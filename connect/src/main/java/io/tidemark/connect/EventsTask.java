@@ -44,6 +44,11 @@ public final class EventsTask extends SinkTask {
     Options options = new Options(Options.SINK, values);
     long slack = options.getLong(Options.HOLD_MS) * Micros.MILLI;
     client = options.connect();
+    if (slack > 0 && !client.mayHold()) {
+      client.close();
+      throw new ConnectException(
+          Options.HOLD_MS + " needs a token with the right to hold, such as tokens/hold.token.");
+    }
     progress = new StreamProgress<>(slack);
     hold = slack == 0 ? null : new MovingHold(client, values.get(Options.TASK));
     context.timeout(CALL_AGAIN_MS);

@@ -4,6 +4,7 @@ package io.tidemark.host;
 public enum Counter {
   EVENTS_SAVED("Copies that this node took in and confirmed as saved."),
   EVENTS_UNKNOWN("Copies that this node took in but could not confirm."),
+  HOLDS_REFUSED("Holds that were refused because this node, or their token, had too many."),
   REPEATED_COPIES("Copies that this owner did not count, because another of the same id counts."),
   CONFLICTING_COPIES("Repeated copies that differed in content."),
   DIGEST_MISMATCHES("Final windows on which this owner and another disagreed. Must stay 0."),

@@ -6,11 +6,13 @@ import io.tidemark.event.EventCursor;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
+import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -55,7 +57,7 @@ public final class Ingest {
     this.ownersStrained = ownersStrained;
     Settings settings = host.layout().settings();
     rules = new Rules(settings);
-    holds = new Holds(host.loop(), settings.horizon());
+    holds = new Holds(host.layout().cluster().name(host.self()), host.loop(), settings.horizon());
     draft = new Draft(host.layout().partitions());
     writer = new LaneWriter(host, home, draft, this::wantedFrontier);
     throttle = new Throttle(host.loop(), host.layout().cluster().size(), this::congestion);
@@ -109,17 +111,22 @@ public final class Ingest {
   }
 
   /** Returns null once the hold is in place. */
-  public Receipt.Refused hold(String name, long from) {
+  public Receipt.Refused hold(String name, long from, String token) {
+    byte[] spelled = name.getBytes(StandardCharsets.UTF_8);
+    if (!Rules.isName(spelled, 0, spelled.length)) {
+      return Rules.badName("name");
+    }
     if (!home.leads()) {
       return LaneWriter.NOT_LEADING;
     }
     if (from < home.promised()) {
       return Rules.frontierPassed("from", Math.max(from, Micros.BEGINNING), home.promised());
     }
-    if (!holds.place(name, from)) {
-      return new Receipt.Refused(Refusal.OVERLOADED, "This node has too many holds. Lift some.");
+    Receipt.Refused refused = holds.place(name, from, token);
+    if (refused != null) {
+      host.counters().add(Counter.HOLDS_REFUSED, 1);
     }
-    return null;
+    return refused;
   }
 
   public long promised() {

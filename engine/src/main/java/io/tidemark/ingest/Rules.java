@@ -109,7 +109,7 @@ final class Rules {
         text(settings.horizon()));
   }
 
-  private static boolean isName(byte[] bytes, int offset, int length) {
+  static boolean isName(byte[] bytes, int offset, int length) {
     if (length == 0 || length > Event.MAX_NAME_LENGTH) {
       return false;
     }
@@ -130,7 +130,7 @@ final class Rules {
     return time > Micros.BEGINNING && time < Micros.NEVER;
   }
 
-  private static Receipt.Refused badName(String field) {
+  static Receipt.Refused badName(String field) {
     return refuse(Refusal.MALFORMED, "'%s' must be 1 to 64 printable ASCII characters.", field);
   }
 

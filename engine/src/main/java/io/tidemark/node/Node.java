@@ -109,8 +109,8 @@ public final class Node implements Service {
   }
 
   @Override
-  public Receipt.Refused hold(String name, long from) {
-    return ingest.hold(name, from);
+  public Receipt.Refused hold(String name, long from, String token) {
+    return ingest.hold(name, from, token);
   }
 
   @Override
@@ -119,8 +119,8 @@ public final class Node implements Service {
   }
 
   @Override
-  public boolean liftHold(String name) {
-    return ingest.holds().lift(name);
+  public boolean liftHold(String name, String token) {
+    return ingest.holds().lift(name, token);
   }
 
   @Override

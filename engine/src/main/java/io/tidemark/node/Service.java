@@ -17,14 +17,14 @@ public interface Service {
    */
   void submit(byte[] events, int offset, int length, Consumer<Receipts> done);
 
-  /** Places or moves a hold. Returns null, or why not. */
-  Receipt.Refused hold(String name, long from);
+  /** Places or moves a hold, in the name of a token. Returns null, or why not. */
+  Receipt.Refused hold(String name, long from, String token);
 
   /** This node's own frontier: the furthest back that a hold can be placed now. */
   long promised();
 
   /** Returns whether there was such a hold. */
-  boolean liftHold(String name);
+  boolean liftHold(String name, String token);
 
   /**
    * Saves a change to the cluster in this node's lane, and calls back when all nodes must judge it

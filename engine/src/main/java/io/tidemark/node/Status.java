@@ -1,5 +1,6 @@
 package io.tidemark.node;
 
+import io.tidemark.ingest.Holds;
 import io.tidemark.time.Stamp;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ public record Status(
     long now,
     boolean ownerCaughtUp,
     List<LaneStatus> lanes,
-    Map<String, Long> holds) {
+    Map<String, Holds.Hold> holds) {
 
   public record LaneStatus(String lane, boolean leads, boolean caughtUp, long committed) {}
 

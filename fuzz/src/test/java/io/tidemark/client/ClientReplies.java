@@ -79,7 +79,7 @@ public final class ClientReplies implements Target {
                   stream,
                   Frame.WELCOME,
                   Frame.CONNECTION,
-                  new Welcome(0, 7, true, true).write(new Writer()));
+                  new Welcome(0, 7, true, true, true).write(new Writer()));
               Samples.frame(stream, Frame.ANSWER, 3, AnswerCodec.write(new Writer(), answer));
               Samples.frame(
                   stream, Frame.RECEIPTS, 2, ReceiptCodec.write(new Writer(), Samples.receipts()));

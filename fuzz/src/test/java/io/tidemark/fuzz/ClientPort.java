@@ -17,6 +17,7 @@ import io.tidemark.host.Host;
 import io.tidemark.node.Node;
 import io.tidemark.node.Service;
 import io.tidemark.server.runtime.Address;
+import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.FaultControls;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.Right;
@@ -26,7 +27,6 @@ import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
-import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -160,8 +160,8 @@ final class ClientPort {
     }
 
     @Override
-    public Set<Right> rights(String token) {
-      return token == null ? EnumSet.allOf(Right.class) : EnumSet.of(Right.READ);
+    public Caller caller(String token) {
+      return token == null ? Caller.ANYONE : new Caller("read", Set.of(Right.READ));
     }
 
     @Override

@@ -8,12 +8,12 @@ import io.tidemark.wire.Writer;
  *
  * @param cluster see {@link Directory#fingerprint}
  */
-public record Welcome(int node, long cluster, boolean maySend, boolean mayRead) {
+public record Welcome(int node, long cluster, boolean maySend, boolean mayRead, boolean mayHold) {
   public Writer write(Writer out) {
-    return out.varint(node).int64(cluster).bool(maySend).bool(mayRead);
+    return out.varint(node).int64(cluster).bool(maySend).bool(mayRead).bool(mayHold);
   }
 
   public static Welcome read(Reader in) {
-    return new Welcome(in.natural(), in.int64(), in.bool(), in.bool());
+    return new Welcome(in.natural(), in.int64(), in.bool(), in.bool(), in.bool());
   }
 }

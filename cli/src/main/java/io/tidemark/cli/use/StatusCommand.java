@@ -115,8 +115,11 @@ public final class StatusCommand implements Callable<Integer> {
               .propertyStream()
               .map(
                   hold ->
-                      "The hold '%s' keeps its frontier at %s."
-                          .formatted(hold.getKey(), Text.instant(hold.getValue().asLong()))));
+                      "The hold '%s' keeps its frontier at %s. The token '%s' placed it."
+                          .formatted(
+                              hold.getKey(),
+                              Text.instant(hold.getValue().asLong()),
+                              status.path("holds_placed_by").path(hold.getKey()).asText())));
     } catch (IOException | SetupException e) {
       return Stream.of("It can't be reached from here, to ask why.");
     }

@@ -314,6 +314,22 @@ class JavaClientTest {
     }
   }
 
+  @Test
+  void aHoldNeedsItsOwnRightAndAProperName() throws Exception {
+    try (TidemarkClient sender = connect(token(Right.SEND));
+        TidemarkClient holder = connect(token(Right.HOLD))) {
+      assertThat(sender.mayHold()).isFalse();
+      assertThatThrownBy(() -> sender.hold(sender.homeNode(), "h", now()).get())
+          .hasMessageContaining("right to hold");
+      assertThatThrownBy(() -> sender.liftHold(sender.homeNode(), "h").get())
+          .hasMessageContaining("right to hold");
+
+      assertThat(holder.mayHold()).isTrue();
+      Held held = holder.hold(holder.homeNode(), "h".repeat(1 << 20), Micros.NEVER).get();
+      assertThat(((Held.Not) held).why().refusal()).isEqualTo(Refusal.MALFORMED);
+    }
+  }
+
   private static void sendSome(TidemarkClient client, List<CompletableFuture<Receipt>> receipts) {
     for (int i = 0; i < 5_000; i++) {
       receipts.add(client.send(Event.authorization("a" + receipts.size(), "kill-" + i % 100, i)));

@@ -6,7 +6,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.local.LocalCluster;
 import io.tidemark.server.runtime.Right;
 import io.tidemark.server.security.Credentials;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 @OnCluster
@@ -58,5 +63,24 @@ class TokenTest {
 
   private String[] bearer(Right right) {
     return new String[] {"Authorization", "Bearer " + new Credentials(cluster.dir()).token(right)};
+  }
+
+  @Test
+  void aHoldNeedsItsOwnRightAndNamesItsToken() throws IOException {
+    String hold = "{\"from\": " + (Clusters.now() + 3_600 * Micros.SECOND) + "}";
+    assertThat(node.call("PUT", "/v1/holds/named", hold, bearer(Right.SEND)).problem())
+        .isEqualTo("403 forbidden");
+
+    Clusters.await(
+        () -> node.call("PUT", "/v1/holds/named", hold, bearer(Right.HOLD)).status() == 200);
+
+    JsonNode status = node.get("/v1/status", bearer(Right.READ)).json();
+    assertThat(status.at("/holds_placed_by/named").asText()).isEqualTo("hold");
+    try (Stream<Path> logs = Files.list(cluster.dir().resolve("logs"))) {
+      assertThat(logs.findFirst().orElseThrow())
+          .content()
+          .contains("The token 'hold' placed the hold 'named'");
+    }
+    assertThat(node.post("/v1/events", "[]", bearer(Right.HOLD)).status()).isEqualTo(200);
   }
 }

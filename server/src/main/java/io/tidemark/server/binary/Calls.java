@@ -9,6 +9,7 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.AnswerCodec;
 import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
+import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.Right;
 import io.tidemark.time.Cancellable;
@@ -21,7 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Serves one greeted client's calls, on the node's loop. */
@@ -34,30 +35,25 @@ final class Calls {
 
   private final NodeContext node;
   private final Peer client;
-  private final Set<Right> rights;
+  private final Caller caller;
   private final Map<Long, Cancellable> asks = new HashMap<>();
 
-  Calls(NodeContext node, Peer client, Set<Right> rights) {
+  Calls(NodeContext node, Peer client, Caller caller) {
     this.node = node;
     this.client = client;
-    this.rights = rights;
+    this.caller = caller;
   }
 
   /** A bad call gets an error of its own, and harms no other. */
   void serve(Frame type, long call, Reader body) {
-    Right needed =
-        switch (type) {
-          case SUBMIT, HOLD, LIFT -> Right.SEND;
-          case ASK -> Right.READ;
-          default -> null;
-        };
     try {
-      if (needed != null && !rights.contains(needed)) {
+      Optional<Right> lacking = rightFor(type).filter(right -> !caller.may(right));
+      if (lacking.isPresent()) {
         client.sendError(
             call,
             Frame.Problem.FORBIDDEN,
             "%s needs a token with the right to %s."
-                .formatted(type, needed.name().toLowerCase(Locale.ROOT)));
+                .formatted(type, lacking.get().name().toLowerCase(Locale.ROOT)));
       } else if (type == Frame.SUBMIT) {
         submit(call, body);
         return;
@@ -73,6 +69,17 @@ final class Calls {
     client.finish(body.array());
   }
 
+  /** Empty if any known token will do. A frame that is not listed here is never served. */
+  private static Optional<Right> rightFor(Frame type) {
+    return switch (type) {
+      case SUBMIT -> Optional.of(Right.SEND);
+      case HOLD, LIFT -> Optional.of(Right.HOLD);
+      case ASK -> Optional.of(Right.READ);
+      case DESCRIBE, CANCEL -> Optional.empty();
+      default -> throw new MalformedException("A client may not send it now.");
+    };
+  }
+
   private void serveAtOnce(Frame type, long call, Reader body) {
     switch (type) {
       case DESCRIBE -> client.send(Frame.DIRECTORY, call, directory().write(new Writer()));
@@ -81,8 +88,10 @@ final class Calls {
       case HOLD -> hold(call, body.string(), body.int64(), body.bool());
       case LIFT ->
           client.send(
-              Frame.LIFTED, call, new Writer().bool(node.service().liftHold(body.string())));
-      default -> throw new MalformedException("A client may not send it now.");
+              Frame.LIFTED,
+              call,
+              new Writer().bool(node.service().liftHold(body.string(), caller.name())));
+      default -> throw new IllegalStateException(type + " has a right, but nothing serves it.");
     }
   }
 
@@ -100,7 +109,7 @@ final class Calls {
 
   private void hold(long call, String name, long wanted, boolean orFrontier) {
     long from = orFrontier ? Math.max(wanted, node.service().promised()) : wanted;
-    Receipt.Refused refused = node.service().hold(name, from);
+    Receipt.Refused refused = node.service().hold(name, from, caller.name());
     Writer reply = new Writer().bool(refused != null);
     client.send(
         Frame.HELD,

@@ -6,6 +6,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.tidemark.binary.Directory;
 import io.tidemark.binary.Frame;
 import io.tidemark.binary.Welcome;
+import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.Right;
 import io.tidemark.wire.MalformedException;
@@ -13,7 +14,6 @@ import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -95,18 +95,22 @@ final class Session extends ByteToMessageDecoder {
               .formatted(version, Frame.VERSION));
       return;
     }
-    Set<Right> rights = node.rights(hello.optional());
-    if (rights.isEmpty()) {
+    Caller caller = node.caller(hello.optional());
+    if (caller.isStranger()) {
       dismiss(
           Frame.Problem.FORBIDDEN, "The token is missing or unknown. Ask the operator for one.");
       return;
     }
     timeout.cancel(false);
-    calls = new Calls(node, client, rights);
+    calls = new Calls(node, client, caller);
     long cluster = Directory.fingerprint(node.host().layout().cluster());
     var welcome =
         new Welcome(
-            node.host().self(), cluster, rights.contains(Right.SEND), rights.contains(Right.READ));
+            node.host().self(),
+            cluster,
+            caller.may(Right.SEND),
+            caller.may(Right.READ),
+            caller.may(Right.HOLD));
     client.send(Frame.WELCOME, Frame.CONNECTION, welcome.write(new Writer()));
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.server.http;
 
 import static io.tidemark.server.runtime.Right.ADMINISTER;
+import static io.tidemark.server.runtime.Right.HOLD;
 import static io.tidemark.server.runtime.Right.READ;
 import static io.tidemark.server.runtime.Right.SEND;
 
@@ -72,8 +73,8 @@ public final class HttpApi {
     AdminCalls admin = new AdminCalls(node);
     return List.of(
         Route.of("POST /v1/events", SEND, ingest::events).withLargeBody(),
-        Route.of("PUT /v1/holds/{name}", SEND, ingest::placeHold),
-        Route.of("DELETE /v1/holds/{name}", SEND, ingest::liftHold),
+        Route.of("PUT /v1/holds/{name}", HOLD, ingest::placeHold),
+        Route.of("DELETE /v1/holds/{name}", HOLD, ingest::liftHold),
         Route.of("GET /v1/windows/{window}", READ, read::window),
         Route.of("GET /v1/windows/{window}/keys/{key}", READ, read::result),
         Route.of("GET /v1/windows/{window}/keys/{key}/pairs", READ, read::pairs),
@@ -84,15 +85,15 @@ public final class HttpApi {
         Route.of("GET /v1/status", READ, status::status),
         Route.of("GET /v1/cluster", READ, status::cluster),
         Route.of("GET /metrics", READ, new Metrics(node, engine, timeToFinal)::scrape),
-        Route.of("GET /healthz", null, status::health),
-        Route.of("GET /readyz", null, status::readiness),
+        Route.open("GET /healthz", status::health),
+        Route.open("GET /readyz", status::readiness),
         Route.of("PUT /v1/nodes/{name}/address", ADMINISTER, admin::move),
         Route.of("POST /v1/nodes/{name}/faults/{fault}", ADMINISTER, admin::passOn),
         Route.of("POST /v1/faults/clock", ADMINISTER, admin::clock),
         Route.of("POST /v1/faults/cut", ADMINISTER, admin::cut),
         Route.of("POST /v1/faults/slow", ADMINISTER, admin::slow),
-        Route.of("GET /", null, call -> WebFiles.get("index.html")),
-        Route.of("GET /openapi.yaml", null, call -> WebFiles.get("openapi.yaml")),
-        Route.of("GET /page/{file}", null, call -> WebFiles.get(call.name("file"))));
+        Route.open("GET /", call -> WebFiles.get("index.html")),
+        Route.open("GET /openapi.yaml", call -> WebFiles.get("openapi.yaml")),
+        Route.open("GET /page/{file}", call -> WebFiles.get(call.name("file"))));
   }
 }

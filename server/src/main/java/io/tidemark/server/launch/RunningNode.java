@@ -10,6 +10,7 @@ import io.tidemark.lane.store.UnusableFolderException;
 import io.tidemark.node.Node;
 import io.tidemark.node.Service;
 import io.tidemark.server.runtime.Address;
+import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.ChronyClock;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.ClusterFile;
@@ -19,7 +20,6 @@ import io.tidemark.server.runtime.Halt;
 import io.tidemark.server.runtime.NettyLoop;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.NodeEntry;
-import io.tidemark.server.runtime.Right;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.runtime.Sockets;
 import io.tidemark.server.runtime.SystemTime;
@@ -35,7 +35,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -92,7 +91,8 @@ final class RunningNode implements NodeContext {
             new Counters(),
             halt);
     network = new PeerNetwork(setup);
-    tokens = new Tokens(file.security());
+    // Without credentials, bindAddress has insisted on loopback or on --insecure.
+    tokens = file.security() == null ? Tokens.NOT_REQUIRED : Tokens.of(file.security());
     ClockSource clock = clock(entry.simulatedClock());
     faults =
         clock instanceof SimulatedClock simulated
@@ -132,8 +132,8 @@ final class RunningNode implements NodeContext {
   }
 
   @Override
-  public Set<Right> rights(String token) {
-    return tokens.rights(token);
+  public Caller caller(String token) {
+    return tokens.caller(token);
   }
 
   @Override

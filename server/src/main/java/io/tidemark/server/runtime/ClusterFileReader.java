@@ -140,11 +140,15 @@ final class ClusterFileReader {
   }
 
   private static Security security(TomlTable table, Path folder) {
-    return new Security(
-        folder.resolve(table.text("certificates")).normalize(),
-        table.tables("token", "name", "sha256", "rights").stream()
-            .map(ClusterFileReader::token)
-            .toList());
+    List<Security.Token> tokens = new ArrayList<>();
+    for (TomlTable entry : table.tables("token", "name", "sha256", "rights")) {
+      Security.Token token = token(entry);
+      if (tokens.stream().anyMatch(other -> other.sha256().equalsIgnoreCase(token.sha256()))) {
+        throw entry.bad("sha256", "is that of an earlier token; list all its rights in one place");
+      }
+      tokens.add(token);
+    }
+    return new Security(folder.resolve(table.text("certificates")).normalize(), tokens);
   }
 
   private static Security.Token token(TomlTable token) {
@@ -153,8 +157,9 @@ final class ClusterFileReader {
     }
     Set<Right> rights = EnumSet.noneOf(Right.class);
     for (JsonNode right : token.list("rights")) {
-      if (!right.asText().matches("send|read|administer")) {
-        throw token.bad("rights", "has " + right + "; the rights are send, read and administer");
+      if (!right.asText().matches("send|read|hold|administer")) {
+        throw token.bad(
+            "rights", "has " + right + "; the rights are send, read, hold and administer");
       }
       rights.add(Right.valueOf(right.asText().toUpperCase(Locale.ROOT)));
     }

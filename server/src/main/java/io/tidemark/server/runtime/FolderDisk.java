@@ -10,11 +10,22 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
-/** A node's data folder on a real disk. Only {@link #lock} keeps other processes out. */
+/**
+ * A node's data folder on a real disk. Only {@link #lock} keeps other processes out. What it
+ * creates can be read by the node's user alone.
+ */
 public final class FolderDisk implements Disk {
+  private static final FileAttribute<?> PRIVATE_FILE =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+  private static final FileAttribute<?> PRIVATE_FOLDER =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
   private final Path root;
   private final boolean readOnly;
 
@@ -35,8 +46,7 @@ public final class FolderDisk implements Disk {
   /** Claims the folder until the result is closed or the process ends. Null if another has it. */
   public Closeable lock() throws IOException {
     createFolder(root);
-    FileChannel channel =
-        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    FileChannel channel = createFile(root.resolve("lock"));
     if (channel.tryLock() == null) {
       channel.close();
       return null;
@@ -52,7 +62,7 @@ public final class FolderDisk implements Disk {
     }
     if (!Files.exists(file)) {
       createFolder(file.getParent());
-      FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE).close();
+      createFile(file).close();
       AtomicFile.sync(file.getParent());
     }
     // An auditor's copy may be read-only.
@@ -114,10 +124,15 @@ public final class FolderDisk implements Disk {
     }
   }
 
+  private static FileChannel createFile(Path file) throws IOException {
+    return FileChannel.open(
+        file, Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE), PRIVATE_FILE);
+  }
+
   private static void createFolder(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       createFolder(folder.getParent());
-      Files.createDirectories(folder);
+      Files.createDirectories(folder, PRIVATE_FOLDER);
       AtomicFile.sync(folder.getParent());
     }
   }

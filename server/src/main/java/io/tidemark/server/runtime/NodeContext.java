@@ -2,7 +2,6 @@ package io.tidemark.server.runtime;
 
 import io.tidemark.host.Host;
 import io.tidemark.node.Service;
-import java.util.Set;
 
 /** A running node, as its HTTP and binary front doors see it. */
 public interface NodeContext {
@@ -14,8 +13,8 @@ public interface NodeContext {
   /** Where clients reach a node, such as {@code http://127.0.0.1:7400}. Both protocols use it. */
   String clientAddress(int node);
 
-  /** What the token, which may be null, allows. Everything, on a cluster without tokens. */
-  Set<Right> rights(String token);
+  /** Whom the token, which may be null, stands for. */
+  Caller caller(String token);
 
   /** Null unless this is a simulated cluster. */
   FaultControls faults();

@@ -4,5 +4,7 @@ package io.tidemark.server.runtime;
 public enum Right {
   SEND,
   READ,
+  /** To keep a frontier back, which delays every final of the cluster. */
+  HOLD,
   ADMINISTER
 }

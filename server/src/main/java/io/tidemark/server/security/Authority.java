@@ -17,7 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
-import java.util.stream.Stream;
+import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -95,18 +95,20 @@ public final class Authority {
     }
   }
 
+  /** Only a node that is itself on loopback may pass for localhost. */
   private static GeneralNames hostNames(String host) {
+    List<String> loopback = List.of("localhost", "127.0.0.1");
     return new GeneralNames(
-        Stream.of(host, "localhost", "127.0.0.1")
-            .distinct()
-            .map(
-                name ->
-                    new GeneralName(
-                        NetUtil.createByteArrayFromIpAddressString(name) == null
-                            ? GeneralName.dNSName
-                            : GeneralName.iPAddress,
-                        name))
-            .toArray(GeneralName[]::new));
+        (loopback.contains(host) ? loopback : List.of(host))
+            .stream()
+                .map(
+                    name ->
+                        new GeneralName(
+                            NetUtil.createByteArrayFromIpAddressString(name) == null
+                                ? GeneralName.dNSName
+                                : GeneralName.iPAddress,
+                            name))
+                .toArray(GeneralName[]::new));
   }
 
   private static KeyPair newKeys() throws GeneralSecurityException {

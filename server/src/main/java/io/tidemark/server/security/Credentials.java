@@ -37,7 +37,11 @@ public final class Credentials {
       String token = Tokens.generate();
       writeSecret(tokenFile(right), token + "\n");
       Set<Right> rights =
-          right == Right.ADMINISTER ? EnumSet.allOf(Right.class) : EnumSet.of(right);
+          switch (right) {
+            case ADMINISTER -> EnumSet.allOf(Right.class);
+            case HOLD -> EnumSet.of(Right.SEND, Right.HOLD);
+            default -> EnumSet.of(right);
+          };
       tokens.add(
           new Security.Token(nameOf(right), HexFormat.of().formatHex(Tokens.hash(token)), rights));
     }
@@ -49,7 +53,7 @@ public final class Credentials {
     return security;
   }
 
-  /** The token for {@link Right#ADMINISTER} has the other rights too. */
+  /** The token to hold may also send, and the one to administer has every right. */
   public Path tokenFile(Right right) {
     return folder.resolve("tokens").resolve(nameOf(right) + ".token");
   }

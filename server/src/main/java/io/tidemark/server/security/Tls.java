@@ -9,9 +9,16 @@ import io.tidemark.server.runtime.Security;
 import io.tidemark.server.runtime.SetupException;
 import java.io.File;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import java.util.List;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.ASN1Encodable;
+import org.bouncycastle.asn1.ASN1String;
+import org.bouncycastle.asn1.x500.AttributeTypeAndValue;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.X509ObjectIdentifiers;
 
 /** One node's TLS: mutual with its peers, and one-way with clients, who show tokens instead. */
 public final class Tls {
@@ -91,11 +98,23 @@ public final class Tls {
                   .engine()
                   .getSession()
                   .getPeerCertificates()[0];
-      return List.of(shown.getSubjectX500Principal().getName().split("(?<!\\\\),"))
-          .contains("CN=" + node);
+      return names(shown.getSubjectX500Principal(), node);
     } catch (SSLPeerUnverifiedException e) {
       return false;
     }
+  }
+
+  /** Whether the subject has exactly one common name, which is the node's. */
+  static boolean names(X500Principal subject, String node) {
+    List<ASN1Encodable> commonNames =
+        Arrays.stream(X500Name.getInstance(subject.getEncoded()).getRDNs())
+            .flatMap(part -> Arrays.stream(part.getTypesAndValues()))
+            .filter(attribute -> attribute.getType().equals(X509ObjectIdentifiers.commonName))
+            .map(AttributeTypeAndValue::getValue)
+            .toList();
+    return commonNames.size() == 1
+        && commonNames.get(0) instanceof ASN1String text
+        && text.getString().equals(node);
   }
 
   private static void add(SslContext context, Channel channel) {

@@ -1,48 +1,53 @@
 package io.tidemark.server.security;
 
-import io.tidemark.server.runtime.Right;
+import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.Security;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
-import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
 
-/** Says what a bearer token allows. */
+/** Says whom a bearer token stands for. */
 public final class Tokens {
-  private static final Set<Right> EVERYTHING = Set.of(Right.values());
+  /** For a cluster that was set up without credentials: anybody may do anything. */
+  public static final Tokens NOT_REQUIRED = new Tokens(List.of(), Caller.ANYONE);
 
-  private record Known(byte[] hash, Set<Right> rights) {}
+  private record Known(byte[] hash, Caller caller) {}
 
   private final List<Known> known;
+  private final Caller unknown;
 
-  /** With a null {@code security}, anybody may do anything. */
-  public Tokens(Security security) {
-    known =
-        security == null
-            ? null
-            : security.tokens().stream()
-                .map(token -> new Known(HexFormat.of().parseHex(token.sha256()), token.rights()))
-                .toList();
+  private Tokens(List<Known> known, Caller unknown) {
+    this.known = known;
+    this.unknown = unknown;
   }
 
-  public Set<Right> rights(String token) {
-    if (known == null) {
-      return EVERYTHING;
-    }
-    Set<Right> rights = EnumSet.noneOf(Right.class);
+  /** Lets in only the listed tokens, and so nobody if there are none. */
+  public static Tokens of(Security security) {
+    return new Tokens(
+        security.tokens().stream()
+            .map(
+                token ->
+                    new Known(
+                        HexFormat.of().parseHex(token.sha256()),
+                        new Caller(token.name(), token.rights())))
+            .toList(),
+        Caller.STRANGER);
+  }
+
+  public Caller caller(String token) {
+    Caller caller = unknown;
     if (token != null) {
       byte[] hash = hash(token);
       for (Known candidate : known) {
         if (MessageDigest.isEqual(hash, candidate.hash)) {
-          rights.addAll(candidate.rights);
+          caller = candidate.caller;
         }
       }
     }
-    return rights;
+    return caller;
   }
 
   static String generate() {

@@ -22,8 +22,8 @@ import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
+import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.NodeContext;
-import io.tidemark.server.runtime.Right;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.wire.Writer;
@@ -32,7 +32,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
@@ -141,13 +140,7 @@ class BackPressureTest {
         fake(Host.class, Map.of("layout", args -> layout, "self", args -> 0, "loop", args -> loop));
     return fake(
         NodeContext.class,
-        Map.of(
-            "host",
-            args -> host,
-            "service",
-            args -> service,
-            "rights",
-            args -> Set.of(Right.values())));
+        Map.of("host", args -> host, "service", args -> service, "caller", args -> Caller.ANYONE));
   }
 
   private static <T> T fake(Class<T> type, Map<String, Function<Object[], Object>> methods) {

@@ -7,10 +7,13 @@ import io.tidemark.host.Disk;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -69,5 +72,20 @@ class FolderDiskTest {
 
     assertThat(List.of(spill.getLong(0), spill.getLong(1_000_000))).containsExactly(0L, 42L);
     assertThat(disk.list("")).isEmpty();
+  }
+
+  @Test
+  void onlyTheNodesUserCanReadWhatItWrites() throws IOException {
+    var disk = new FolderDisk(folder.resolve("data"));
+    disk.lock().close();
+    disk.open("lanes/segment").close();
+
+    try (Stream<Path> made = Files.walk(folder.resolve("data"))) {
+      for (Path path : made.toList()) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+            .as(path.toString())
+            .endsWith("------");
+      }
+    }
   }
 }

@@ -97,10 +97,12 @@ public final class Producer {
     long from = loop.now();
     String name = "hold-" + from;
     long work = dice.roughly(100 * Micros.MILLI, 3 * Micros.SECOND);
-    fleet.call(node, service -> service.hold(name, from));
+    fleet.call(node, service -> service.hold(name, from, "producer"));
     later(work, () -> send(node, List.of(merchants.stamped(from), merchants.stamped(from)), 1));
     if (fleet.world().layout().settings().horizon() > 5 * Micros.SECOND || !dice.oneIn(4)) {
-      loop.schedule(work + Micros.MILLI, () -> fleet.call(node, service -> service.liftHold(name)));
+      loop.schedule(
+          work + Micros.MILLI,
+          () -> fleet.call(node, service -> service.liftHold(name, "producer")));
     }
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.server.http.call;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.tidemark.cluster.Settings;
+import io.tidemark.server.runtime.Caller;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 public final class Call {
   private static final long LONGEST_WAIT = 3_600 * Micros.SECOND;
 
+  private final Caller caller;
   private final Map<String, String> path;
   private final Map<String, List<String>> query;
   private final HttpHeaders headers;
@@ -21,7 +23,12 @@ public final class Call {
   private final CompletableFuture<Void> over = new CompletableFuture<>();
 
   public Call(
-      Map<String, String> path, Map<String, List<String>> query, HttpHeaders headers, Upload body) {
+      Caller caller,
+      Map<String, String> path,
+      Map<String, List<String>> query,
+      HttpHeaders headers,
+      Upload body) {
+    this.caller = caller;
     this.path = path;
     this.query = query;
     this.headers = headers;
@@ -36,6 +43,10 @@ public final class Call {
   public void end() {
     body.release();
     over.complete(null);
+  }
+
+  public Caller caller() {
+    return caller;
   }
 
   public Upload body() {

@@ -6,11 +6,11 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.NetUtil;
 import io.tidemark.server.http.call.Problem;
+import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.Right;
 import java.net.URI;
 import java.util.Locale;
-import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Who may call: tokens with the right, and no other web site through a user's browser. */
@@ -26,18 +26,18 @@ public final class Guard {
     this.loopbackOnly = loopbackOnly;
   }
 
-  void require(Right right, HttpHeaders headers) {
-    if (right == null) {
-      return;
-    }
+  Caller callerOf(HttpHeaders headers) {
     String header = headers.get(HttpHeaderNames.AUTHORIZATION, "");
     boolean bearer = header.regionMatches(true, 0, BEARER, 0, BEARER.length());
-    Set<Right> rights = node.rights(bearer ? header.substring(BEARER.length()).strip() : null);
-    if (rights.contains(right)) {
+    return node.caller(bearer ? header.substring(BEARER.length()).strip() : null);
+  }
+
+  static void require(Right right, Caller caller) {
+    if (caller.may(right)) {
       return;
     }
     String needed = "This call needs a token that may " + right.name().toLowerCase(Locale.ROOT);
-    if (rights.isEmpty()) {
+    if (caller.isStranger()) {
       throw new Problem(401, "unauthorized", needed + ". Send 'Authorization: Bearer TOKEN'.")
           .header("WWW-Authenticate", "Bearer");
     }
@@ -59,7 +59,7 @@ public final class Guard {
     if (foreign && !linkToPage) {
       throw new Problem(403, "cross-site", "Pages of other sites may not call this node.");
     }
-    if (loopbackOnly && mayBeRebound(host) && !node.rights(null).isEmpty()) {
+    if (loopbackOnly && mayBeRebound(host) && !node.caller(null).isStranger()) {
       throw new Problem(
           403,
           "cross-site",

@@ -7,15 +7,20 @@ import io.tidemark.server.runtime.Right;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * A method and a path, and what serves them.
  *
- * @param right what the caller's token must allow; null if anyone may call
+ * @param right what the caller's token must allow; empty only for a route made by {@link #open}
  */
 public record Route(
-    String method, List<String> pattern, Right right, int maxBodyBytes, Endpoint endpoint) {
+    String method,
+    List<String> pattern,
+    Optional<Right> right,
+    int maxBodyBytes,
+    Endpoint endpoint) {
   private static final int SMALL_BODY = 64 << 10;
 
   /** Starts on the connection's thread, which it must not keep busy. */
@@ -25,6 +30,15 @@ public record Route(
 
   /** {@code line} is like {@code PUT /v1/holds/{name}}. */
   public static Route of(String line, Right right, Endpoint endpoint) {
+    return parse(line, Optional.of(right), endpoint);
+  }
+
+  /** A route that needs no token. It must tell nothing of the data, and change nothing. */
+  public static Route open(String line, Endpoint endpoint) {
+    return parse(line, Optional.empty(), endpoint);
+  }
+
+  private static Route parse(String line, Optional<Right> right, Endpoint endpoint) {
     String[] parts = line.split(" /", -1);
     return new Route(parts[0], List.of(parts[1].split("/", -1)), right, SMALL_BODY, endpoint);
   }

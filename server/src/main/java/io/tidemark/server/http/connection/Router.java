@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.tidemark.server.http.call.Call;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.http.call.Upload;
+import io.tidemark.server.runtime.Caller;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,10 +31,11 @@ public final class Router {
     for (Route route : routes) {
       Map<String, String> named = route.match(target.segments());
       if (named != null && route.method().equals(method)) {
-        guard.require(route.right(), request.headers());
+        Caller caller = guard.callerOf(request.headers());
+        route.right().ifPresent(right -> Guard.require(right, caller));
         Upload body = new Upload(route.maxBodyBytes(), HttpUtil.getContentLength(request, 0L));
         return new Admitted(
-            route.endpoint(), new Call(named, target.query(), request.headers(), body));
+            route.endpoint(), new Call(caller, named, target.query(), request.headers(), body));
       } else if (named != null) {
         allowed.add(route.method());
       }

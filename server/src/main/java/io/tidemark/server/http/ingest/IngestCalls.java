@@ -69,7 +69,7 @@ public final class IngestCalls {
     JsonNode body = call.object("{\"from\": 1799070000000000}");
     long from = Call.wholeNumber(body, "from", Micros.BEGINNING, Micros.NEVER);
     return engine
-        .call(service -> service.hold(name, from))
+        .call(service -> service.hold(name, from, call.caller().name()))
         .thenApply(
             refused -> {
               if (refused != null) {
@@ -82,6 +82,8 @@ public final class IngestCalls {
   /** Lifting a hold that has gone is no error, so that a retry is safe. */
   public CompletableFuture<Reply> liftHold(Call call) {
     String name = call.name("name");
-    return engine.call(service -> service.liftHold(name)).thenApply(lifted -> Reply.NO_CONTENT);
+    return engine
+        .call(service -> service.liftHold(name, call.caller().name()))
+        .thenApply(lifted -> Reply.NO_CONTENT);
   }
 }

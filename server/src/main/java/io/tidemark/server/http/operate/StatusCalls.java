@@ -74,7 +74,10 @@ public final class StatusCalls {
     json.set("held_back_by", Json.tree(status.heldBackBy()));
     json.set("not_ready", Json.tree(status.notReady()));
     json.set("clock", toJson(status.clock(), status.clockTrusted()));
-    json.set("holds", Json.tree(status.holds()));
+    ObjectNode holds = json.putObject("holds");
+    ObjectNode placedBy = json.putObject("holds_placed_by");
+    status.holds().forEach((name, hold) -> holds.put(name, hold.from()));
+    status.holds().forEach((name, hold) -> placedBy.put(name, hold.token()));
     ArrayNode lanes = json.putArray("lanes");
     for (Status.LaneStatus lane : status.lanes()) {
       lanes

@@ -1,0 +1,24 @@
+package io.tidemark.server.runtime;
+
+import java.util.Set;
+
+/**
+ * Who makes a call, as told by its token.
+ *
+ * @param name the token's name in the cluster file
+ */
+public record Caller(String name, Set<Right> rights) {
+  /** Has shown no token, or an unknown one, to a cluster that has tokens. */
+  public static final Caller STRANGER = new Caller("(stranger)", Set.of());
+
+  /** Every caller of a cluster that runs without credentials. */
+  public static final Caller ANYONE = new Caller("(no token)", Set.of(Right.values()));
+
+  public boolean may(Right right) {
+    return rights.contains(right);
+  }
+
+  public boolean isStranger() {
+    return rights.isEmpty();
+  }
+}

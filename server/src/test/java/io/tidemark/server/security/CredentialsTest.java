@@ -1,0 +1,63 @@
+package io.tidemark.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNullPointerException;
+
+import io.tidemark.server.http.connection.Route;
+import io.tidemark.server.runtime.Security;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import javax.security.auth.x500.X500Principal;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CredentialsTest {
+  @TempDir private Path folder;
+
+  @Test
+  void aCertificateIsGoodForLocalhostOnlyIfItsNodeIsThere() throws Exception {
+    assertThat(hostsOfCertificateFor("a.example")).containsExactly("a.example");
+    assertThat(hostsOfCertificateFor("10.0.0.7")).containsExactly("10.0.0.7");
+    assertThat(hostsOfCertificateFor("127.0.0.1")).containsExactly("localhost", "127.0.0.1");
+  }
+
+  @Test
+  void aSubjectNamesOneNodeOrNone() {
+    assertThat(names("CN=london-0,O=Bank")).isTrue();
+    assertThat(names("O=ends in a backslash\\\\,CN=london-0")).isTrue();
+    assertThat(names("CN=london-0+OU=payments")).isTrue();
+
+    assertThat(names("CN=tokyo-0,CN=london-0")).isFalse();
+    assertThat(names("CN=london-0,CN=tokyo-0")).isFalse();
+    assertThat(names("CN=tokyo-0,O=x\\,CN=london-0")).isFalse();
+    assertThat(names("O=london-0")).isFalse();
+  }
+
+  @Test
+  void missingCredentialsOrAMissingRightLetNobodyIn() {
+    assertThatNullPointerException().isThrownBy(() -> Tokens.of(null));
+    assertThatNullPointerException().isThrownBy(() -> Route.of("GET /x", null, call -> null));
+
+    Tokens none = Tokens.of(new Security(folder, List.of()));
+    assertThat(none.caller(null).rights()).isEmpty();
+    assertThat(none.caller("").rights()).isEmpty();
+  }
+
+  private static boolean names(String subject) {
+    return Tls.names(new X500Principal(subject), "london-0");
+  }
+
+  private List<Object> hostsOfCertificateFor(String host) throws Exception {
+    var security = new Security(folder, List.of());
+    Authority.create(security).issue("node", host);
+    try (InputStream pem = Files.newInputStream(security.certificate("node"))) {
+      var issued =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
+      return issued.getSubjectAlternativeNames().stream().<Object>map(name -> name.get(1)).toList();
+    }
+  }
+}
