@@ -44,6 +44,9 @@ public interface Lane {
   /** The highest number known to be committed that {@link #read} can serve. */
   long committed();
 
+  /** Whether this copy has that entry. A new holder lacks old ones until it has copied them. */
+  boolean has(long number);
+
   /** Whether this copy learns of commits much later than it should, if at all. */
   boolean lags();
 
@@ -52,7 +55,8 @@ public interface Lane {
 
   /**
    * Reads committed entries from {@code after + 1} on, until they pass {@code maxBytes}. Recent
-   * ones are handed over before this returns. The list is empty if the first is damaged or removed.
+   * ones are handed over before this returns. The list is empty if the first is damaged, removed,
+   * or not in this copy.
    */
   void read(long after, int maxBytes, Consumer<List<Entry>> done);
 
@@ -61,8 +65,9 @@ public interface Lane {
 
   /**
    * @param after a committed number, perhaps a little earlier than need be; 0 for the beginning
+   * @param frontier the frontier of that entry
    * @param reach the reach of that entry. It is {@code time} or more only if {@code keep} has
    *     removed entries that were asked for
    */
-  record Start(long after, long reach) {}
+  record Start(long after, long frontier, long reach) {}
 }

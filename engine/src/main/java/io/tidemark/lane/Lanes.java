@@ -17,6 +17,9 @@ public interface Lanes {
   /** True while there is too little room to take in events. Frontiers go on in what is left. */
   boolean diskFull();
 
+  /** The entries that this node should have and does not, in words; empty if there are none. */
+  List<String> missingHistory();
+
   /** Frees, when it suits, entries whose reach and frontier are both before {@code time}. */
   void removeBefore(long time);
 }

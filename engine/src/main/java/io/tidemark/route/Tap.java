@@ -12,6 +12,7 @@ import java.util.List;
 
 /**
  * Sends one relay its part of a lane's committed entries, in order. A backlog waits on the disk.
+ * Where this copy has a gap the tap ends its stream, and the relay asks another holder.
  */
 final class Tap implements Outlet.Filler {
   private static final int READ_BYTES = 1 << 20;
@@ -42,7 +43,7 @@ final class Tap implements Outlet.Filler {
     if (pumping || position == Follow.NOWHERE && !lane.caughtUp()) {
       return;
     }
-    if (position == Follow.NOWHERE) {
+    if (position == Follow.NOWHERE && !closed) {
       start();
     }
     pumping = true;
@@ -61,7 +62,7 @@ final class Tap implements Outlet.Filler {
 
   /** Tells a relay that gets nothing else whether the lane is still moving. */
   void beat(long quietSince) {
-    if (position != Follow.NOWHERE && outlet.sentAt() <= quietSince) {
+    if (position != Follow.NOWHERE && !closed && outlet.sentAt() <= quietSince) {
       outlet.send(mark());
     }
   }
@@ -70,19 +71,38 @@ final class Tap implements Outlet.Filler {
     Lane.Start oldest = lane.seek(Micros.BEGINNING);
     boolean byTime = request.after() == Follow.NOWHERE;
     Lane.Start start =
-        byTime ? lane.seek(request.from()) : new Lane.Start(request.after(), Micros.BEGINNING);
+        byTime
+            ? lane.seek(request.from())
+            : new Lane.Start(request.after(), Micros.BEGINNING, Micros.BEGINNING);
     // One entry more than is needed, so that even a stuck lane tells its frontier.
-    position = Math.max(oldest.after(), start.after() - 1);
+    boolean stepsBack = lane.has(start.after()) || start.after() > lane.committed();
+    position = Math.max(oldest.after(), start.after() - (stepsBack ? 1 : 0));
     reach = start.reach();
+    frontier = Math.max(oldest.frontier(), stepsBack ? Micros.BEGINNING : start.frontier());
     if (start.after() < oldest.after() || reach >= request.from() && reach != Micros.BEGINNING) {
       skipTo(oldest);
     }
-    outlet.send(mark());
+    // In a gap, a time can't be looked up, and the start would be far earlier than it need be.
+    if (isAtGap()) {
+      end();
+    } else {
+      outlet.send(mark());
+    }
+  }
+
+  private boolean isAtGap() {
+    return position < lane.committed() && !lane.has(position + 1);
+  }
+
+  private void end() {
+    closed = true;
+    outlet.end();
   }
 
   private void skipTo(Lane.Start oldest) {
     position = Math.max(position, oldest.after());
     reach = Math.max(reach, oldest.reach());
+    frontier = Math.max(frontier, oldest.frontier());
     removedBefore = oldest.reach() + 1;
   }
 
@@ -95,6 +115,8 @@ final class Tap implements Outlet.Filler {
       Lane.Start oldest = lane.seek(Micros.BEGINNING);
       if (position < oldest.after()) {
         skipTo(oldest);
+      } else if (isAtGap()) {
+        end();
       } else {
         unreadable = true;
       }

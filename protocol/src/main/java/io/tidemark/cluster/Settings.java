@@ -15,6 +15,8 @@ import java.util.Set;
  * @param partitions the least number of partitions that a new cluster gets; it gets more if it
  *     needs them to give every node one
  * @param awayAfter how long a node is silent before others take over its lanes and partitions
+ * @param copyBytesPerSecond how fast a node fetches old history that it lacks
+ * @param copyDelayMicros how long a node stands in for an absent one before it copies its history
  */
 public record Settings(
     long window,
@@ -30,7 +32,9 @@ public record Settings(
     long memoryBytes,
     int pace,
     int partitions,
-    long awayAfter) {
+    long awayAfter,
+    long copyBytesPerSecond,
+    long copyDelayMicros) {
 
   public static final Settings DEFAULTS =
       new Settings(
@@ -47,11 +51,13 @@ public record Settings(
           0,
           1,
           8,
-          5 * Micros.SECOND);
+          5 * Micros.SECOND,
+          32 << 20,
+          300 * Micros.SECOND);
 
   /** These change only timing and space, so they may differ between nodes and between starts. */
   private static final Set<String> FREE =
-      Set.of("grace", "keep", "memory_mb", "pace", "away_after");
+      Set.of("grace", "keep", "memory_mb", "pace", "away_after", "copy_mb_per_s", "copy_delay");
 
   public Settings {
     require(
@@ -74,6 +80,8 @@ public record Settings(
     require(awayAfter >= Micros.SECOND, "away_after must be at least 1s");
     require(pace >= 1 && pace <= 10, "pace must be from 1 to 10");
     require(keep >= 0 && memoryBytes >= 0, "keep and memory_mb can't be negative");
+    require(copyBytesPerSecond > 0, "copy_mb_per_s must be at least 1");
+    require(copyDelayMicros >= 0, "copy_delay can't be negative");
   }
 
   /** The defaults, changed by {@code values}. Throws a message fit for the user. */
@@ -99,7 +107,9 @@ public record Settings(
         (long) number(all, "memory_mb") << 20,
         number(all, "pace"),
         number(all, "partitions"),
-        duration(all, "away_after"));
+        duration(all, "away_after"),
+        (long) number(all, "copy_mb_per_s") << 20,
+        duration(all, "copy_delay"));
   }
 
   public Map<String, String> toMap() {
@@ -118,6 +128,8 @@ public record Settings(
     map.put("pace", String.valueOf(pace));
     map.put("partitions", String.valueOf(partitions));
     map.put("away_after", Micros.format(awayAfter));
+    map.put("copy_mb_per_s", String.valueOf(copyBytesPerSecond >> 20));
+    map.put("copy_delay", Micros.format(copyDelayMicros));
     return map;
   }
 

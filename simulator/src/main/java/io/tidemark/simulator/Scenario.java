@@ -99,6 +99,8 @@ record Scenario(
         0,
         1,
         Settings.DEFAULTS.partitions(),
-        Settings.DEFAULTS.awayAfter());
+        Settings.DEFAULTS.awayAfter(),
+        Settings.DEFAULTS.copyBytesPerSecond(),
+        Settings.DEFAULTS.copyDelayMicros());
   }
 }

@@ -119,6 +119,11 @@ final class FencedLane implements Lane {
   }
 
   @Override
+  public boolean has(long number) {
+    return log.has(number);
+  }
+
+  @Override
   public boolean lags() {
     return !ownsTerm()
         && (replica.isBehind()

@@ -88,6 +88,11 @@ public final class FencedLanes implements Lanes {
   }
 
   @Override
+  public List<String> missingHistory() {
+    return store.missingHistory();
+  }
+
+  @Override
   public void removeBefore(long time) {
     store.removeBefore(time);
   }

@@ -45,7 +45,11 @@ record Header(
     /** Carries only the committed mark. */
     MARK,
     /** Closes a segment. */
-    END
+    END,
+    /** The lane goes on after the committed entry {@code number}, and has a gap up to there. */
+    SKIP,
+    /** A piece of the lane's {@link SavedState}. */
+    STATE
   }
 
   private static final Type[] TYPES = Type.values();
@@ -119,7 +123,10 @@ record Header(
 
   /** Whether both are entries of one run: the same term, in the same segment. */
   boolean sharesRunWith(Header other) {
-    return segment == other.segment && term == other.term;
+    return type == Type.ENTRY
+        && other.type == Type.ENTRY
+        && segment == other.segment
+        && term == other.term;
   }
 
   private int seal(byte[] bytes, int at) {

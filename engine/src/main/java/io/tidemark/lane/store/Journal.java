@@ -1,5 +1,6 @@
 package io.tidemark.lane.store;
 
+import io.tidemark.host.CopyThrottle;
 import io.tidemark.host.Host;
 import io.tidemark.host.Worker;
 import io.tidemark.lane.Entry;
@@ -32,6 +33,8 @@ public final class Journal implements LaneStore {
   private final Repair repair;
   private final Map<Integer, LaneIndex> indexes;
   private final Map<Integer, JournalLog> logs = new TreeMap<>();
+  private final JournalLog.Shared shared;
+  private final CopyThrottle copyThrottle;
   private long firstSegment;
   private long addedAtLastTend;
   private long bytesAtLastLook;
@@ -50,7 +53,7 @@ public final class Journal implements LaneStore {
   /** With segments of another size. */
   public static Journal open(Host host, long segmentBytes) throws IOException {
     new SavedCluster(host.layout().cluster(), host.self()).claim(host.disk());
-    Replay replay = new Replay(host.disk(), host.layout().lanesHeldBy(host.self()));
+    Replay replay = new Replay(host.disk());
     Recovery.run(host, replay);
     return new Journal(host, replay, new Appender.Limits(segmentBytes, SEGMENT_LIMITS.records()));
   }
@@ -62,9 +65,10 @@ public final class Journal implements LaneStore {
     upkeep = host.worker("journal-upkeep", host.loop());
     appender = new Appender(host, replay, limits, upkeep, this::afterBatch);
     cache = new EntryCache(Math.min(MAX_CACHE_BYTES, host.memoryBudget() / 8));
+    copyThrottle = new CopyThrottle(host.loop(), host.layout().settings().copyBytesPerSecond());
     repair = new Repair(host, upkeep, this::log, indexes);
     Scrub scrub = new Scrub(host, upkeep, appender, repair, () -> firstSegment, replay.missing());
-    var shared =
+    shared =
         new JournalLog.Shared(
             appender,
             cache,
@@ -72,8 +76,7 @@ public final class Journal implements LaneStore {
             new ColdReader(host.disk()),
             repair::want,
             scrub::checkSummary);
-    indexes.forEach((lane, index) -> logs.put(lane, new JournalLog(lane, index, shared)));
-    for (int lane : logs.keySet()) {
+    for (int lane : lanes()) {
       dropWhatCannotBeRepaired(lane);
     }
     noteFreeBytes(host.disk().freeBytes());
@@ -83,7 +86,31 @@ public final class Journal implements LaneStore {
 
   @Override
   public LaneLog log(int lane) {
-    return logs.get(lane);
+    return logs.computeIfAbsent(
+        lane,
+        first ->
+            new JournalLog(lane, indexes.computeIfAbsent(lane, none -> new LaneIndex()), shared));
+  }
+
+  @Override
+  public int[] lanes() {
+    return indexes.keySet().stream()
+        .filter(lane -> indexes.get(lane).isWritten())
+        .mapToInt(lane -> lane)
+        .toArray();
+  }
+
+  @Override
+  public List<String> missingHistory() {
+    return logs.keySet().stream()
+        .filter(lane -> log(lane).base() > log(lane).removed())
+        .map(lane -> "Its copy of " + host.layout().cluster().name(lane) + "'s lane has a gap.")
+        .toList();
+  }
+
+  @Override
+  public CopyThrottle copyThrottle() {
+    return copyThrottle;
   }
 
   @Override
@@ -103,11 +130,14 @@ public final class Journal implements LaneStore {
 
   @Override
   public void removeBefore(long time) {
-    long needed = logs.values().stream().mapToLong(log -> log.neededFrom(time)).min().orElseThrow();
+    long needed =
+        logs.values().stream().mapToLong(log -> log.neededFrom(time)).min().orElse(firstSegment);
     long first = Math.min(needed, appender.segment());
     if (first > firstSegment) {
       firstSegment = first;
-      logs.values().forEach(log -> log.leaveSegmentsBefore(first));
+      for (int lane : lanes()) {
+        logs.get(lane).leaveSegmentsBefore(first);
+      }
       sync(
           () ->
               upkeep.submit(

@@ -22,6 +22,7 @@ final class JournalLog implements LaneLog {
   private final LaneIndex index;
   private final Shared shared;
   private long savedMark;
+  private int[] holders;
 
   JournalLog(int lane, LaneIndex index, Shared shared) {
     this.lane = lane;
@@ -33,6 +34,16 @@ final class JournalLog implements LaneLog {
   @Override
   public long removed() {
     return index.removed();
+  }
+
+  @Override
+  public long base() {
+    return index.unbrokenAfter();
+  }
+
+  @Override
+  public boolean has(long number) {
+    return index.has(number);
   }
 
   @Override
@@ -75,6 +86,35 @@ final class JournalLog implements LaneLog {
   }
 
   @Override
+  public void skipTo(long number, long term, long frontier, long reach) {
+    if (number <= committed()) {
+      throw new IllegalArgumentException(
+          "Lane %d has committed %d, and can't skip to %d.".formatted(lane, committed(), number));
+    }
+    // Also when there is nothing to drop: it tells a replay where the gap starts.
+    recordAt(Header.Type.TRUNCATE, committed());
+    record(Header.Type.SKIP, number, term, frontier, reach, Appender.NO_BODY);
+  }
+
+  @Override
+  public byte[] state() {
+    return index.state();
+  }
+
+  @Override
+  public void saveState(byte[] state) {
+    SavedState.cut(
+        state,
+        (length, offset, firstHalf, secondHalf) ->
+            record(Header.Type.STATE, length, offset, firstHalf, secondHalf, Appender.NO_BODY));
+  }
+
+  @Override
+  public void heldBy(int[] nodes) {
+    holders = nodes.clone();
+  }
+
+  @Override
   public long term() {
     return index.term();
   }
@@ -101,8 +141,8 @@ final class JournalLog implements LaneLog {
 
   @Override
   public void read(long after, long upTo, int maxBytes, Consumer<List<Entry>> done) {
-    long end = Math.min(upTo, last());
-    if (after < removed() || after >= end) {
+    long end = Math.min(upTo, index.unbrokenUpTo(after));
+    if (after >= end) {
       done.accept(List.of());
       return;
     }
@@ -137,13 +177,16 @@ final class JournalLog implements LaneLog {
                         && entry.frontier() < time
                         && entry.number() <= committed())
             .number();
-    return expired == last() ? Long.MAX_VALUE : floor(expired + 1).segment();
+    return expired == last() ? Long.MAX_VALUE : index.segmentOf(expired + 1);
   }
 
   /** Records again whatever would be lost with the segments before this one. */
   void leaveSegmentsBefore(long segment) {
     recordAt(Header.Type.REMOVE, index.lastWhere(entry -> entry.segment() < segment).number());
     vote(term(), votedFor());
+    if (state().length > 0) {
+      saveState(state());
+    }
   }
 
   private void readFromDisk(long after, long upTo, int maxBytes, Consumer<List<Entry>> done) {

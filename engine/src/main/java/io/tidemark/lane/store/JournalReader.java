@@ -1,7 +1,6 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.cluster.Cluster;
-import io.tidemark.cluster.Layout;
 import io.tidemark.host.Disk;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
@@ -50,11 +49,11 @@ public final class JournalReader {
     this.disk = disk;
     this.saved = saved;
     SyncedMark synced = SyncedMark.read(disk);
-    Replay replay = new Replay(disk, new Layout(saved.cluster()).lanesHeldBy(saved.node()));
+    Replay replay = new Replay(disk);
     lanes = replay.lanes();
     firstSegment = replay.first();
     for (LaneIndex lane : lanes.values()) {
-      if (lane.last() - lane.removed() > replay.tail() * Summary.MOST_HEADERS) {
+      if (lane.last() - lane.unbrokenAfter() > replay.tail() * Summary.MOST_HEADERS) {
         throw new UnusableFolderException(
             "A lane claims entries up to %d, more than its %d segments can hold. Leave this folder out."
                 .formatted(lane.last(), replay.tail()));
@@ -93,36 +92,40 @@ public final class JournalReader {
 
   /** As {@link LaneLog#removed}; those below are likewise. */
   public long removed(int lane) {
-    return lanes.get(lane).removed();
+    return index(lane).removed();
   }
 
   public long last(int lane) {
-    return lanes.get(lane).last();
+    return index(lane).last();
   }
 
   public long committed(int lane) {
-    return lanes.get(lane).committed();
+    return index(lane).committed();
   }
 
   public int votedFor(int lane) {
-    return lanes.get(lane).votedFor();
+    return index(lane).votedFor();
+  }
+
+  public byte[] state(int lane) {
+    return index(lane).state();
   }
 
   public long termAt(int lane, long number) {
-    return lanes.get(lane).floor(number).term();
+    return index(lane).floor(number).term();
   }
 
   public long frontierAt(int lane, long number) {
-    return lanes.get(lane).floor(number).frontier();
+    return index(lane).floor(number).frontier();
   }
 
   public long reachAt(int lane, long number) {
-    return lanes.get(lane).floor(number).reach();
+    return index(lane).floor(number).reach();
   }
 
   /** As {@link Lane#seek}. */
   public Lane.Start seek(int lane, long time) {
-    return lanes.get(lane).seek(time);
+    return index(lane).seek(time);
   }
 
   /** The lane's entries after that number, or after those removed, up to its last. */
@@ -138,6 +141,10 @@ public final class JournalReader {
   /** Whether {@code keep} has removed a segment by now. A node says so before it deletes one. */
   private boolean isRemoved(long segment) throws IOException {
     return segment < Folder.first(disk.list(Folder.NAME));
+  }
+
+  private LaneIndex index(int lane) {
+    return lanes.containsKey(lane) ? lanes.get(lane) : new LaneIndex();
   }
 
   private void note(String what) {
@@ -163,12 +170,10 @@ public final class JournalReader {
       if (number >= last(lane)) {
         return false;
       }
-      Header run = lanes.get(lane).floor(number + 1);
+      Header run = index(lane).floor(number + 1);
       if (ahead.isEmpty() && run.type() == Header.Type.ENTRY && !missing.contains(run.segment())) {
         ahead.addAll(
-            cold.plan(lanes.get(lane), number, last(lane), READ_BYTES, header -> true)
-                .run()
-                .entries());
+            cold.plan(index(lane), number, last(lane), READ_BYTES, header -> true).run().entries());
       }
       number++;
       entry = ahead.poll();

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 /**
  * What a lane's records add up to. It lists every recent entry, but of older ones only the first
  * and last of each run: an unlisted entry has the term and segment of the listed one before it.
+ * Where the lane skipped ahead, the record that says so is listed in place of the gap's last entry.
  */
 final class LaneIndex {
   private static final Header ORIGIN =
@@ -16,7 +17,11 @@ final class LaneIndex {
           0, 0, Header.Type.RESTART, 0, 0, 0, Micros.BEGINNING, Micros.BEGINNING, 0, 0, 0, 0);
 
   private final List<Header> listed = new ArrayList<>();
+  private final Ranges skipped = new Ranges();
+  private final SavedState state = new SavedState();
   private Header base = ORIGIN;
+  private long skippedTo;
+  private boolean written;
   private int thinned;
   private long last;
   private long committed;
@@ -24,6 +29,7 @@ final class LaneIndex {
   private int votedFor = -1;
 
   void apply(Header record) {
+    written = true;
     switch (record.type()) {
       case ENTRY -> {
         listed.add(record);
@@ -32,14 +38,25 @@ final class LaneIndex {
       case TRUNCATE -> {
         drop(countUpTo(record.number()), listed.size());
         last = record.number();
+        skipped.remove(last, Long.MAX_VALUE);
+        skippedTo = Math.min(skippedTo, last);
+      }
+      case SKIP -> {
+        listed.add(record);
+        skipped.add(last, record.number());
+        last = skippedTo = record.number();
+        commit(last);
       }
       case RESTART -> {
         drop(0, listed.size());
+        skipped.remove(0, Long.MAX_VALUE);
+        skippedTo = 0;
         base = record;
         last = record.number();
       }
       case REMOVE -> {
         drop(0, countUpTo(record.number()));
+        skipped.remove(0, record.number());
         base = record;
         last = Math.max(last, record.number());
       }
@@ -47,6 +64,7 @@ final class LaneIndex {
         term = record.term();
         votedFor = (int) record.number();
       }
+      case STATE -> state.apply(record);
       case MARK, END -> {}
     }
     commit(record.committed());
@@ -86,6 +104,22 @@ final class LaneIndex {
     return at(countWhile(test));
   }
 
+  /** The segment with that entry or, for one in a gap, with the record of the gap. */
+  long segmentOf(long number) {
+    return skipped.contains(number)
+        ? listed.get(countUpTo(number - 1)).segment()
+        : floor(number).segment();
+  }
+
+  /** How far the journal has entries without a gap after that number. */
+  long unbrokenUpTo(long after) {
+    return after < removed() ? after : Math.min(last, skipped.absentUpTo(after));
+  }
+
+  boolean has(long number) {
+    return unbrokenUpTo(number - 1) >= number;
+  }
+
   long endOfRun(Header run) {
     int count = countWhile(entry -> entry.number() <= run.number() || entry.sharesRunWith(run));
     return count == listed.size() ? last : listed.get(count).number() - 1;
@@ -93,24 +127,35 @@ final class LaneIndex {
 
   Lane.Start seek(long time) {
     Header start = lastWhere(entry -> entry.reach() < time && entry.number() <= committed);
-    return new Lane.Start(start.number(), start.reach());
+    return new Lane.Start(start.number(), start.frontier(), start.reach());
   }
 
   /** Whether this record is an entry that still counts. */
   boolean holds(Header record) {
-    return record.type() == Header.Type.ENTRY
-        && record.number() > removed()
-        && record.number() <= last
-        && floor(record.number()).sharesRunWith(record);
+    return has(record.number()) && floor(record.number()).sharesRunWith(record);
   }
 
   /** False if the segments with its first entries are gone, though they never expired. */
   boolean hasItsStart() {
-    return last == removed() || (!listed.isEmpty() && listed.get(0).number() == removed() + 1);
+    return !has(removed() + 1) || (!listed.isEmpty() && listed.get(0).number() == removed() + 1);
   }
 
   long removed() {
     return base.number();
+  }
+
+  /** The journal has every entry after this one. */
+  long unbrokenAfter() {
+    return Math.max(removed(), skippedTo);
+  }
+
+  /** Whether the journal has any record of this lane. */
+  boolean isWritten() {
+    return written;
+  }
+
+  byte[] state() {
+    return state.bytes();
   }
 
   long last() {

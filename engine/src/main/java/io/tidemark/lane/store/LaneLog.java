@@ -8,20 +8,32 @@ import java.util.function.Consumer;
 /**
  * One lane's part of the {@link LaneStore}, for the node's loop. Changes show at once, and last
  * once a later {@link LaneStore#sync} has called back. Entries are numbered from 1.
+ *
+ * <p>A copy may have gaps, where it {@linkplain #skipTo skipped ahead}. All entries in a gap are
+ * committed, and other nodes have them. Replication is concerned only with those after {@link
+ * #base}.
  */
 public interface LaneLog {
+  int MAX_STATE_BYTES = 4 << 10;
+
   /**
    * The last entry that {@code keep} has removed, or 0. Its term, frontier and reach stay known.
    */
   long removed();
 
-  /** The last entry's number; {@link #removed} if there is none. */
+  /** The last entry that was skipped or removed, or 0. The log has no gap after it. */
+  long base();
+
+  /** Whether this copy has that entry, though perhaps damaged. */
+  boolean has(long number);
+
+  /** The last entry's number; {@link #base} if there is none. */
   long last();
 
-  /** For {@code removed() <= number <= last()}. At 0, the term is 0 and the times are BEGINNING. */
+  /** For {@code base() <= number <= last()}. At 0, the term is 0 and the times are BEGINNING. */
   long termAt(long number);
 
-  /** Exact at {@link #removed} and from {@link #committed} on; between them, a lower bound. */
+  /** Exact at {@link #base} and from {@link #committed} on; between them, a lower bound. */
   long frontierAt(long number);
 
   long reachAt(long number);
@@ -34,6 +46,24 @@ public interface LaneLog {
    * Drops all entries and goes on after {@code number}, for a copy whose peers have removed those.
    */
   void restartAfter(long number, long term, long frontier, long reach);
+
+  /**
+   * Goes on after an entry that is committed, and later than {@link #committed}. This copy keeps
+   * its committed entries, drops the others, and has a gap up to and including that entry.
+   */
+  void skipTo(long number, long term, long frontier, long reach);
+
+  /** What was last given to {@link #saveState}, or no bytes. */
+  byte[] state();
+
+  /** Saves up to {@link #MAX_STATE_BYTES}, whole or not at all, in order with the entries. */
+  void saveState(byte[] state);
+
+  /**
+   * Says which nodes hold the lane now, whether or not this one is among them. It is not saved.
+   * Until it is called, they are taken to be the layout's.
+   */
+  void heldBy(int[] nodes);
 
   /** The highest term seen, and whom this node voted for in it, or -1. */
   long term();

@@ -1,10 +1,22 @@
 package io.tidemark.lane.store;
 
+import io.tidemark.host.CopyThrottle;
 import io.tidemark.wire.Reader;
+import java.util.List;
 
 /** All of a node's lane copies on its disk, written and synced together. */
 public interface LaneStore {
+  /** This node's copy of any lane. One that it has never held is empty. */
   LaneLog log(int lane);
+
+  /** The lanes of which this node has saved anything, in ascending order. */
+  int[] lanes();
+
+  /** As {@link Lanes#missingHistory}. */
+  List<String> missingHistory();
+
+  /** The node's one limit on fetching old history. */
+  CopyThrottle copyThrottle();
 
   /** Calls back, in the order asked, once every change made before this call is on the disk. */
   void sync(Runnable done);

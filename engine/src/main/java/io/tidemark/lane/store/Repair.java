@@ -6,7 +6,6 @@ import io.tidemark.host.Topic;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 import java.io.IOException;
@@ -42,7 +41,6 @@ final class Repair {
     this.upkeep = upkeep;
     this.logs = logs;
     this.indexes = indexes;
-    indexes.keySet().forEach(lane -> wanted.put(lane, new Wanted(lane)));
   }
 
   /** Whether the record is an entry that still counts. */
@@ -52,7 +50,7 @@ final class Repair {
 
   void want(Header entry) {
     if (needsBody(entry)) {
-      wanted.get(entry.lane()).add(entry);
+      wanted.computeIfAbsent(entry.lane(), Wanted::new).add(entry);
     }
   }
 
@@ -60,12 +58,9 @@ final class Repair {
     int type = in.below(2);
     int lane = in.below(Integer.MAX_VALUE);
     long after = in.varint();
-    if (!wanted.containsKey(lane)) {
-      throw new MalformedException("This node does not hold lane " + lane + ".");
-    }
-    if (type == ASK) {
+    if (type == ASK && indexes.containsKey(lane)) {
       give(from, lane, after, in.varint());
-    } else {
+    } else if (type == GIVE && wanted.containsKey(lane)) {
       wanted.get(lane).take(after, in);
     }
   }

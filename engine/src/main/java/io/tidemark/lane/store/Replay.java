@@ -20,15 +20,12 @@ final class Replay {
   private long tail;
   private Segment.Scan tailScan = new Segment.Scan(List.of(), false);
 
-  Replay(Disk disk, int[] lanesHeld) throws IOException {
+  Replay(Disk disk) throws IOException {
     this.disk = disk;
     List<String> names = disk.list(Folder.NAME);
     segments = Folder.numbers(names, Folder.SEGMENT);
     summaries = Folder.numbers(names, Folder.SUMMARY);
     first = Folder.first(names);
-    for (int lane : lanesHeld) {
-      lanes.put(lane, new LaneIndex());
-    }
     long newest = newestWritten();
     tail = first;
     while (tail <= newest && replay(tail, newest)) {
@@ -110,9 +107,8 @@ final class Replay {
 
   private void apply(List<Header> headers) {
     for (Header header : headers) {
-      LaneIndex lane = lanes.get(header.lane());
-      if (lane != null) {
-        lane.apply(header);
+      if (header.lane() >= 0) {
+        lanes.computeIfAbsent(header.lane(), lane -> new LaneIndex()).apply(header);
       }
     }
   }

@@ -105,8 +105,8 @@ final class Summary {
         boolean inner =
             i > 0
                 && i < lane.size() - 1
-                && continues(lane.get(i - 1), lane.get(i))
-                && continues(lane.get(i), lane.get(i + 1));
+                && lane.get(i).sharesRunWith(lane.get(i - 1))
+                && lane.get(i).sharesRunWith(lane.get(i + 1));
         if (!inner || lane.get(i).number() >= committed) {
           outline.add(lane.get(i));
         }
@@ -114,11 +114,5 @@ final class Summary {
     }
     outline.sort(Comparator.comparingLong(Header::offset));
     return outline;
-  }
-
-  private static boolean continues(Header first, Header second) {
-    return first.type() == Header.Type.ENTRY
-        && second.type() == Header.Type.ENTRY
-        && first.sharesRunWith(second);
   }
 }

@@ -137,7 +137,7 @@ final class Inlet {
   }
 
   boolean isLate(long now, long stalePatience) {
-    return now - freshAt > Follower.PATIENCE || now - soundAt > stalePatience;
+    return gone || now - freshAt > Follower.PATIENCE || now - soundAt > stalePatience;
   }
 
   boolean isHeard() {

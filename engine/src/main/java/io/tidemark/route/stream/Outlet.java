@@ -31,6 +31,7 @@ public final class Outlet {
   private long sentAt;
   private long sentBytes;
   private long number;
+  private boolean ended;
 
   Outlet(Host host, int follower, long stream, Credit credit) {
     this.host = host;
@@ -61,6 +62,12 @@ public final class Outlet {
     send(mark, new Writer(0));
   }
 
+  /** Tells the follower that this node lacks what comes next, so that it asks another. */
+  public void end() {
+    ended = true;
+    host.network().send(follower, Streams.message(Streams.GONE, stream));
+  }
+
   public boolean hasCredit() {
     return sentBytes < credit.bytes();
   }
@@ -88,7 +95,7 @@ public final class Outlet {
   }
 
   boolean isAbandoned(long now) {
-    return now - creditedAt > LIFE;
+    return ended || now - creditedAt > LIFE;
   }
 
   void close() {

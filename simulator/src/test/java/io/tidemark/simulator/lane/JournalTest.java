@@ -19,6 +19,7 @@ import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
 import io.tidemark.wire.Reader;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -154,6 +155,47 @@ class JournalTest {
     assertThat(readAll()).hasSize(300 - (int) log().removed());
     assertThat(log().term()).isEqualTo(7);
     assertThat(damage()).isEmpty();
+  }
+
+  @Test
+  void aLaneOutsideTheLayoutComesWithItsStateAndOutlastsKeep() {
+    byte[] state = "term 7, held by nodes 0, 5 and 11".getBytes(StandardCharsets.UTF_8);
+    journals[0].log(8);
+    journals[0].log(9).saveState(new byte[] {1});
+    journals[0].log(9).saveState(state);
+    fill(300);
+    journals[0].removeBefore(200);
+    world.runFor(SECOND);
+    restart();
+
+    assertThat(disk().paths()).doesNotContain(SECOND_SEGMENT);
+    assertThat(journals[0].lanes()).containsExactly(0, 9);
+    assertThat(journals[0].log(9).state()).isEqualTo(state);
+  }
+
+  @Test
+  void aCopyThatSkipsAheadKeepsOnlyItsCommittedEntriesAndKnowsItsGap() {
+    world.machine(1).kill();
+    world.machine(2).kill();
+    for (long number = 1; number <= 10; number++) {
+      log().append(1, entry(number));
+    }
+    log().committed(7);
+    log().skipTo(100, 1, 100, 100);
+    for (long number = 101; number <= 300; number++) {
+      log().append(1, entry(number));
+      log().committed(number);
+      journals[0].sync(() -> {});
+      world.runFor(5 * MILLI);
+    }
+    restart();
+
+    assertThat(readAll()).containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 7L);
+    assertThat(LongStream.rangeClosed(1, 300).filter(number -> !log().has(number)))
+        .isEqualTo(LongStream.rangeClosed(8, 100).boxed().toList());
+    assertThat(log().base()).isEqualTo(100);
+    assertThat(log().removed()).isZero();
+    assertThat(journals[0].missingHistory()).isNotEmpty();
   }
 
   @Test
