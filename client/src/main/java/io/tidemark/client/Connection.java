@@ -44,6 +44,7 @@ final class Connection {
   private long lastCall = Frame.CONNECTION;
   private long heardAt;
   private boolean closed;
+  private boolean saidGoodbye;
 
   /** {@code delay} is the simulated time that traffic takes each way. */
   Connection(
@@ -78,6 +79,11 @@ final class Connection {
 
   boolean isOpen() {
     return !closed && welcome.isDone();
+  }
+
+  /** Whether the node has said that it is shutting down. */
+  boolean saidGoodbye() {
+    return saidGoodbye;
   }
 
   boolean isClosed() {
@@ -170,7 +176,9 @@ final class Connection {
     try {
       Frame type = frame.oneOf(Frame.values());
       long id = frame.varint();
-      if (id == Frame.CONNECTION) {
+      if (type == Frame.GOODBYE) {
+        saidGoodbye = true;
+      } else if (id == Frame.CONNECTION) {
         onGreeting(type, frame);
       } else if (pending.containsKey(id)) {
         Runnable tell =

@@ -33,9 +33,14 @@ final class Link {
     return connection != null && connection.isOpen();
   }
 
-  /** False from a failure until the node greets us again. Asking is what makes it try. */
+  /**
+   * False from a failure or a goodbye until the node greets us again. Asking is what makes it try.
+   */
   boolean probe() {
-    return connection == null || connection().isOpen() || !connection.isClosed() && !reopened;
+    if (connection == null) {
+      return true;
+    }
+    return connection().isOpen() ? !connection.saidGoodbye() : !connection.isClosed() && !reopened;
   }
 
   void close(String why) {

@@ -34,6 +34,9 @@ public final class Ingest {
           Refusal.OVERLOADED,
           "This node is being sent more than the cluster can take. Slow down, and send it again.");
 
+  private static final Receipt.Refused SHUTTING_DOWN =
+      new Receipt.Refused(Refusal.UNAVAILABLE, "This node is shutting down. Send to another node.");
+
   private final Host host;
   private final Clock clock;
   private final Lanes lanes;
@@ -48,6 +51,7 @@ public final class Ingest {
   private Stamp furthest = new Stamp(Micros.BEGINNING, Micros.BEGINNING);
 
   private final Throttle throttle;
+  private boolean shuttingDown;
 
   public Ingest(Host host, Clock clock, Lanes lanes, BooleanSupplier ownersStrained) {
     this.host = host;
@@ -112,6 +116,9 @@ public final class Ingest {
 
   /** Returns null once the hold is in place. */
   public Receipt.Refused hold(String name, long from, String token) {
+    if (shuttingDown) {
+      return SHUTTING_DOWN;
+    }
     byte[] spelled = name.getBytes(StandardCharsets.UTF_8);
     if (!Rules.isName(spelled, 0, spelled.length)) {
       return Rules.badName("name");
@@ -142,7 +149,20 @@ public final class Ingest {
     return obstacle(clock.trusted());
   }
 
+  /** Takes no more events or holds. Those that were taken still get their receipts. */
+  public void shutDown() {
+    shuttingDown = true;
+  }
+
+  /** Whether some event that was taken has no receipt yet. */
+  public boolean owesReceipts() {
+    return writer.owesReceipts();
+  }
+
   private Receipt.Refused obstacle(Stamp now) {
+    if (shuttingDown) {
+      return SHUTTING_DOWN;
+    }
     if (now == null) {
       return new Receipt.Refused(
           Refusal.CLOCK_UNTRUSTED, clock.doubt() + ". Send to another node.");

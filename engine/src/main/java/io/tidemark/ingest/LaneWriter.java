@@ -53,6 +53,7 @@ final class LaneWriter {
   private long unconfirmedBytes;
   private long commitTook;
   private int lastCompany;
+  private int unconfirmedSubmissions;
 
   LaneWriter(Host host, Lane lane, Draft draft, LongSupplier wantedFrontier) {
     this.host = host;
@@ -72,6 +73,10 @@ final class LaneWriter {
         || unconfirmedBytes > MOST_UNCONFIRMED_BYTES / 4 / host.layout().cluster().size()
             && host.loop().now() - unconfirmed.getFirst().appendedAt()
                 > settings.paced(LONGEST_QUEUE);
+  }
+
+  boolean owesReceipts() {
+    return !draft.isEmpty() || unconfirmedSubmissions > 0;
   }
 
   /** To be called when the draft has grown. */
@@ -115,6 +120,7 @@ final class LaneWriter {
     Entry entry = draft.toEntry(frontier, lane.reach());
     List<Draft.Waiting> waiting = draft.clear();
     lastCompany = waiting.size();
+    unconfirmedSubmissions += waiting.size();
     unconfirmed.add(new Unconfirmed(host.loop().now(), entry.bytes().length));
     unconfirmedBytes += entry.bytes().length;
     lane.append(
@@ -122,6 +128,7 @@ final class LaneWriter {
         committed -> {
           Unconfirmed oldest = unconfirmed.remove();
           unconfirmedBytes -= oldest.bytes();
+          unconfirmedSubmissions -= waiting.size();
           commitTook = host.loop().now() - oldest.appendedAt();
           waiting.forEach(one -> one.submission().finish(committed ? one.saved() : UNKNOWN));
         });

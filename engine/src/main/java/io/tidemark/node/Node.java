@@ -164,6 +164,11 @@ public final class Node implements Service {
     host.adopt(host.layout().upTo(other.history()));
   }
 
+  /** Passes this node's work on, and calls back when the process may end. Call it only once. */
+  public void shutDown(Runnable done) {
+    Shutdown.run(host.loop(), ingest, lanes, routes, queries, done);
+  }
+
   public Lanes lanes() {
     return lanes;
   }

@@ -40,6 +40,9 @@ public final class Queries implements Asker {
 
   private record Origin(int node, long id) {}
 
+  private static final Answer SHUTTING_DOWN =
+      new Answer.Unavailable("This node is shutting down. Ask another.");
+
   private final Host host;
   private final Local local;
   private final Map<Long, Asked> asked = new LinkedHashMap<>();
@@ -47,6 +50,8 @@ public final class Queries implements Asker {
 
   /** Starts anywhere, so that an answer meant for an earlier run of this node matches nothing. */
   private long nextId;
+
+  private boolean shuttingDown;
 
   public Queries(Host host, Local local) {
     this.host = host;
@@ -92,6 +97,20 @@ public final class Queries implements Asker {
     }
   }
 
+  /**
+   * Sends other nodes' readers away, so that they ask another owner before this one falls silent.
+   */
+  void shutDown() {
+    shuttingDown = true;
+    Map<Origin, Cancellable> open = new LinkedHashMap<>(serving);
+    serving.clear();
+    open.forEach(
+        (origin, asking) -> {
+          asking.cancel();
+          answer(origin, SHUTTING_DOWN);
+        });
+  }
+
   private void serve(Origin origin, long waitMicros, Query query) {
     if (serving.size() >= MAX_OPEN) {
       answer(origin, tooBusy());
@@ -110,6 +129,9 @@ public final class Queries implements Asker {
   }
 
   private Cancellable askOwner(Query query, long waitMicros, Consumer<Answer> reply) {
+    if (shuttingDown) {
+      return replySoon(reply, SHUTTING_DOWN);
+    }
     if (!host.layout().ownedBy(host.self()).contains(query.partition())) {
       return replySoon(
           reply, new Answer.Invalid("This node does not own partition " + query.partition() + "."));

@@ -58,6 +58,11 @@ public final class Routes implements Feeds.Opener {
     }
   }
 
+  /** Tells all that follow a stream of this node to find another server. */
+  public void announceShutdown() {
+    streams.announceShutdown();
+  }
+
   /** Whether some owners of this node's events can't keep up, so that it should take in less. */
   public boolean ownersStrained() {
     return relief.isWanted();

@@ -21,7 +21,9 @@ public enum Frame {
   HOLD,
   HELD,
   LIFT,
-  LIFTED;
+  LIFTED,
+  /** Unasked, from a node that will stop in a moment. It still replies to all that it is sent. */
+  GOODBYE;
 
   /** A client's first four bytes, high byte first. Neither HTTP nor TLS can start this way. */
   public static final int MAGIC = 0xB754444D;

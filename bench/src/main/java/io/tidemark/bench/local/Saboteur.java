@@ -114,6 +114,7 @@ final class Saboteur implements AutoCloseable {
     Runnable resetClock = () -> faults.resetClock(node);
     switch (fault.type()) {
       case KILL -> during(fault, () -> local.kill(node), () -> restart(node));
+      case RESTART -> during(fault, () -> local.terminate(node), () -> restart(node));
       case PAUSE -> during(fault, () -> local.pause(node), () -> local.resume(node));
       case WIPE -> during(fault, () -> local.wipe(node), () -> restart(node));
       case ROLLBACK -> rollBack(fault, node);

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 public record Fault(long at, long end, Type type, long size, List<Integer> victims) {
   public enum Type {
     KILL,
+    RESTART,
     PAUSE,
     WIPE,
     ROLLBACK,

@@ -156,6 +156,11 @@ public final class LocalCluster implements AutoCloseable {
     processes.kill(List.of(pid(node)));
   }
 
+  /** SIGTERM to the node's process, which hands its work over. Returns when it is gone. */
+  public void terminate(int node) {
+    processes.terminate(pid(node));
+  }
+
   public void pause(int node) {
     processes.pause(pid(node));
   }

@@ -120,6 +120,14 @@ final class Processes {
     }
   }
 
+  /** SIGTERM. Returns when the process has handed its work over and ended. */
+  void terminate(long pid) {
+    signal(pid, "TERM");
+    if (!await(() -> !alive(pid) && !exiting(pid), Duration.ofSeconds(60))) {
+      throw new SetupException("Process " + pid + " has not ended a minute after SIGTERM.");
+    }
+  }
+
   /** Whether the process ends soon. One that was just killed takes a moment. */
   boolean ends(long pid) {
     return await(() -> !alive(pid), Duration.ofSeconds(2));

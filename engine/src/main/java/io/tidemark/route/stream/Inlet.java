@@ -30,6 +30,7 @@ final class Inlet {
   private int opening;
   private long expected;
   private boolean gone;
+  private boolean closing;
   private long receivedBytes;
   private Credit credit;
   private long creditedAt;
@@ -132,12 +133,18 @@ final class Inlet {
     }
   }
 
+  /** The server is about to stop. From now on the stream counts as late, so another is opened. */
+  void closing() {
+    closing = true;
+    follower.review(host.loop().now());
+  }
+
   boolean isGone() {
     return gone;
   }
 
   boolean isLate(long now, long stalePatience) {
-    return gone || now - freshAt > Follower.PATIENCE || now - soundAt > stalePatience;
+    return gone || closing || now - freshAt > Follower.PATIENCE || now - soundAt > stalePatience;
   }
 
   boolean isHeard() {

@@ -84,6 +84,10 @@ public final class Outlet {
     return sentAt;
   }
 
+  void announceClosing() {
+    host.network().send(follower, Streams.message(Streams.CLOSING, stream));
+  }
+
   void fillBy(Filler filler) {
     this.filler = filler;
   }

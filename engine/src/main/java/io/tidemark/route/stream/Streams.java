@@ -22,6 +22,7 @@ public final class Streams {
   static final int CREDIT = 2;
   static final int CLOSE = 3;
   static final int GONE = 4;
+  static final int CLOSING = 5;
 
   private static final long REVIEW_PERIOD = 50 * Micros.MILLI;
 
@@ -39,6 +40,7 @@ public final class Streams {
   private long reviewedAt;
   private long heardAt;
   private boolean skipped;
+  private boolean shuttingDown;
 
   public Streams(Host host, Server server) {
     this.host = host;
@@ -56,17 +58,19 @@ public final class Streams {
 
   public void receive(int from, Reader in) {
     heardAt = from == host.self() ? heardAt : host.loop().now();
-    int type = in.below(GONE + 1);
+    int type = in.below(CLOSING + 1);
     long stream = in.int64();
-    if (type == FEED || type == GONE) {
+    if (type == FEED || type == GONE || type == CLOSING) {
       Inlet inlet = inlets.get(stream);
       if (inlet == null || inlet.server() != from) {
         return;
       }
       if (type == FEED) {
         inlet.receive(in);
-      } else {
+      } else if (type == GONE) {
         inlet.lost();
+      } else {
+        inlet.closing();
       }
       return;
     }
@@ -82,6 +86,15 @@ public final class Streams {
     }
   }
 
+  /**
+   * Tells every follower, present and future, that this node will soon stop. Their streams go on
+   * until it does, so they can open others without a gap.
+   */
+  public void announceShutdown() {
+    shuttingDown = true;
+    outlets.values().forEach(Outlet::announceClosing);
+  }
+
   /** Whether no other node has been heard on any stream for a while. */
   public boolean isDeaf() {
     return host.layout().cluster().size() > 1 && host.loop().now() - heardAt > Follower.PATIENCE;
@@ -93,6 +106,9 @@ public final class Streams {
     if (filler != null) {
       outlet.fillBy(filler);
       outlets.put(stream, outlet);
+    }
+    if (shuttingDown) {
+      outlet.announceClosing();
     }
   }
 

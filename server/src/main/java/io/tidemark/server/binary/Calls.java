@@ -166,6 +166,12 @@ final class Calls {
     Objects.requireNonNullElse(asks.remove(call), Cancellable.NOTHING).cancel();
   }
 
+  /** Ends every open ask, so that the client asks elsewhere while this node shuts down. */
+  void sendReadersAway() {
+    Answer why = new Answer.Unavailable("This node is shutting down. Ask another.");
+    List.copyOf(asks.keySet()).forEach(call -> answer(call, why));
+  }
+
   void withdrawAll() {
     List.copyOf(asks.keySet()).forEach(this::withdraw);
   }

@@ -8,6 +8,7 @@ import io.tidemark.binary.Frame;
 import io.tidemark.binary.Welcome;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.server.runtime.Notice;
 import io.tidemark.server.runtime.Right;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
@@ -122,6 +123,17 @@ final class Session extends ByteToMessageDecoder {
   private void startTimeout(ChannelHandlerContext context) {
     timeout =
         context.executor().schedule(() -> context.close(), PATIENCE_SECONDS, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+    if (event == Notice.SHUTTING_DOWN && calls == null) {
+      context.close();
+    } else if (event == Notice.SHUTTING_DOWN) {
+      client.send(Frame.GOODBYE, Frame.CONNECTION, new Writer());
+      node.host().loop().execute(calls::sendReadersAway);
+    }
+    super.userEventTriggered(context, event);
   }
 
   /** The decoder would ask for more whenever it passes nothing on, even while reading is paused. */

@@ -2,27 +2,30 @@ package io.tidemark.server.launch;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
+import io.tidemark.node.Shutdown;
 import io.tidemark.server.http.read.ReadCalls;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.CutFile;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.runtime.Threads;
+import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A process that runs one node, or several of a local cluster. It has no orderly shutdown: any end
- * is a crash, so the only way to stop is the one that is tested all the time.
+ * A process that runs one node, or several of a local cluster. SIGTERM makes its nodes hand their
+ * work over first, which only saves time: nothing is flushed or marked as clean, so every start is
+ * a recovery from a crash.
  */
 public final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger("Node");
@@ -39,7 +42,7 @@ public final class NodeProcess {
   private static final int MOST_REHEARSING = 16;
 
   private final Path config;
-  private final List<RunningNode> nodes = new ArrayList<>();
+  private final List<RunningNode> nodes = new CopyOnWriteArrayList<>();
   private CutFile.Cut followed = CutFile.Cut.NONE;
 
   private NodeProcess(Path config) {
@@ -57,6 +60,7 @@ public final class NodeProcess {
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, cause) -> halt(label, "It could not go on.", cause));
     var process = new NodeProcess(config);
+    Runtime.getRuntime().addShutdownHook(new Thread(process::shutDown, "shutdown"));
     try {
       process.start(names, insecure);
     } catch (RuntimeException e) {
@@ -103,6 +107,16 @@ public final class NodeProcess {
           CompletableFuture.delayedExecutor(
               REHEARSE_AFTER_SECONDS, TimeUnit.SECONDS, shared.threads().blocking()));
     }
+  }
+
+  /** Runs on SIGTERM and SIGINT. It is bounded even if a node's loop is stuck. */
+  private void shutDown() {
+    CompletableFuture.allOf(
+            nodes.stream().map(RunningNode::shutDown).toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, Shutdown.LIMIT_MICROS + Micros.SECOND, TimeUnit.MICROSECONDS)
+        .join();
+    LOG.info("Stopped, as asked.");
+    Runtime.getRuntime().halt(0);
   }
 
   /** A tethered process ends with the one that started it, which holds its standard input. */

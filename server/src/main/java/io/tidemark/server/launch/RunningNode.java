@@ -2,6 +2,8 @@ package io.tidemark.server.launch;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.tidemark.clock.SimulatedClock;
 import io.tidemark.host.ClockSource;
 import io.tidemark.host.Counters;
@@ -20,6 +22,7 @@ import io.tidemark.server.runtime.Halt;
 import io.tidemark.server.runtime.NettyLoop;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.NodeEntry;
+import io.tidemark.server.runtime.Notice;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.runtime.Sockets;
 import io.tidemark.server.runtime.SystemTime;
@@ -63,7 +66,9 @@ final class RunningNode implements NodeContext {
   /** Kept only because the lock would go with it. */
   private final Closeable folderLock;
 
-  private volatile Service service;
+  private volatile Node engine;
+  private volatile Channel clientListener;
+  private final ChannelGroup clients;
 
   RunningNode(Neighbourhood shared, int self, Halt halt) {
     this.shared = shared;
@@ -91,6 +96,7 @@ final class RunningNode implements NodeContext {
             new Counters(),
             halt);
     network = new PeerNetwork(setup);
+    clients = new DefaultChannelGroup(thread);
     // Without credentials, bindAddress has insisted on loopback or on --insecure.
     tokens = file.security() == null ? Tokens.NOT_REQUIRED : Tokens.of(file.security());
     ClockSource clock = clock(entry.simulatedClock());
@@ -106,6 +112,7 @@ final class RunningNode implements NodeContext {
     return network
         .start(peerPort)
         .thenComposeAsync(cleared -> open(), host.loop()::execute)
+        .thenAccept(listener -> clientListener = listener)
         .thenRun(
             () ->
                 LOG.info(
@@ -116,6 +123,24 @@ final class RunningNode implements NodeContext {
                     file.node(self).data()));
   }
 
+  /** Sends the clients away and passes the work on. Completes when the process may end. */
+  CompletableFuture<Void> shutDown() {
+    var done = new CompletableFuture<Void>();
+    if (clientListener == null) {
+      done.complete(null);
+    } else {
+      LOG.info("{}: Handing its work over, to shut down.", name);
+      clientListener.close();
+      tellClients(Notice.SHUTTING_DOWN);
+      host.loop().execute(() -> engine.shutDown(() -> done.complete(null)));
+    }
+    return done;
+  }
+
+  private void tellClients(Notice notice) {
+    clients.forEach(client -> client.pipeline().fireUserEventTriggered(notice));
+  }
+
   @Override
   public Host host() {
     return host;
@@ -123,7 +148,7 @@ final class RunningNode implements NodeContext {
 
   @Override
   public Service service() {
-    return service;
+    return engine;
   }
 
   @Override
@@ -155,7 +180,7 @@ final class RunningNode implements NodeContext {
     try {
       Node node = Node.open(host);
       network.deliverTo(node::receive);
-      service = node;
+      engine = node;
     } catch (IOException | UnusableFolderException e) {
       String reason = e instanceof IOException ? e.toString() : e.getMessage();
       throw new SetupException(
@@ -168,6 +193,7 @@ final class RunningNode implements NodeContext {
         setup.thread(),
         clientPort,
         channel -> {
+          clients.add(channel);
           channel.pipeline().addLast(guard.watch());
           setup.tls().acceptClient(channel);
           channel.pipeline().addLast(new FrontDoor(this, shared.threads()));

@@ -9,6 +9,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Topic;
 import io.tidemark.route.Routes;
 import io.tidemark.simulator.world.Weather;
+import java.util.Arrays;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +49,26 @@ class RoutesTest {
     rig.world.machine(7).start();
     assertThat(rig.worstLag(8 * SECOND, rig.allBut(7))).isLessThan(1_200 * MILLI);
     assertThat(rig.worstLag(SECOND, 7)).isLessThan(800 * MILLI);
+  }
+
+  @Test
+  void aRelayThatAnnouncesItsShutdownIsStoodInForBeforeItFallsSilent() {
+    start(2, 24);
+    int relay = rig.world.layout().relays(1, 0)[0];
+    int[] followers =
+        Arrays.stream(rig.allBut(relay))
+            .filter(node -> rig.world.layout().columnOf(node) == 0)
+            .toArray();
+    long calm = rig.worstLag(3 * SECOND, followers);
+
+    rig.world.machine(relay).host().loop().execute(rig.routesOf[relay]::announceShutdown);
+    long announced = rig.worstLag(SECOND, followers);
+    rig.world
+        .network()
+        .drop((from, to, message) -> from == relay && message[0] == Topic.ROUTE.ordinal());
+
+    assertThat(Math.max(announced, rig.worstLag(3 * SECOND, followers)))
+        .isLessThan(calm + 150 * MILLI);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.tidemark.server.http.call;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tidemark.event.Refusal;
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
@@ -70,6 +71,11 @@ public final class Problem extends RuntimeException {
             .put("detail", getMessage())
             .put("retry", status >= 500);
     return field == null ? json : json.put("field", field);
+  }
+
+  /** As the last server-sent event of a stream. */
+  public byte[] toEvent() {
+    return ("event: problem\ndata: " + toJson() + "\n\n").getBytes(StandardCharsets.UTF_8);
   }
 
   public Reply toReply() {

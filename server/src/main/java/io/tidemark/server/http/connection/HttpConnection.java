@@ -8,6 +8,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -16,9 +17,11 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
+import io.tidemark.event.Refusal;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.http.call.Reply;
 import io.tidemark.server.http.call.Upload;
+import io.tidemark.server.runtime.Notice;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +54,9 @@ public final class HttpConnection extends ChannelDuplexHandler {
   private Router.Admitted admitted;
   private Problem rejection;
   private boolean inputEnded;
+  private boolean shuttingDown;
+  private ReplyWriter writer;
+  private CompletableFuture<Reply> reply;
 
   public HttpConnection(Router router) {
     this.router = router;
@@ -95,6 +101,11 @@ public final class HttpConnection extends ChannelDuplexHandler {
       inputEnded = true;
       closeSoon();
       proceed();
+    } else if (event == Notice.SHUTTING_DOWN) {
+      shuttingDown = true;
+      if (state == State.REPLYING) {
+        sendAway();
+      }
     }
   }
 
@@ -166,10 +177,22 @@ public final class HttpConnection extends ChannelDuplexHandler {
     }
     if (content instanceof LastHttpContent) {
       state = State.REPLYING;
-      ReplyWriter writer = new ReplyWriter(context, request, this::replied);
-      serve()
-          .exceptionally(failure -> Problem.of(failure).toReply())
-          .thenAcceptAsync(writer::write, context.executor());
+      writer = new ReplyWriter(context, request, this::replied);
+      reply = new CompletableFuture<>();
+      reply.thenAcceptAsync(writer::write, context.executor());
+      if (shuttingDown) {
+        sendAway();
+      }
+      serve().exceptionally(failure -> Problem.of(failure).toReply()).thenAccept(reply::complete);
+    }
+  }
+
+  /** A read is told to go to another node. Anything else is answered: it may have been done. */
+  private void sendAway() {
+    Problem why = Problem.refused(Refusal.UNAVAILABLE, "This node is shutting down. Ask another.");
+    writer.makeLast(why);
+    if (request.method().equals(HttpMethod.GET)) {
+      reply.complete(why.toReply());
     }
   }
 

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
@@ -33,6 +34,8 @@ final class ReplyWriter {
   private final HttpRequest request;
   private final Runnable readyForNext;
   private boolean keepAlive;
+  private boolean streamsEvents;
+  private boolean ended;
   private Future<?> comments = CompletableFuture.completedFuture(null);
 
   ReplyWriter(ChannelHandlerContext context, HttpRequest request, Runnable readyForNext) {
@@ -82,6 +85,7 @@ final class ReplyWriter {
       return;
     }
     if (reply.type().equals(Reply.EVENT_STREAM)) {
+      streamsEvents = true;
       comments =
           context
               .executor()
@@ -90,15 +94,30 @@ final class ReplyWriter {
     pull(reply.chunks());
   }
 
+  /** Closes the connection after this reply. An event stream ends at once, and says why. */
+  void makeLast(Problem why) {
+    keepAlive = false;
+    if (streamsEvents) {
+      streamsEvents = false;
+      ended = true;
+      comments.cancel(false);
+      finishWith(new DefaultLastHttpContent(Unpooled.wrappedBuffer(why.toEvent())));
+    }
+  }
+
   private void pull(Reply.Chunks chunks) {
     chunks
         .next()
         .whenCompleteAsync(
             (chunk, failure) -> {
+              if (ended) {
+                return;
+              }
               if (failure != null) {
                 // The status has been sent. Breaking off tells the client that this is not all.
                 context.fireExceptionCaught(Problem.of(failure));
               } else if (chunk == null) {
+                streamsEvents = false;
                 comments.cancel(false);
                 finishWith(LastHttpContent.EMPTY_LAST_CONTENT);
               } else {

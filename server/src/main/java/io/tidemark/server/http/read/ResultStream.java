@@ -14,7 +14,6 @@ import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.http.call.Reply;
 import io.tidemark.time.Micros;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -75,8 +74,7 @@ public final class ResultStream implements Reply.Chunks {
   private byte[] lastWords(Throwable failure) {
     ended = true;
     current = new ResultChunks(List.of(), this::write);
-    return ("event: problem\ndata: " + Problem.of(failure).toJson() + "\n\n")
-        .getBytes(StandardCharsets.UTF_8);
+    return Problem.of(failure).toEvent();
   }
 
   private void write(JsonGenerator out, Result result, String computedBy) throws IOException {

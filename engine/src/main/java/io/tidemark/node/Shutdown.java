@@ -1,0 +1,68 @@
+package io.tidemark.node;
+
+import io.tidemark.ingest.Ingest;
+import io.tidemark.lane.Lanes;
+import io.tidemark.route.Routes;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+
+/**
+ * A planned stop. The node passes on its work while it can still do it, so that no other node has
+ * to wait for a timeout. Safety needs none of this: a node may crash at any point, here too.
+ *
+ * <ol>
+ *   <li>It refuses new events and questions, and tells its followers to open other streams.
+ *   <li>It waits for the receipts that it owes.
+ *   <li>It hands over the lanes that it leads.
+ *   <li>It goes on voting and feeding its streams for a moment, while others take them up.
+ * </ol>
+ */
+public final class Shutdown {
+  private static final long RECEIPTS_LIMIT_MICROS = Micros.SECOND;
+  private static final long HAND_OVER_LIMIT_MICROS = 2 * Micros.SECOND;
+
+  /** A new relay is feeding its owners within three of the longest round trips. */
+  private static final long LINGER_MICROS = Micros.SECOND;
+
+  private static final long POLL_MICROS = 2 * Micros.MILLI;
+
+  /** A node whose loop runs has finished by then, whatever its peers do. */
+  public static final long LIMIT_MICROS =
+      RECEIPTS_LIMIT_MICROS + HAND_OVER_LIMIT_MICROS + LINGER_MICROS;
+
+  private final Loop loop;
+  private final Ingest ingest;
+  private final Lanes lanes;
+  private final Runnable done;
+  private boolean lingering;
+
+  private Shutdown(Loop loop, Ingest ingest, Lanes lanes, Runnable done) {
+    this.loop = loop;
+    this.ingest = ingest;
+    this.lanes = lanes;
+    this.done = done;
+  }
+
+  static void run(
+      Loop loop, Ingest ingest, Lanes lanes, Routes routes, Queries queries, Runnable done) {
+    ingest.shutDown();
+    queries.shutDown();
+    routes.announceShutdown();
+    new Shutdown(loop, ingest, lanes, done).awaitReceipts(loop.now() + RECEIPTS_LIMIT_MICROS);
+  }
+
+  private void awaitReceipts(long deadline) {
+    if (ingest.owesReceipts() && loop.now() < deadline) {
+      loop.schedule(POLL_MICROS, () -> awaitReceipts(deadline));
+    } else {
+      linger();
+    }
+  }
+
+  private void linger() {
+    if (!lingering) {
+      lingering = true;
+      loop.schedule(LINGER_MICROS, done);
+    }
+  }
+}
