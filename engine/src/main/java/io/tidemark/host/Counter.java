@@ -11,6 +11,8 @@ public enum Counter {
   LANE_TAKEOVERS("Times that this node began to lead a lane."),
   LANE_MESSAGES_PASSED_ON("Messages passed on between holders that do not hear each other."),
   ENTRIES_REPAIRED("Damaged lane entries that were fetched again from a replica."),
+  DISK_ERRORS("Calls to the disk that failed, and were put off or repeated."),
+  ARCHIVE_REBUILDS("Times that stored finals were found damaged, and were computed again."),
   FEED_DETOURS("Times that a feed was late, and a stand-in was asked."),
   MESSAGES_SENT("Messages to other nodes."),
   GOSSIP_BYTES_SENT("Bytes to other nodes, apart from events and results."),

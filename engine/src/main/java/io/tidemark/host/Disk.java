@@ -5,7 +5,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** A node's data folder. Every call may block, so it belongs in a {@link Worker}'s job. */
+/**
+ * A node's data folder. Every call may block, so it belongs in a {@link Worker}'s job.
+ *
+ * <p>A call that fails throws {@link DiskUnavailableException}, and may be repeated; a write may
+ * have been done in part. There are two exceptions: a read beyond a file's end, and a failed sync,
+ * whether of a file or of its folder. After a failed sync, the operating system may show bytes that
+ * the disk does not have, and report the next sync as a success.
+ */
 public interface Disk {
   /**
    * Opens a file, such as {@code lanes/000001.log}, creating it and its folder durably if need be.

@@ -15,6 +15,9 @@ public interface Host {
   /** This node's number. */
   int self();
 
+  /** The {@code id} in the cluster file, which tells this cluster from any other. */
+  String clusterId();
+
   /** Where all but the owner's computing runs, and where messages arrive. */
   Loop loop();
 
@@ -42,6 +45,8 @@ public interface Host {
 
   /** What the owner may hold in memory before it spills. */
   long memoryBudget();
+
+  Tuning tuning();
 
   /** Stops the node at once: it can no longer keep its promises. Any thread may call it. */
   void halt(String reason, Throwable cause);

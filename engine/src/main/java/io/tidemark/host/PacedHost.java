@@ -58,6 +58,16 @@ public record PacedHost(Host real, Loop loop) implements Host {
   }
 
   @Override
+  public String clusterId() {
+    return real.clusterId();
+  }
+
+  @Override
+  public Tuning tuning() {
+    return real.tuning();
+  }
+
+  @Override
   public Disk disk() {
     return real.disk();
   }

@@ -1,14 +1,37 @@
 package io.tidemark.host;
 
+import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.function.Consumer;
 
 /** Runs blocking jobs one at a time, in order, away from the loops. */
 public interface Worker {
+  /** How long to wait before a job that met a {@link DiskUnavailableException} is run again. */
+  long RETRY_MICROS = 200 * Micros.MILLI;
+
   interface Job<T> {
     T run() throws IOException;
   }
 
-  /** A job that throws halts the node: after a failed write or sync, the disk can't be believed. */
+  /**
+   * A job that throws {@link DiskUnavailableException} is run again until it succeeds, and later
+   * jobs wait for it. So a job must be safe to repeat from any of its calls to the disk. Any other
+   * exception halts the node: after a failed sync, the disk can't be believed.
+   */
   <T> void submit(Job<T> job, Consumer<T> done);
+
+  /** As {@link #submit}, but the job is run only once, so it never holds up later jobs. */
+  default <T> void attempt(
+      Job<T> job, Consumer<T> done, Consumer<DiskUnavailableException> failed) {
+    this.<Runnable>submit(
+        () -> {
+          try {
+            T result = job.run();
+            return () -> done.accept(result);
+          } catch (DiskUnavailableException e) {
+            return () -> failed.accept(e);
+          }
+        },
+        Runnable::run);
+  }
 }

@@ -76,7 +76,7 @@ public final class Ingest {
     int count = countWhole(new EventCursor(events, offset, length));
     Stamp now = clock.trusted();
     Receipt.Refused obstacle = obstacle(now);
-    if (obstacle == null && (writer.isBackedUp() || !throttle.admits(length))) {
+    if (obstacle == null && (isBackedUp() || !throttle.admits(length))) {
       // Not judged one by one: a refusal must cost far less than the work that it sheds.
       host.counters().add(Refusal.OVERLOADED, count);
       done.accept(new Receipts(OVERLOADED, Map.of()));
@@ -182,8 +182,12 @@ public final class Ingest {
     return lanes.diskFull() ? DISK_FULL : null;
   }
 
+  private boolean isBackedUp() {
+    return writer.isBackedUp() || lanes.diskBackedUp();
+  }
+
   private String congestion() {
-    if (writer.isBackedUp()) {
+    if (isBackedUp()) {
       return "The lane's disks or links can't keep up";
     }
     return ownersStrained.getAsBoolean() ? "Some keys' owners can't keep up" : null;

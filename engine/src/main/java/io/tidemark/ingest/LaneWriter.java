@@ -4,6 +4,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.host.Host;
+import io.tidemark.host.Size;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
 import io.tidemark.time.Alarm;
@@ -32,9 +33,6 @@ final class LaneWriter {
 
   private static final long SHORT_WAIT = 6 * Micros.MILLI;
   private static final long SLOW_COMMIT = 50 * Micros.MILLI;
-
-  private static final int FULL_ENTRY_BYTES = 1 << 20;
-  private static final long MOST_UNCONFIRMED_BYTES = 32 << 20;
 
   /** Producers resend after 500 ms, so a longer queue would only be filled with repeats. */
   private static final long LONGEST_QUEUE = 300 * Micros.MILLI;
@@ -69,8 +67,9 @@ final class LaneWriter {
 
   /** A slow disk or link with little waiting for it is no overload. */
   boolean isBackedUp() {
-    return unconfirmedBytes > MOST_UNCONFIRMED_BYTES
-        || unconfirmedBytes > MOST_UNCONFIRMED_BYTES / 4 / host.layout().cluster().size()
+    long mostBytes = host.tuning().get(Size.UNCONFIRMED_BYTES);
+    return unconfirmedBytes > mostBytes
+        || unconfirmedBytes > mostBytes / 4 / host.layout().cluster().size()
             && host.loop().now() - unconfirmed.getFirst().appendedAt()
                 > settings.paced(LONGEST_QUEUE);
   }
@@ -81,7 +80,7 @@ final class LaneWriter {
 
   /** To be called when the draft has grown. */
   void wake() {
-    if (draft.bytes() >= FULL_ENTRY_BYTES) {
+    if (draft.bytes() >= host.tuning().get(Size.ENTRY_BYTES)) {
       run();
     } else {
       alarm.ringBy(appendedAt + waitForCompany());

@@ -56,7 +56,7 @@ public interface Lane {
   /**
    * Reads committed entries from {@code after + 1} on, until they pass {@code maxBytes}. Recent
    * ones are handed over before this returns. The list is empty if the first is damaged, removed,
-   * or not in this copy.
+   * or not in this copy, or if the disk can't be read just now.
    */
   void read(long after, int maxBytes, Consumer<List<Entry>> done);
 

@@ -20,6 +20,9 @@ public interface Lanes {
   /** The entries that this node should have and does not, in words; empty if there are none. */
   List<String> missingHistory();
 
+  /** True while too much waits in memory for this node's own disk, even if others have saved it. */
+  boolean diskBackedUp();
+
   /** Frees, when it suits, entries whose reach and frontier are both before {@code time}. */
   void removeBefore(long time);
 }

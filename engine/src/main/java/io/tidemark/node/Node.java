@@ -182,6 +182,9 @@ public final class Node implements Service {
     if (store.diskFull()) {
       reasons.add("Its own disk is full.");
     }
+    if (store.isStalled()) {
+      reasons.add("Its own disk has stopped finishing writes.");
+    }
     for (Lane lane : lanes.all()) {
       if (lane.stranded()) {
         reasons.add(

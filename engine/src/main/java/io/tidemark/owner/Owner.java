@@ -3,6 +3,7 @@ package io.tidemark.owner;
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Partitions;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.ledger.Digests;
@@ -179,6 +180,7 @@ public final class Owner {
     @Override
     public void damaged(int partition, DamagedException damage) {
       LOG.error("{} It will be computed again from the lanes.", damage.getMessage());
+      host.counters().add(Counter.ARCHIVE_REBUILDS, 1);
       exact.close();
       startExact(partition, damage.window());
     }

@@ -80,9 +80,10 @@ final class Shard {
 
   /** Goes on from the archive, without what it holds from {@code damagedFrom} on. */
   void openExact(long damagedFrom, long idBudget) {
+    Recovery recovery = new Recovery(station, writer, idBudget);
     jobs.run(
         Jobs.Line.WRITE,
-        () -> new Recovery(station, writer, idBudget).run(damagedFrom),
+        () -> recovery.run(damagedFrom),
         recovered -> {
           sealer = new Sealer(recovered, jobs, station.loop, writer, listener, this::advance);
           housekeeper = new Housekeeper(recovered, jobs, station, writer);

@@ -13,8 +13,6 @@ import java.util.stream.IntStream;
  * is cut loose with a merge of its own, at its own pace, and harms nobody.
  */
 final class Customer implements Outlet.Filler, Merge.Drain {
-  /** Limits travel with a delay, so a little may be sent beyond one. */
-  private static final int OVERSHOOT_BYTES = 256 << 10;
 
   private final Relay relay;
   private final Follow request;
@@ -61,7 +59,7 @@ final class Customer implements Outlet.Filler, Merge.Drain {
       sharing = true;
     }
     overshoot = withinLimit ? 0 : overshoot;
-    if (sharing && (!outlet.hasCredit() || overshoot > OVERSHOOT_BYTES)) {
+    if (sharing && (!outlet.hasCredit() || overshoot > relay.overshootBytes())) {
       cutLoose(before);
     } else if (sharing) {
       overshoot += round.sendTo(outlet, request.partitions(), relay.scratch());

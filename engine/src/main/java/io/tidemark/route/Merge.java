@@ -6,6 +6,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
+import io.tidemark.host.Size;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Sections;
 import io.tidemark.route.stream.Credit;
@@ -26,7 +27,7 @@ import java.util.stream.IntStream;
  * Follows all the lanes of a row, and turns them into rounds that carry the row's lowest frontier.
  */
 final class Merge {
-  private static final int FULL_ROUND_BYTES = 1 << 20;
+
   private static final long FAR_BEHIND = Micros.SECOND;
   private static final byte[] EMPTY = {};
 
@@ -256,7 +257,7 @@ final class Merge {
       rest = mark.rest();
       reach = Math.max(reach, mark.reach());
       removedBefore = Math.max(removedBefore, mark.removedBefore());
-      if (pendingBytes >= FULL_ROUND_BYTES
+      if (pendingBytes >= host.tuning().get(Size.RELAY_ROUND_BYTES)
           || endsWindow && settings.endsWindow(flushedFrontier, frontier())) {
         flush();
       } else if (pendingBytes > 0) {

@@ -2,6 +2,7 @@ package io.tidemark.route;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
+import io.tidemark.host.Size;
 import io.tidemark.lane.Lane;
 
 /** How often feeds are sent, and how much may be on the way. */
@@ -22,7 +23,8 @@ final class Pace {
    */
   static long windowBytes(Host host, int streams) {
     long all = Math.min(32 << 20, host.memoryBudget() / 8);
-    return Math.max(512 << 10, Math.min(8 << 20, all / streams));
+    return Math.min(
+        host.tuning().get(Size.STREAM_CREDIT_BYTES), Math.max(512 << 10, all / streams));
   }
 
   /** How much longer than usual a stream without events may be silent. 0 on a small grid. */

@@ -5,6 +5,7 @@ import io.tidemark.cluster.PartitionSet;
 import io.tidemark.gossip.Progress;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
+import io.tidemark.host.Size;
 import io.tidemark.route.stream.Credit;
 import io.tidemark.route.stream.Follow;
 import io.tidemark.route.stream.Mark;
@@ -43,7 +44,7 @@ final class Relay implements Merge.Drain {
   private final Runnable onClose;
   private final long since;
   private final Merge shared;
-  private final Replay replay = new Replay();
+  private final Replay replay;
   private final List<Customer> customers = new ArrayList<>();
   private final Writer scratch = new Writer();
   private long[] flushed;
@@ -67,6 +68,7 @@ final class Relay implements Merge.Drain {
     this.row = row;
     this.column = column;
     this.onClose = onClose;
+    replay = new Replay(host.tuning().get(Size.RELAY_REPLAY_BYTES));
     long passed = clock.passed();
     since =
         passed == Micros.BEGINNING
@@ -160,6 +162,11 @@ final class Relay implements Merge.Drain {
       shared.close();
       onClose.run();
     }
+  }
+
+  /** Limits travel with a delay, so this much may be sent beyond one. */
+  int overshootBytes() {
+    return host.tuning().get(Size.RELAY_OVERSHOOT_BYTES);
   }
 
   int rows() {

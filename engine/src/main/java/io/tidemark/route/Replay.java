@@ -8,16 +8,20 @@ import java.util.List;
 /** A relay's last few rounds, so that an owner who has missed only a little can join at once. */
 final class Replay {
   private static final long LONGEST = 2 * Micros.SECOND;
-  private static final long MOST_BYTES = 16 << 20;
 
   private final Deque<Round> rounds = new ArrayDeque<>();
+  private final long mostBytes;
   private long bytes;
   private long droppedReach = Micros.BEGINNING;
+
+  Replay(long mostBytes) {
+    this.mostBytes = mostBytes;
+  }
 
   void add(Round round) {
     rounds.add(round);
     bytes += round.bytes();
-    while (bytes > MOST_BYTES || round.madeAt() - rounds.getFirst().madeAt() > LONGEST) {
+    while (bytes > mostBytes || round.madeAt() - rounds.getFirst().madeAt() > LONGEST) {
       Round oldest = rounds.remove();
       bytes -= oldest.bytes();
       droppedReach = oldest.reach();

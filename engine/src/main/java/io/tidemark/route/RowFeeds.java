@@ -4,6 +4,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.gossip.Progress;
 import io.tidemark.host.Host;
+import io.tidemark.host.Size;
 import io.tidemark.lane.Sections;
 import io.tidemark.route.stream.Credit;
 import io.tidemark.route.stream.Follow;
@@ -17,7 +18,6 @@ import java.util.List;
 
 /** An owner's feeds: one from each row, of which the slowest sets the frontier. */
 final class RowFeeds implements Feeds {
-  private static final long MOST_BACKLOG_BYTES = 16 << 20;
 
   /** Credit takes a round trip, so less of a lead than this could not keep up with the clock. */
   private static final long LEAST_LEAD = 2 * Micros.SECOND;
@@ -149,7 +149,7 @@ final class RowFeeds implements Feeds {
 
     @Override
     public boolean hasRoom() {
-      return sink.backlogBytes() < MOST_BACKLOG_BYTES;
+      return sink.backlogBytes() < host.tuning().get(Size.OWNER_BACKLOG_BYTES);
     }
 
     @Override

@@ -15,7 +15,6 @@ import java.util.List;
  * Where this copy has a gap the tap ends its stream, and the relay asks another holder.
  */
 final class Tap implements Outlet.Filler {
-  private static final int READ_BYTES = 1 << 20;
 
   private final Taps taps;
   private final Lane lane;
@@ -55,7 +54,7 @@ final class Tap implements Outlet.Filler {
         && outlet.hasCredit()
         && frontier < outlet.credit().limit()) {
       reading = true;
-      lane.read(position, READ_BYTES, this::send);
+      lane.read(position, taps.readBytes(), this::send);
     }
     pumping = false;
   }

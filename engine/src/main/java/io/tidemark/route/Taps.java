@@ -2,6 +2,7 @@ package io.tidemark.route;
 
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
+import io.tidemark.host.Size;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
 import io.tidemark.route.stream.Follow;
@@ -87,6 +88,10 @@ final class Taps {
   /** Whether commits have stopped. A cut-off leader must not pass for a healthy one. */
   boolean isStale() {
     return host.loop().now() - committedAt > 3 * Lane.IDLE_PERIOD / 2 || lane.lags();
+  }
+
+  int readBytes() {
+    return host.tuning().get(Size.LANE_READ_BYTES);
   }
 
   long rest() {

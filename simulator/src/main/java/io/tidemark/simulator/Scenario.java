@@ -2,11 +2,14 @@ package io.tidemark.simulator;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.Size;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.simulator.fault.Dice;
 import io.tidemark.simulator.fault.Fault;
 import io.tidemark.time.Micros;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -47,6 +50,8 @@ record Scenario(
           Fault.LINK_CUT,
           Fault.ONE_WAY_CUT,
           Fault.SLOW_NODE,
+          Fault.HUNG_DISK,
+          Fault.READ_ERRORS,
           Fault.WIPED_DISK);
 
   /** With {@code nodes} of 0, the seed chooses the size too. */
@@ -102,5 +107,21 @@ record Scenario(
         Settings.DEFAULTS.awayAfter(),
         Settings.DEFAULTS.copyBytesPerSecond(),
         Settings.DEFAULTS.copyDelayMicros());
+  }
+
+  /** In a third of the seeds, each size has an even chance of being far smaller than usual. */
+  static Map<Size, Integer> drawSizes(Dice dice) {
+    Map<Size, Integer> sizes = new EnumMap<>(Size.class);
+    boolean tiny = dice.oneIn(3);
+    for (Size size : Size.values()) {
+      if (tiny && dice.oneIn(2)) {
+        sizes.put(
+            size,
+            (int)
+                dice.roughly(
+                    size.least(), Math.min(size.usual(), Math.max(size.least() * 16L, 1 << 10))));
+      }
+    }
+    return sizes;
   }
 }

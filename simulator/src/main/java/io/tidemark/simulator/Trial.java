@@ -2,6 +2,7 @@ package io.tidemark.simulator;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.Size;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Reads;
 import io.tidemark.result.KeyFilter;
@@ -92,10 +93,13 @@ final class Trial {
   }
 
   private void boot() {
+    Map<Size, Integer> sizes = Scenario.drawSizes(dice.split());
+    LOG.info("Sizes that differ from the usual: {}", sizes);
     for (Machine machine : world.machines()) {
       long bound = dice.pick(1, 20, 100, 100, 100) * Micros.MILLI;
       machine.setClock(dice.between(-bound, bound), bound, (int) dice.between(-100, 100));
       machine.setMemoryBudget(scenario.memoryBudget());
+      machine.setTuning(size -> sizes.getOrDefault(size, size.usual()));
     }
     fleet.boot(scenario.segmentBytes(), scenario.longAbsence());
   }

@@ -22,6 +22,7 @@ public final class DataFolders {
   private final Map<Integer, Path> byNode = new TreeMap<>();
   private final Map<Path, String> unreadable = new TreeMap<>();
   private Layout layout;
+  private String clusterId;
 
   private DataFolders() {}
 
@@ -101,7 +102,9 @@ public final class DataFolders {
     Cluster cluster = saved.get().cluster();
     if (layout == null) {
       layout = new Layout(cluster);
-    } else if (!cluster.members().equals(layout.cluster().members())
+      clusterId = saved.get().clusterId();
+    } else if (!saved.get().clusterId().equals(clusterId)
+        || !cluster.members().equals(layout.cluster().members())
         || !cluster.settings().binding().equals(layout.settings().binding())) {
       throw new SetupException(
           "%s and %s are of different clusters. Audit one at a time."

@@ -65,6 +65,10 @@ public final class FencedLanes implements Lanes {
 
   @Override
   public void receive(Topic topic, int from, Reader message) {
+    if (store.isStalled()) {
+      // Whatever it took would pile up in memory. Being deaf, it stops leading, and counts as away.
+      return;
+    }
     if (topic == Topic.LANE_REPAIR) {
       store.receive(from, message);
       return;
@@ -90,6 +94,11 @@ public final class FencedLanes implements Lanes {
   @Override
   public List<String> missingHistory() {
     return store.missingHistory();
+  }
+
+  @Override
+  public boolean diskBackedUp() {
+    return store.isBackedUp();
   }
 
   @Override

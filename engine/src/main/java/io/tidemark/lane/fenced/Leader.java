@@ -43,7 +43,7 @@ final class Leader {
     this.holders = holders;
     this.clock = clock;
     this.patience = patience;
-    holders.peers.forEach(peer -> pipes.add(new Pipe(peer, replica, clock)));
+    holders.peers.forEach(peer -> pipes.add(new Pipe(peer, replica, clock, host.tuning())));
     inherited = replica.log.last();
     since = clock.now();
     homeWellSince = since;

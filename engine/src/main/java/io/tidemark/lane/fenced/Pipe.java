@@ -1,5 +1,7 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.host.Size;
+import io.tidemark.host.Tuning;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.store.LaneLog;
@@ -12,8 +14,6 @@ import java.util.List;
  * Streams the leader's log to one follower, without waiting for answers, up to a window of bytes.
  */
 final class Pipe {
-  private static final int WINDOW_BYTES = 16 << 20;
-  private static final int BATCH_BYTES = 1 << 20;
 
   /** Counted for each message, so that small ones fill the window too. */
   private static final int MESSAGE_BYTES = 4 << 10;
@@ -26,6 +26,7 @@ final class Pipe {
   private final Replica replica;
   private final LaneLog log;
   private final AwakeClock clock;
+  private final Tuning tuning;
   private final long term;
   private final Deque<Sent> inFlight = new ArrayDeque<>();
   private long inFlightBytes;
@@ -37,7 +38,8 @@ final class Pipe {
   private long awaited;
   private long awaitedSince;
 
-  Pipe(Peer peer, Replica replica, AwakeClock clock) {
+  Pipe(Peer peer, Replica replica, AwakeClock clock, Tuning tuning) {
+    this.tuning = tuning;
     this.peer = peer;
     this.replica = replica;
     this.log = replica.log;
@@ -100,7 +102,10 @@ final class Pipe {
     }
     pumping = true;
     for (long before = -1;
-        sent != before && !reading && sent < log.last() && inFlightBytes < WINDOW_BYTES; ) {
+        sent != before
+            && !reading
+            && sent < log.last()
+            && inFlightBytes < tuning.get(Size.REPLICATION_WINDOW_BYTES); ) {
       before = sent;
       read();
     }
@@ -114,7 +119,7 @@ final class Pipe {
     log.read(
         after,
         log.last(),
-        BATCH_BYTES,
+        tuning.get(Size.REPLICATION_BATCH_BYTES),
         entries -> {
           reading = false;
           // If there are none the first is damaged, and is being repaired.

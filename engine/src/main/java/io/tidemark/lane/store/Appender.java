@@ -1,6 +1,7 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.host.Host;
+import io.tidemark.host.Size;
 import io.tidemark.host.Worker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class Appender {
   private long batchStart;
   private long added;
   private long synced;
+  private long addedBytes;
   private long syncedBytes;
   private boolean busy;
   private boolean nextExists;
@@ -43,7 +45,7 @@ final class Appender {
     this.upkeep = upkeep;
     this.onBatch = onBatch;
     writing = host.worker("journal", host.loop());
-    writer = new SegmentWriter(host.disk());
+    writer = new SegmentWriter(host.disk(), host.tuning().get(Size.JOURNAL_WRITE_BYTES));
     segment = replay.tail();
     headers = new ArrayList<>(replay.tailScan().headers());
     end = replay.tailScan().end();
@@ -78,6 +80,7 @@ final class Appender {
     bodies.add(body);
     end = header.end();
     added++;
+    addedBytes += header.end() - header.offset();
     return header;
   }
 
@@ -110,6 +113,10 @@ final class Appender {
 
   boolean busy() {
     return busy;
+  }
+
+  long unwrittenBytes() {
+    return addedBytes - syncedBytes;
   }
 
   long syncedBytes() {
@@ -164,23 +171,26 @@ final class Appender {
     }
   }
 
+  /** If the summary can't be written now, the scrub or the next start writes it. */
   private void summarize(List<Header> closed) {
-    upkeep.submit(
+    upkeep.attempt(
         () -> {
           Summary.write(host.disk(), closed.get(0).segment(), closed);
           return null;
         },
-        nothing -> createNext());
+        nothing -> createNext(),
+        error -> createNext());
   }
 
   /** Creating a file syncs its folder, which no receipt should wait for. */
   private void createNext() {
     String path = Folder.segment(segment + 1);
-    upkeep.submit(
+    upkeep.attempt(
         () -> {
           host.disk().open(path).close();
           return null;
         },
-        nothing -> nextExists = true);
+        nothing -> nextExists = true,
+        error -> host.loop().schedule(Worker.RETRY_MICROS, this::createNext));
   }
 }

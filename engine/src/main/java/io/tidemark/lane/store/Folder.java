@@ -67,4 +67,13 @@ final class Folder {
       }
     }
   }
+
+  /** Deletes the segments before {@code first} of which a sound summary tells a start enough. */
+  static void deleteSummarizedBefore(Disk disk, long first) throws IOException {
+    for (long number : numbers(disk.list(NAME), SUMMARY).headSet(first)) {
+      if (Summary.index(disk, number) != null) {
+        disk.delete(segment(number));
+      }
+    }
+  }
 }

@@ -2,6 +2,7 @@ package io.tidemark.lane.store;
 
 import io.tidemark.host.CopyThrottle;
 import io.tidemark.host.Host;
+import io.tidemark.host.Size;
 import io.tidemark.host.Worker;
 import io.tidemark.lane.Entry;
 import io.tidemark.time.Micros;
@@ -19,8 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Journal implements LaneStore {
   private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
-  private static final Appender.Limits SEGMENT_LIMITS = new Appender.Limits(64 << 20, 1 << 14);
-  private static final long MAX_CACHE_BYTES = 32 << 20;
+  private static final long SEGMENT_BYTES = 64 << 20;
   private static final long FULL_BELOW_BYTES = 256 << 20;
   private static final long ROOMY_ABOVE_BYTES = 320 << 20;
   private static final long LOOK_AFTER_BYTES = 8 << 20;
@@ -31,12 +31,15 @@ public final class Journal implements LaneStore {
   private final Appender appender;
   private final EntryCache cache;
   private final Repair repair;
+  private final StallDetector stalls;
   private final Map<Integer, LaneIndex> indexes;
   private final Map<Integer, JournalLog> logs = new TreeMap<>();
   private final JournalLog.Shared shared;
   private final CopyThrottle copyThrottle;
   private long firstSegment;
+  private long removalSavedBefore;
   private long addedAtLastTend;
+  private long freedBefore;
   private long bytesAtLastLook;
   private boolean looking;
   private boolean diskFull;
@@ -47,24 +50,31 @@ public final class Journal implements LaneStore {
    * @throws UnusableFolderException if the folder is another node's, or has other settings
    */
   public static Journal open(Host host) throws IOException {
-    return open(host, SEGMENT_LIMITS.bytes());
+    return open(host, SEGMENT_BYTES);
   }
 
   /** With segments of another size. */
   public static Journal open(Host host, long segmentBytes) throws IOException {
-    new SavedCluster(host.layout().cluster(), host.self()).claim(host.disk());
+    new SavedCluster(host.clusterId(), host.layout().cluster(), host.self()).claim(host.disk());
     Replay replay = new Replay(host.disk());
     Recovery.run(host, replay);
-    return new Journal(host, replay, new Appender.Limits(segmentBytes, SEGMENT_LIMITS.records()));
+    return new Journal(
+        host,
+        replay,
+        new Appender.Limits(segmentBytes, host.tuning().get(Size.JOURNAL_SEGMENT_RECORDS)));
   }
 
   private Journal(Host host, Replay replay, Appender.Limits limits) throws IOException {
     this.host = host;
     indexes = replay.lanes();
     firstSegment = replay.first();
+    removalSavedBefore = firstSegment;
+    stalls = new StallDetector(host);
     upkeep = host.worker("journal-upkeep", host.loop());
     appender = new Appender(host, replay, limits, upkeep, this::afterBatch);
-    cache = new EntryCache(Math.min(MAX_CACHE_BYTES, host.memoryBudget() / 8));
+    cache =
+        new EntryCache(
+            Math.min(host.tuning().get(Size.JOURNAL_CACHE_BYTES), host.memoryBudget() / 8));
     copyThrottle = new CopyThrottle(host.loop(), host.layout().settings().copyBytesPerSecond());
     repair = new Repair(host, upkeep, this::log, indexes);
     Scrub scrub = new Scrub(host, upkeep, appender, repair, () -> firstSegment, replay.missing());
@@ -75,7 +85,8 @@ public final class Journal implements LaneStore {
             upkeep,
             new ColdReader(host.disk()),
             repair::want,
-            scrub::checkSummary);
+            scrub::checkSummary,
+            stalls::isStalled);
     for (int lane : lanes()) {
       dropWhatCannotBeRepaired(lane);
     }
@@ -129,6 +140,16 @@ public final class Journal implements LaneStore {
   }
 
   @Override
+  public boolean isBackedUp() {
+    return appender.unwrittenBytes() > host.tuning().get(Size.UNWRITTEN_BYTES);
+  }
+
+  @Override
+  public boolean isStalled() {
+    return stalls.isStalled();
+  }
+
+  @Override
   public void removeBefore(long time) {
     long needed =
         logs.values().stream().mapToLong(log -> log.neededFrom(time)).min().orElse(firstSegment);
@@ -138,15 +159,36 @@ public final class Journal implements LaneStore {
       for (int lane : lanes()) {
         logs.get(lane).leaveSegmentsBefore(first);
       }
-      sync(
-          () ->
-              upkeep.submit(
-                  () -> {
-                    Folder.removeBefore(host.disk(), first);
-                    return null;
-                  },
-                  nothing -> lookAtFreeSpace()));
+      sync(() -> deleteBefore(first));
     }
+  }
+
+  private void deleteBefore(long first) {
+    removalSavedBefore = Math.max(removalSavedBefore, first);
+    upkeep.attempt(
+        () -> {
+          Folder.removeBefore(host.disk(), first);
+          return null;
+        },
+        nothing -> lookAtFreeSpace(),
+        error -> host.loop().schedule(TEND_PERIOD, () -> deleteBefore(removalSavedBefore)));
+  }
+
+  /**
+   * A removal is recorded before its files are deleted, but this disk has no room for the record.
+   * So the expired segments go first. Their summaries stay until the record is saved, and after a
+   * crash in between, the segments count as missing.
+   */
+  private void makeRoomToRecordRemoval() {
+    long first = firstSegment;
+    freedBefore = first;
+    upkeep.attempt(
+        () -> {
+          Folder.deleteSummarizedBefore(host.disk(), first);
+          return null;
+        },
+        nothing -> {},
+        error -> freedBefore = 0);
   }
 
   /**
@@ -175,6 +217,7 @@ public final class Journal implements LaneStore {
   }
 
   private void afterBatch() {
+    stalls.written();
     cache.trim(appender.synced());
     if (appender.syncedBytes() - bytesAtLastLook > LOOK_AFTER_BYTES) {
       lookAtFreeSpace();
@@ -182,6 +225,10 @@ public final class Journal implements LaneStore {
   }
 
   private void tend() {
+    stalls.check(appender.busy());
+    if (diskFull && isStalled() && firstSegment > Math.max(removalSavedBefore, freedBefore)) {
+      makeRoomToRecordRemoval();
+    }
     indexes.values().forEach(index -> index.thinBefore(appender.segment() - 1));
     if (appender.added() == addedAtLastTend) {
       logs.values().forEach(JournalLog::saveMark);

@@ -4,6 +4,7 @@ import io.tidemark.host.Worker;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -16,7 +17,8 @@ final class JournalLog implements LaneLog {
       Worker reading,
       ColdReader cold,
       Consumer<Header> onDamage,
-      LongConsumer onHeadersLost) {}
+      LongConsumer onHeadersLost,
+      BooleanSupplier stalled) {}
 
   private final int lane;
   private final LaneIndex index;
@@ -148,7 +150,7 @@ final class JournalLog implements LaneLog {
     }
     EntryCache cache = shared.cache();
     List<Header> cached = ColdReader.listed(index, after, end, maxBytes, h -> cache.get(h) != null);
-    if (cached.isEmpty()) {
+    if (cached.isEmpty() && !shared.stalled().getAsBoolean()) {
       readFromDisk(after, end, maxBytes, done);
     } else {
       done.accept(cached.stream().map(cache::get).toList());
@@ -193,7 +195,7 @@ final class JournalLog implements LaneLog {
     long segment = index.floor(after + 1).segment();
     shared
         .reading()
-        .submit(
+        .attempt(
             shared.cold().plan(index, after, upTo, maxBytes, h -> shared.cache().get(h) == null),
             found -> {
               if (found.damaged() != null) {
@@ -202,7 +204,8 @@ final class JournalLog implements LaneLog {
                 shared.onHeadersLost().accept(segment);
               }
               done.accept(found.entries());
-            });
+            },
+            error -> done.accept(List.of()));
   }
 
   private Header floor(long number) {

@@ -27,6 +27,14 @@ public interface LaneStore {
   /** As {@link Lanes#diskFull}. */
   boolean diskFull();
 
+  /** As {@link Lanes#diskBackedUp}. */
+  boolean isBackedUp();
+
+  /**
+   * Whether the disk has finished no write for several seconds, because it hangs or has no room.
+   */
+  boolean isStalled();
+
   /** As {@link Lanes#removeBefore}. */
   void removeBefore(long time);
 }

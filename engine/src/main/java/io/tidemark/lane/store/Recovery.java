@@ -1,13 +1,17 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import java.io.IOException;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes a replayed folder fit to be written again. It runs while the node opens, and blocks. */
+/**
+ * Makes a replayed folder fit to be written again. It runs while the node opens, and blocks. Unless
+ * the folder is damaged it takes no room, so a node can start on a full disk.
+ */
 final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
   private static final String SET_ASIDE = ".damaged";
@@ -23,13 +27,23 @@ final class Recovery {
     // A killed process leaves writes that can be read but are not yet on the disk.
     for (long number : replay.unsummarized()) {
       try (Segment segment = new Segment(disk, number)) {
-        segment.file().sync();
-        Summary.write(disk, number, segment.scanClosed().headers());
+        List<Header> headers = segment.scanClosed().headers();
+        segment.saveLastBatch(headers);
+        summarizeIfThereIsRoom(disk, number, headers);
       }
     }
     try (Segment segment = new Segment(disk, replay.tail())) {
       segment.file().truncate(replay.tailScan().end());
-      segment.file().sync();
+      segment.saveLastBatch(replay.tailScan().headers());
+    }
+  }
+
+  private static void summarizeIfThereIsRoom(Disk disk, long number, List<Header> headers)
+      throws IOException {
+    try {
+      Summary.write(disk, number, headers);
+    } catch (DiskUnavailableException e) {
+      LOG.debug("The scrub will write the summary of segment {}: {}", number, e.getMessage());
     }
   }
 

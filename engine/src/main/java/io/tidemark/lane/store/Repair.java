@@ -2,6 +2,7 @@ package io.tidemark.lane.store;
 
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
+import io.tidemark.host.Size;
 import io.tidemark.host.Topic;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Cancellable;
@@ -26,7 +27,7 @@ final class Repair {
   private static final int ASK = 0;
   private static final int GIVE = 1;
   private static final int MAX_WANTED = 1 << 15;
-  private static final int MAX_REPLY_BYTES = 4 << 20;
+
   private static final int MOST_VAIN_ASKS = 10;
   private static final long RETRY = 500 * Micros.MILLI;
 
@@ -70,7 +71,7 @@ final class Repair {
         .read(
             after,
             upTo,
-            MAX_REPLY_BYTES,
+            host.tuning().get(Size.REPAIR_REPLY_BYTES),
             entries -> {
               LaneLog log = logs.apply(lane);
               if (entries.isEmpty()
@@ -135,11 +136,15 @@ final class Repair {
       }
       if (!bodies.isEmpty()) {
         bodies.keySet().forEach(header -> entries.remove(header.number()));
-        upkeep.submit(
+        upkeep.attempt(
             () -> rewrite(bodies),
             count -> {
               host.counters().add(Counter.ENTRIES_REPAIRED, count);
               askIn(0);
+            },
+            error -> {
+              bodies.keySet().forEach(header -> entries.put(header.number(), header));
+              askIn(RETRY);
             });
       }
     }

@@ -5,6 +5,7 @@ import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
@@ -16,8 +17,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** Whose folder this is. The logs mean nothing under other settings or another list of nodes. */
-public record SavedCluster(Cluster cluster, int node) {
+/**
+ * Whose folder this is. The logs mean nothing in another cluster, under other settings or with
+ * another list of nodes.
+ */
+public record SavedCluster(String clusterId, Cluster cluster, int node) {
   private static final String FILE = "cluster";
   private static final String PATH = Folder.NAME + "/" + FILE;
   private static final int MAX_BYTES = 16 << 20;
@@ -44,8 +48,14 @@ public record SavedCluster(Cluster cluster, int node) {
     saved.ifPresent(this::requireSameAs);
     if (!saved.equals(Optional.of(this))) {
       byte[] body = encode();
-      Folder.replace(
-          disk, PATH, new Writer().int32(Header.checksum(body, 0, body.length)).raw(body));
+      try {
+        Folder.replace(
+            disk, PATH, new Writer().int32(Header.checksum(body, 0, body.length)).raw(body));
+      } catch (DiskUnavailableException e) {
+        // Only settings that may change have changed, such as keep, which a full disk is waiting
+        // for.
+        saved.orElseThrow(() -> e);
+      }
     }
   }
 
@@ -64,6 +74,7 @@ public record SavedCluster(Cluster cluster, int node) {
 
   private Map<String, String> facts() {
     Map<String, String> facts = new LinkedHashMap<>();
+    facts.put("The cluster's id", clusterId);
     facts.put("The node's name", cluster.name(node));
     cluster.settings().binding().forEach((name, value) -> facts.put("The setting " + name, value));
     facts.put("The number of nodes", String.valueOf(cluster.size()));
@@ -78,7 +89,7 @@ public record SavedCluster(Cluster cluster, int node) {
   }
 
   private byte[] encode() {
-    Writer out = new Writer().int8(Header.VERSION);
+    Writer out = new Writer().int8(Header.VERSION).string(clusterId);
     Map<String, String> settings = cluster.settings().toMap();
     out.varint(settings.size());
     settings.forEach((name, value) -> out.string(name).string(value));
@@ -97,6 +108,7 @@ public record SavedCluster(Cluster cluster, int node) {
           "The data folder has format %d, and this program reads format %d. Run the release that wrote it."
               .formatted(version, Header.VERSION));
     }
+    String clusterId = in.string();
     Map<String, String> settings = new LinkedHashMap<>();
     for (int left = in.count(); left > 0; left--) {
       settings.put(in.string(), in.string());
@@ -107,6 +119,7 @@ public record SavedCluster(Cluster cluster, int node) {
     List<Member> members =
         several(in.count(), () -> new Member(in.string(), in.below(regions.size())));
     return new SavedCluster(
+        clusterId,
         new Cluster(members, new Regions(regions, roundTrips), Settings.of(settings)),
         in.below(members.size()));
   }

@@ -62,14 +62,17 @@ final class Scrub {
   /** For a segment in which a read found nothing. Its turn in a slow pass may be hours away. */
   void checkSummary(long number) {
     if (number >= firstSegment.getAsLong() && number < appender.segment() - 1) {
-      upkeep.submit(() -> headersOf(number), headers -> {});
+      upkeep.attempt(() -> headersOf(number), headers -> {}, error -> {});
     }
   }
 
   private void nextSegment() {
     long number = urgent.isEmpty() ? nextSegment-- : urgent.poll();
     if (number >= firstSegment.getAsLong()) {
-      upkeep.submit(() -> headersOf(number), headers -> check(headers, 0));
+      upkeep.attempt(
+          () -> headersOf(number),
+          headers -> check(headers, 0),
+          error -> afterError(this::nextSegment));
     } else {
       pause = SLOW_PAUSE;
       host.loop().schedule(BETWEEN_PASSES, this::beginPass);
@@ -87,12 +90,21 @@ final class Scrub {
       to++;
     }
     int end = to;
-    upkeep.submit(
+    upkeep.attempt(
         () -> damagedAmong(headers.subList(from, end)),
         damaged -> {
           damaged.forEach(repair::want);
           host.loop().schedule(pause, () -> check(headers, end));
-        });
+        },
+        error -> afterError(() -> check(headers, end)));
+  }
+
+  /**
+   * What could not be read is not damage. It is left for the next pass, so that a bad sector does
+   * not end the scrub.
+   */
+  private void afterError(Runnable next) {
+    host.loop().schedule(SLOW_PAUSE, next);
   }
 
   /** Mends the headers at once, and returns the records whose bodies are damaged. */

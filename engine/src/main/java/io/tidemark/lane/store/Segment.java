@@ -49,6 +49,23 @@ final class Segment implements Closeable {
     file.write(header.offset(), out.array(), 0, out.size());
   }
 
+  /**
+   * Makes sure that the disk has the last batch of these records, as it has all earlier ones. A
+   * sync alone would not do. After a failed sync, Linux keeps the unwritten pages in its cache and
+   * marks them clean, so they can be read but are never written. Writing them again marks them
+   * dirty.
+   */
+  void saveLastBatch(List<Header> headers) throws IOException {
+    long lastBatch = headers.isEmpty() ? 0 : headers.get(headers.size() - 1).batchStart();
+    for (Header header : headers) {
+      byte[] body = header.offset() >= lastBatch ? read(header) : null;
+      if (body != null) {
+        rewrite(header, body);
+      }
+    }
+    file.sync();
+  }
+
   /** Reads the headers of a segment that is known to have been synced to its end. */
   Scan scanClosed() throws IOException {
     List<Header> headers = new ArrayList<>();

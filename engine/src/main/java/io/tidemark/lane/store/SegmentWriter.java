@@ -1,28 +1,33 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.wire.Writer;
 import java.io.IOException;
 import java.util.List;
 
 /** Writes and syncs batches at the journal's end. It belongs to the writing worker. */
 final class SegmentWriter {
-  private static final int BUFFER_BYTES = 1 << 20;
+
   private static final int SMALL_BATCH_BYTES = 48 << 10;
   private static final int MARK_BYTES = 4 << 10;
   private static final byte[] ZEROS = new byte[1 << 20];
 
   private final Disk disk;
+  private final int bufferBytes;
   private final Writer buffer = new Writer();
   private Disk.File file;
   private Disk.File markFile;
   private long size;
 
-  SegmentWriter(Disk disk) {
+  SegmentWriter(Disk disk, int bufferBytes) {
+    this.bufferBytes = bufferBytes;
     this.disk = disk;
   }
 
+  /** If it fails before the sync, it may be called again with the same batch. */
   void write(List<Header> headers, List<byte[]> bodies) throws IOException {
+    buffer.clear();
     Header first = headers.get(0);
     Header last = headers.get(headers.size() - 1);
     if (file == null) {
@@ -32,7 +37,7 @@ final class SegmentWriter {
     for (int i = 0; i < headers.size(); i++) {
       Header header = headers.get(i);
       header.writeTo(buffer).raw(bodies.get(i));
-      if (buffer.size() >= BUFFER_BYTES || i == headers.size() - 1) {
+      if (buffer.size() >= bufferBytes || i == headers.size() - 1) {
         file.writeOnce(header.end() - buffer.size(), buffer.array(), 0, buffer.size());
         buffer.clear();
       }
@@ -46,8 +51,7 @@ final class SegmentWriter {
     }
     file.sync();
     if (first.offset() / MARK_BYTES != last.end() / MARK_BYTES) {
-      markFile = markFile == null ? disk.open(SyncedMark.PATH) : markFile;
-      new SyncedMark(last.segment(), last.end()).writeTo(markFile);
+      mark(last);
     }
     if (closes) {
       file.close();
@@ -61,7 +65,20 @@ final class SegmentWriter {
    */
   private void writeAhead() throws IOException {
     int length = (int) Math.min(ZEROS.length, size / 4);
-    file.write(size, ZEROS, 0, length);
-    size += length;
+    try {
+      file.write(size, ZEROS, 0, length);
+      size += length;
+    } catch (DiskUnavailableException noRoom) {
+      // The zeros only save time, so the batch does not wait for them.
+    }
+  }
+
+  private void mark(Header last) throws IOException {
+    try {
+      markFile = markFile == null ? disk.open(SyncedMark.PATH) : markFile;
+      new SyncedMark(last.segment(), last.end()).writeTo(markFile);
+    } catch (DiskUnavailableException e) {
+      // An old mark only says less, so the batch does not wait for a new one.
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.owner.answers;
 
+import io.tidemark.host.Size;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.ledger.Jobs;
 import io.tidemark.owner.ledger.Ledger;
@@ -149,7 +150,7 @@ public final class Desk {
       return;
     }
     long oldest = ledger.oldest();
-    jobs.read(
+    jobs.tryToRead(
         line,
         reading,
         value -> {
@@ -163,7 +164,17 @@ public final class Desk {
           if (ledger.oldest() == oldest || damage.window() >= ledger.oldest()) {
             onDamage.accept(damage);
           }
-        });
+        },
+        error ->
+            question.answer(
+                new Answer.Unavailable(
+                    "This owner could not read its disk: "
+                        + error.getMessage()
+                        + ". Ask another.")));
+  }
+
+  int size(Size size) {
+    return station.host.tuning().get(size);
   }
 
   private static Answer busy(String what, int limit) {

@@ -1,5 +1,6 @@
 package io.tidemark.owner.answers;
 
+import io.tidemark.host.Size;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.Scope;
@@ -24,10 +25,6 @@ import java.util.function.LongSupplier;
 
 /** Answers the queries that are about whole windows. */
 final class WindowAnswers {
-  /** One answer ends with the window that takes it past either of these. */
-  private static final int ENOUGH_BYTES = 2 << 20;
-
-  private static final int ENOUGH_WINDOWS = 256;
 
   private final Desk desk;
   private final Ledger ledger;
@@ -61,7 +58,7 @@ final class WindowAnswers {
     long bytes = 0;
     int visited = 0;
     for (Window window : ledger.windows.subMap(from, until).values()) {
-      if (bytes >= ENOUGH_BYTES || visited++ == ENOUGH_WINDOWS) {
+      if (bytes >= desk.size(Size.ANSWER_BYTES) || visited++ == desk.size(Size.ANSWER_WINDOWS)) {
         return new Answer.Blocks(self, blocks, window.start);
       }
       ResultBlock block =
@@ -84,7 +81,9 @@ final class WindowAnswers {
     List<ResultBlock> blocks = new ArrayList<>();
     long next = from;
     for (long bytes = 0, visited = 0;
-        next < until && bytes < ENOUGH_BYTES && visited < ENOUGH_WINDOWS;
+        next < until
+            && bytes < desk.size(Size.ANSWER_BYTES)
+            && visited < desk.size(Size.ANSWER_WINDOWS);
         visited++) {
       Seal seal = archive.covering(next);
       addUnlessEmpty(blocks, archive.finals(seal).filter(keys));

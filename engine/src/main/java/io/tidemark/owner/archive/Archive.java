@@ -15,8 +15,9 @@ import java.util.Objects;
 import java.util.TreeSet;
 
 /**
- * Reads a partition's stored finals and events, for the length of one job. Everything is checked,
- * and whatever goes wrong is a {@link DamagedException}.
+ * Reads a partition's stored finals and events, for the length of one job. Everything is checked.
+ * What is missing or fails its checksum is a {@link DamagedException}. A call to the disk that
+ * fails is no damage, and passes through as a {@link io.tidemark.host.DiskUnavailableException}.
  */
 public final class Archive implements Closeable {
   private final Segments segments;

@@ -2,6 +2,7 @@ package io.tidemark.owner.archive;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Writer;
@@ -80,8 +81,9 @@ public final class ArchiveWriter implements Closeable {
   public List<Extent> writeAhead(List<PageView> pages) throws IOException {
     List<Extent> extents;
     try {
+      requireRoom();
       extents = write(pages);
-    } catch (IOException full) {
+    } catch (IOException | DiskUnavailableException full) {
       return null;
     }
     if (unsyncedBytes >= SYNC_BYTES) {
@@ -99,7 +101,7 @@ public final class ArchiveWriter implements Closeable {
     try {
       requireRoom();
       return disk.spill(bytes);
-    } catch (IOException full) {
+    } catch (IOException | DiskUnavailableException full) {
       return null;
     }
   }
@@ -116,15 +118,26 @@ public final class ArchiveWriter implements Closeable {
       sync();
       segments.close();
     }
+    long expired =
+        segments.holding(Math.min(oldest, finals.window() + reach.window()) - reach.remembered());
+    // Files are deleted only once a seal says so. That seal may use the reserve, as it frees more.
+    boolean freesRoom = oldest > Micros.BEGINNING && expired > clearedBefore;
     List<Extent> extents;
     try {
+      if (!freesRoom) {
+        requireRoom();
+      }
       extents = append(finals, pages, oldest, rolls ? 0 : indexBytes);
-    } catch (IOException full) {
+    } catch (IOException | DiskUnavailableException full) {
       return null;
     }
-    if (until - syncedBefore >= SYNC_MICROS) {
-      sync();
-      clearBefore(segments.holding(Math.min(oldest, until) - reach.remembered()));
+    if (freesRoom || until - syncedBefore >= SYNC_MICROS) {
+      try {
+        sync();
+        clearBefore(expired);
+      } catch (DiskUnavailableException e) {
+        // The seal is written, so this job must not be repeated. A later seal's job does the rest.
+      }
     }
     return new Written(extents, syncedBefore);
   }
@@ -154,7 +167,6 @@ public final class ArchiveWriter implements Closeable {
   }
 
   private List<Extent> write(List<PageView> pages) throws IOException {
-    requireRoom();
     List<Extent> extents = new ArrayList<>();
     long segment = Micros.NEVER;
     long end = 0;

@@ -1,8 +1,10 @@
 package io.tidemark.owner.ledger;
 
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Worker;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -27,8 +29,6 @@ public final class Jobs {
   public interface Reading<T> {
     T from(Archive archive) throws DamagedException;
   }
-
-  private record Outcome<T>(T value, DamagedException damage) {}
 
   private record Deferred(long afterJob, Runnable task) {}
 
@@ -62,29 +62,42 @@ public final class Jobs {
             });
   }
 
-  /** Work that the shard can't go on without. Damage is reported, and the shard is then rebuilt. */
+  /**
+   * Work that the shard can't go on without. It is repeated for as long as the disk gives errors.
+   * Damage is reported, and the shard is then rebuilt.
+   */
   public <T> void read(Line line, Reading<T> reading, Consumer<T> done) {
-    read(line, reading, done, onDamage);
+    run(line, () -> readOnce(reading, done, onDamage), Runnable::run);
   }
 
-  public <T> void read(
-      Line line, Reading<T> reading, Consumer<T> done, Consumer<DamagedException> failed) {
-    run(
+  /** Work that is given up at the disk's first error, so that it holds up no other. */
+  public <T> void tryToRead(
+      Line line,
+      Reading<T> reading,
+      Consumer<T> done,
+      Consumer<DamagedException> damaged,
+      Consumer<DiskUnavailableException> failed) {
+    this.<Runnable>run(
         line,
         () -> {
-          try (Archive archive = station.openArchive()) {
-            return new Outcome<>(reading.from(archive), null);
-          } catch (DamagedException e) {
-            return new Outcome<T>(null, e);
+          try {
+            return readOnce(reading, done, damaged);
+          } catch (DiskUnavailableException e) {
+            return () -> failed.accept(e);
           }
         },
-        outcome -> {
-          if (outcome.damage() == null) {
-            done.accept(outcome.value());
-          } else {
-            failed.accept(outcome.damage());
-          }
-        });
+        Runnable::run);
+  }
+
+  /** Returns what is to be done on the loop. */
+  private <T> Runnable readOnce(
+      Reading<T> reading, Consumer<T> done, Consumer<DamagedException> damaged) throws IOException {
+    try (Archive archive = station.openArchive()) {
+      T value = reading.from(archive);
+      return () -> done.accept(value);
+    } catch (DamagedException e) {
+      return () -> damaged.accept(e);
+    }
   }
 
   /** Runs the task once all jobs that have been started so far are over. */

@@ -26,6 +26,9 @@ public final class Recovery {
   private final long idBudget;
   private final IntArrayList matches = new IntArrayList();
 
+  /** Outlasts a run that a disk error has ended, which may already have cut the archive. */
+  private long oldest = Micros.BEGINNING;
+
   public Recovery(Station station, ArchiveWriter writer, long idBudget) {
     this.station = station;
     this.writer = writer;
@@ -33,7 +36,7 @@ public final class Recovery {
   }
 
   public Ledger run(long damagedFrom) throws IOException {
-    long oldest = oldestBeforeTheCut();
+    oldest = Math.max(oldest, oldestBeforeTheCut());
     for (long cut = damagedFrom; ; ) {
       writer.cutAt(cut);
       try (Archive archive = station.openArchive()) {

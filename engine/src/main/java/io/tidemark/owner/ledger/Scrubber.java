@@ -48,7 +48,7 @@ public final class Scrubber {
       timer = loop.schedule(BETWEEN_PASSES, this::beginPass);
       return;
     }
-    jobs.read(
+    jobs.tryToRead(
         Jobs.Line.SEARCH,
         archive -> verifySome(archive, from, end),
         reached -> timer = loop.schedule(pause, () -> step(reached, end)),
@@ -59,7 +59,8 @@ public final class Scrubber {
           } else {
             onDamage.accept(damage);
           }
-        });
+        },
+        error -> timer = loop.schedule(SLOW_PAUSE, () -> step(from, end)));
   }
 
   private static long verifySome(Archive archive, long from, long end) throws DamagedException {

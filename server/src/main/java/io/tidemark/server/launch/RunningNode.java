@@ -7,6 +7,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.tidemark.clock.SimulatedClock;
 import io.tidemark.host.ClockSource;
 import io.tidemark.host.Counters;
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.lane.store.UnusableFolderException;
 import io.tidemark.node.Node;
@@ -79,7 +80,8 @@ final class RunningNode implements NodeContext {
     peerPort = bindAddress(entry.peer());
     clientPort = bindAddress(entry.client());
     Tls tls = Tls.of(file.security(), name);
-    var disk = new FolderDisk(entry.data());
+    var counters = new Counters();
+    var disk = new FolderDisk(entry.data(), new DiskErrorLog(name, counters));
     folderLock = lock(disk, entry.data());
     Threads threads = shared.threads();
     EventLoop thread = threads.nextNodeLoop();
@@ -93,7 +95,7 @@ final class RunningNode implements NodeContext {
             threads.blocking(),
             tls,
             addresses,
-            new Counters(),
+            counters,
             halt);
     network = new PeerNetwork(setup);
     clients = new DefaultChannelGroup(thread);
@@ -181,7 +183,7 @@ final class RunningNode implements NodeContext {
       Node node = Node.open(host);
       network.deliverTo(node::receive);
       engine = node;
-    } catch (IOException | UnusableFolderException e) {
+    } catch (IOException | DiskUnavailableException | UnusableFolderException e) {
       String reason = e instanceof IOException ? e.toString() : e.getMessage();
       throw new SetupException(
           "Refusing to start from " + file.node(self).data() + ". " + reason, e);

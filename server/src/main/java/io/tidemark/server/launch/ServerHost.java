@@ -6,6 +6,7 @@ import io.tidemark.host.Counters;
 import io.tidemark.host.Disk;
 import io.tidemark.host.Host;
 import io.tidemark.host.Network;
+import io.tidemark.host.Tuning;
 import io.tidemark.host.Worker;
 import io.tidemark.server.runtime.Halt;
 import io.tidemark.server.runtime.NettyLoop;
@@ -74,6 +75,16 @@ final class ServerHost implements Host {
   @Override
   public Network network() {
     return network;
+  }
+
+  @Override
+  public String clusterId() {
+    return shared.file().id();
+  }
+
+  @Override
+  public Tuning tuning() {
+    return Tuning.USUAL;
   }
 
   @Override

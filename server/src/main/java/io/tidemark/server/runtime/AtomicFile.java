@@ -21,7 +21,7 @@ public final class AtomicFile {
   }
 
   /** Syncs a file, or a folder's list of names. */
-  static void sync(Path path) throws IOException {
+  private static void sync(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }

@@ -14,6 +14,7 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -25,22 +26,30 @@ public final class FolderDisk implements Disk {
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
   private static final FileAttribute<?> PRIVATE_FOLDER =
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+  private static final byte[] ZEROS = new byte[64 << 10];
 
   private final Path root;
+  private final DiskCalls calls;
   private final boolean readOnly;
 
   public FolderDisk(Path root) {
-    this(root, false);
+    this(root, error -> {});
   }
 
-  private FolderDisk(Path root, boolean readOnly) {
+  /** {@code onError} is told, on any thread, of each failed call that may be repeated. */
+  public FolderDisk(Path root, Consumer<IOException> onError) {
+    this(root, false, onError);
+  }
+
+  private FolderDisk(Path root, boolean readOnly, Consumer<IOException> onError) {
+    this.calls = new DiskCalls(onError);
     this.root = root.toAbsolutePath();
     this.readOnly = readOnly;
   }
 
   /** For a reader beside a running node. A file that is gone reads as empty, and is not made. */
   public static Disk forReading(Path root) {
-    return new FolderDisk(root, true);
+    return new FolderDisk(root, true, error -> {});
   }
 
   /** Claims the folder until the result is closed or the process ends. Null if another has it. */
@@ -57,25 +66,26 @@ public final class FolderDisk implements Disk {
   @Override
   public File open(String path) throws IOException {
     Path file = root.resolve(path);
-    if (readOnly) {
-      return openToRead(file);
-    }
+    return calls.get(() -> readOnly ? openToRead(file) : openToWrite(file));
+  }
+
+  private File openToWrite(Path file) throws IOException {
     if (!Files.exists(file)) {
       createFolder(file.getParent());
-      createFile(file).close();
-      AtomicFile.sync(file.getParent());
+      change(file.getParent(), () -> createFile(file).close());
     }
     // An auditor's copy may be read-only.
     return new OpenFile(
         file,
         Files.isWritable(file)
             ? FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)
-            : FileChannel.open(file, StandardOpenOption.READ));
+            : FileChannel.open(file, StandardOpenOption.READ),
+        calls);
   }
 
-  private static File openToRead(Path file) throws IOException {
+  private File openToRead(Path file) throws IOException {
     try {
-      return new OpenFile(file, FileChannel.open(file, StandardOpenOption.READ));
+      return new OpenFile(file, FileChannel.open(file, StandardOpenOption.READ), calls);
     } catch (NoSuchFileException gone) {
       return new GoneFile(file);
     }
@@ -83,27 +93,34 @@ public final class FolderDisk implements Disk {
 
   @Override
   public List<String> list(String folder) throws IOException {
-    try (Stream<Path> files = Files.list(root.resolve(folder))) {
-      return files.map(file -> file.getFileName().toString()).sorted().toList();
-    } catch (NoSuchFileException e) {
-      return List.of();
-    }
+    return calls.get(
+        () -> {
+          try (Stream<Path> files = Files.list(root.resolve(folder))) {
+            return files.map(file -> file.getFileName().toString()).sorted().toList();
+          } catch (NoSuchFileException e) {
+            return List.of();
+          }
+        });
   }
 
   @Override
   public void delete(String path) throws IOException {
     Path file = root.resolve(path);
-    if (Files.deleteIfExists(file)) {
-      AtomicFile.sync(file.getParent());
+    if (!Files.notExists(file)) {
+      calls.run(() -> change(file.getParent(), () -> Files.deleteIfExists(file)));
     }
   }
 
   @Override
   public void rename(String from, String to) throws IOException {
     Path target = root.resolve(to);
-    createFolder(target.getParent());
-    Files.move(root.resolve(from), target, StandardCopyOption.ATOMIC_MOVE);
-    AtomicFile.sync(target.getParent());
+    calls.run(
+        () -> {
+          createFolder(target.getParent());
+          change(
+              target.getParent(),
+              () -> Files.move(root.resolve(from), target, StandardCopyOption.ATOMIC_MOVE));
+        });
   }
 
   @Override
@@ -113,6 +130,10 @@ public final class FolderDisk implements Disk {
 
   @Override
   public ByteBuffer spill(int bytes) throws IOException {
+    return calls.get(() -> map(bytes));
+  }
+
+  private ByteBuffer map(int bytes) throws IOException {
     Path file = Files.createTempFile(root, "spill", null);
     try (FileChannel channel =
         FileChannel.open(
@@ -120,6 +141,12 @@ public final class FolderDisk implements Disk {
             StandardOpenOption.READ,
             StandardOpenOption.WRITE,
             StandardOpenOption.DELETE_ON_CLOSE)) {
+      // Takes the room now. A store into a hole that the disk has no room for would end the
+      // process.
+      for (long at = 0; at < bytes; ) {
+        at +=
+            channel.write(ByteBuffer.wrap(ZEROS, 0, (int) Math.min(ZEROS.length, bytes - at)), at);
+      }
       return channel.map(FileChannel.MapMode.READ_WRITE, 0, bytes);
     }
   }
@@ -132,8 +159,18 @@ public final class FolderDisk implements Disk {
   private static void createFolder(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       createFolder(folder.getParent());
-      Files.createDirectories(folder, PRIVATE_FOLDER);
-      AtomicFile.sync(folder.getParent());
+      change(folder.getParent(), () -> Files.createDirectories(folder, PRIVATE_FOLDER));
+    }
+  }
+
+  /**
+   * Changes a folder's names durably. The folder is opened first: if that failed after the change,
+   * another try would find the change made, and never sync it.
+   */
+  private static void change(Path folder, DiskCalls.Action change) throws IOException {
+    try (FileChannel names = FileChannel.open(folder, StandardOpenOption.READ)) {
+      change.make();
+      DiskCalls.sync(names, true);
     }
   }
 }

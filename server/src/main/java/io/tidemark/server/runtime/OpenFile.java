@@ -35,25 +35,27 @@ final class OpenFile implements Disk.File {
 
   private final Path path;
   private final FileChannel channel;
+  private final DiskCalls calls;
   private FileChannel direct;
 
-  OpenFile(Path path, FileChannel channel) {
+  OpenFile(Path path, FileChannel channel, DiskCalls calls) {
+    this.calls = calls;
     this.path = path;
     this.channel = channel;
   }
 
   @Override
   public long size() throws IOException {
-    return channel.size();
+    return calls.get(channel::size);
   }
 
   @Override
   public void read(long position, byte[] into, int offset, int length) throws IOException {
     for (int done = 0; done < length; ) {
-      int count =
-          channel.read(
-              ByteBuffer.wrap(into, offset + done, Math.min(length - done, TRANSFER_BYTES)),
-              position + done);
+      ByteBuffer part =
+          ByteBuffer.wrap(into, offset + done, Math.min(length - done, TRANSFER_BYTES));
+      long at = position + done;
+      int count = calls.get(() -> channel.read(part, at));
       if (count < 0) {
         throw new EOFException("The file ends before byte " + (position + length) + ".");
       }
@@ -64,10 +66,10 @@ final class OpenFile implements Disk.File {
   @Override
   public void write(long position, byte[] from, int offset, int length) throws IOException {
     for (int done = 0; done < length; ) {
-      done +=
-          channel.write(
-              ByteBuffer.wrap(from, offset + done, Math.min(length - done, TRANSFER_BYTES)),
-              position + done);
+      ByteBuffer part =
+          ByteBuffer.wrap(from, offset + done, Math.min(length - done, TRANSFER_BYTES));
+      long at = position + done;
+      done += calls.get(() -> channel.write(part, at));
     }
   }
 
@@ -81,7 +83,7 @@ final class OpenFile implements Disk.File {
     int head = (int) (-position & BLOCK_BYTES - 1);
     int tail = length - (length - head) % BLOCK_BYTES;
     write(position, from, offset, head);
-    writeBlocks(position + head, from, offset + head, tail - head);
+    calls.run(() -> writeBlocks(position + head, from, offset + head, tail - head));
     write(position + tail, from, offset + tail, length - tail);
   }
 
@@ -117,13 +119,13 @@ final class OpenFile implements Disk.File {
 
   @Override
   public void truncate(long size) throws IOException {
-    channel.truncate(size);
+    calls.run(() -> channel.truncate(size));
   }
 
   /** fdatasync, which covers the file's size but not its times. */
   @Override
   public void sync() throws IOException {
-    channel.force(false);
+    DiskCalls.sync(channel, false);
   }
 
   @Override

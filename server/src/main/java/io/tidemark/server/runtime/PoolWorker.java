@@ -1,5 +1,6 @@
 package io.tidemark.server.runtime;
 
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Loop;
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -45,9 +47,24 @@ public final class PoolWorker implements Worker {
     }
   }
 
+  private static <T> T runUntilDone(Job<T> job) throws IOException {
+    while (true) {
+      try {
+        return job.run();
+      } catch (DiskUnavailableException e) {
+        try {
+          TimeUnit.MICROSECONDS.sleep(RETRY_MICROS);
+        } catch (InterruptedException stopped) {
+          Thread.currentThread().interrupt();
+          throw e;
+        }
+      }
+    }
+  }
+
   private <T> void run(Job<T> job, Consumer<T> done) {
     try {
-      T result = job.run();
+      T result = runUntilDone(job);
       replyOn.execute(() -> done.accept(result));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -62,6 +64,16 @@ class FolderDiskTest {
       }
       assertThat(file.size()).isEqualTo(end);
     }
+  }
+
+  @Test
+  void anErrorOfTheOperatingSystemIsReportedAsOneThatMayPass() throws IOException {
+    List<IOException> reported = new ArrayList<>();
+    var disk = new FolderDisk(folder, reported::add);
+    disk.open("a/file").close();
+    assertThatThrownBy(() -> disk.open("a")).isInstanceOf(DiskUnavailableException.class);
+    assertThatThrownBy(() -> disk.list("a/file")).isInstanceOf(DiskUnavailableException.class);
+    assertThat(reported).hasSize(2);
   }
 
   @Test

@@ -17,6 +17,7 @@ public final class Excuses {
 
   private final Map<Integer, Object> damage = new HashMap<>();
   private final BitSet corrupted = new BitSet();
+  private final BitSet failedSyncs = new BitSet();
   private final BitSet lied = new BitSet();
   private final Set<Set<Integer>> brokenLinks = new HashSet<>();
   private Liars liars = Liars.NONE;
@@ -42,6 +43,15 @@ public final class Excuses {
 
   public void corrupted(int node) {
     corrupted.set(node);
+  }
+
+  /** Stored finals that a failed sync left unwritten are missed only after a later power cut. */
+  public void failedSync(int node) {
+    failedSyncs.set(node);
+  }
+
+  boolean mayHaveDamagedFinals(int node) {
+    return wasCorrupted(node) || failedSyncs.get(node);
   }
 
   /** What to run once the damage so far is mended. It does nothing if more has been done since. */

@@ -5,7 +5,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipts;
 import io.tidemark.host.Counter;
-import io.tidemark.host.Counters;
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
@@ -13,6 +13,7 @@ import io.tidemark.lane.store.BeyondRepairException;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.node.Node;
 import io.tidemark.node.Service;
+import io.tidemark.node.Status;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Asker;
 import io.tidemark.query.Reads;
@@ -42,7 +43,9 @@ public final class Fleet {
   private final ReceiptBook receipts;
   private final AnswerBook answers;
   private final Node[] nodes;
-  private final List<Counters> counters = new ArrayList<>();
+
+  private final List<Host> processes = new ArrayList<>();
+  private boolean opening;
 
   public Fleet(World world) {
     this.world = world;
@@ -68,7 +71,7 @@ public final class Fleet {
 
   /** How many processes have started so far. */
   public int starts() {
-    return counters.size();
+    return processes.size();
   }
 
   public Excuses excuses() {
@@ -153,6 +156,11 @@ public final class Fleet {
     };
   }
 
+  /** Of the node's latest process. */
+  public Status status(int node) {
+    return nodes[node].status();
+  }
+
   /** Why the node is not ready; nothing if it is. */
   public List<String> notReady(int node) {
     return world.machine(node).isUp() ? nodes[node].status().notReady() : List.of("it is down");
@@ -179,16 +187,26 @@ public final class Fleet {
     Oracle oracle = new Oracle(world.layout().settings(), ledger.events());
     receipts.compareWithLogs(oracle);
     answers.compareWith(oracle);
+    for (Host process : processes) {
+      Promise.DAMAGE_IS_REAL.require(
+          process.counters().get(Counter.ARCHIVE_REBUILDS) == 0
+              || excuses.mayHaveDamagedFinals(process.self()),
+          "node %d threw away stored finals that nothing had harmed",
+          process.self());
+    }
     for (Counter alarm : List.of(Counter.DIGEST_MISMATCHES, Counter.MALFORMED_MESSAGES)) {
-      long raised = counters.stream().mapToLong(process -> process.get(alarm)).sum();
+      long raised = processes.stream().mapToLong(process -> process.counters().get(alarm)).sum();
       Promise.NO_ALARMS.require(raised == 0, "the nodes counted %d %s", raised, alarm);
     }
   }
 
   private Program.Receiver open(Host host, long segmentBytes, long longAbsence) throws IOException {
     int self = host.self();
-    counters.add(host.counters());
+
+    processes.add(host);
+    opening = true;
     nodes[self] = new Node(host, Journal.open(host, segmentBytes), longAbsence);
+    opening = false;
     ledger.watch(host, nodes[self].lanes());
     if (excuses.isDamaged(self)) {
       whenWhole(self, excuses.mending(self));
@@ -200,9 +218,26 @@ public final class Fleet {
     return value -> world.loop().schedule(CLIENT_DELAY, () -> client.accept(value));
   }
 
-  /** A disk that fails is a cause, and so are flipped bytes that only a restart can get past. */
+  /**
+   * A failed sync is a cause, and so are flipped bytes that only a restart can get past. A start
+   * may also be refused if the disk can't be read, or is both full and not yet whole.
+   */
   private void requireCause(int node, String reason, Throwable cause) {
     LOG.info("Node {} halts: {}", node, reason);
+    boolean starting = opening;
+    opening = false;
+    if (cause instanceof DiskUnavailableException error) {
+      boolean needsRoom =
+          excuses.wasCorrupted(node)
+              || !world.machine(node).disk().paths().contains("lanes/cluster");
+      Promise.NO_HALTS.require(
+          starting && (needsRoom || !(error.getCause() instanceof SimulatedDisk.NoSpace)),
+          "node %d halted: %s %s",
+          node,
+          reason,
+          error.getMessage());
+      return;
+    }
     for (Throwable link = cause; link != null; link = link.getCause()) {
       if (link instanceof SimulatedDisk.Failure
           || link instanceof BeyondRepairException && excuses.isCorrupt(node)) {

@@ -24,7 +24,11 @@ public enum Promise {
   GAPLESS_SUBSCRIPTIONS,
   /** A fault that the cluster can tolerate holds finals for 2 s at most. */
   FINALS_GO_ON,
-  /** A node halts only when its disk fails, or its log is corrupt beyond repair. */
+  /** A node whose disk hangs stops being ready, and gives up the lanes that it leads. */
+  HUNG_DISK_STEPS_ASIDE,
+  /** Stored finals are thrown away and computed again only if their bytes were harmed. */
+  DAMAGE_IS_REAL,
+  /** A running node halts only when a sync fails, or its log is corrupt beyond repair. */
   NO_HALTS,
   /** No owner reports that its finals differ, and no message is unreadable. */
   NO_ALARMS,

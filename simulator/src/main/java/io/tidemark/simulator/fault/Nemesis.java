@@ -22,6 +22,7 @@ public final class Nemesis {
   private final Dice dice;
   private final Power power;
   private final DiskDamage damage;
+  private final DiskTrouble trouble;
   private final ClockLies lies;
   private final List<Runnable> cures = new ArrayList<>();
   private final int[] everyone;
@@ -34,6 +35,7 @@ public final class Nemesis {
     this.longAbsence = longAbsence;
     power = new Power(world);
     damage = new DiskDamage(world, fleet.excuses(), power, dice);
+    trouble = new DiskTrouble(fleet, dice);
     lies = new ClockLies(world, fleet.excuses(), dice);
     everyone = IntStream.range(0, fleet.size()).toArray();
   }
@@ -98,7 +100,10 @@ public final class Nemesis {
       case STORM -> storm();
       case SLOW_DISK -> vary(disk::setDelay, 2 * Micros.SECOND, SimulatedDisk.USUAL_DELAY);
       case FULL_DISK -> apply(() -> disk.fill(dice.roughly(1, 1 << 26)), disk::mend);
-      case FAILED_SYNC -> apply(disk::failNextSync, disk::mend);
+      case ALL_DISKS_FULL -> trouble.fillAll();
+      case HUNG_DISK -> trouble.hang(machine);
+      case READ_ERRORS -> trouble.failReads(machine);
+      case FAILED_SYNC -> trouble.failSync(machine);
       case WIPED_DISK -> damage.wipe(node);
       case OLD_DISK -> damage.rollBack(node);
       case CORRUPT_DISK -> damage.corrupt(node);

@@ -33,10 +33,11 @@ public final class Schedule {
       long drawn =
           brief ? dice.roughly(Micros.MILLI, Micros.SECOND) : dice.roughly(longest / 10, longest);
       long lasting = drawn + (fault == Fault.CHANGING_PARTNERS ? ChangingPartners.LENGTH : 0);
+      long longer = fault == Fault.HUNG_DISK && dice.oneIn(2) ? DiskTrouble.LONG_HANG_MICROS : 0;
       if (fault == Fault.OLD_DISK) {
         world.loop().schedule(dice.between(0, at), () -> nemesis.backUp(node));
       }
-      world.loop().schedule(at, () -> nemesis.strike(fault, node, lasting));
+      world.loop().schedule(at, () -> nemesis.strike(fault, node, lasting + longer));
       at += dice.between(0, dice.oneIn(3) ? 200 * Micros.MILLI : 3 * meanGap);
     }
   }

@@ -4,8 +4,10 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.host.ClockSource;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.Network;
+import io.tidemark.host.Tuning;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
@@ -53,7 +55,7 @@ final class Incarnation implements Host {
         () -> {
           try {
             receiver = program.open(this);
-          } catch (IOException e) {
+          } catch (IOException | DiskUnavailableException e) {
             halt("It could not open its disk.", e);
           }
         });
@@ -147,6 +149,16 @@ final class Incarnation implements Host {
   @Override
   public Network network() {
     return network;
+  }
+
+  @Override
+  public String clusterId() {
+    return world.clusterId();
+  }
+
+  @Override
+  public Tuning tuning() {
+    return machine.tuning();
   }
 
   @Override

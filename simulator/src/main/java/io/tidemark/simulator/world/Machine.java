@@ -2,6 +2,7 @@ package io.tidemark.simulator.world;
 
 import io.tidemark.clock.SimulatedClock;
 import io.tidemark.host.Host;
+import io.tidemark.host.Tuning;
 import io.tidemark.time.Micros;
 import java.util.SplittableRandom;
 
@@ -18,6 +19,7 @@ public final class Machine {
   private Program program;
   private Incarnation incarnation;
   private long memoryBudget = 64L << 20;
+  private Tuning tuning = Tuning.USUAL;
   private long lateness = USUAL_LATENESS;
 
   Machine(World world, int node, SplittableRandom random) {
@@ -48,6 +50,10 @@ public final class Machine {
 
   public void setMemoryBudget(long bytes) {
     memoryBudget = bytes;
+  }
+
+  public void setTuning(Tuning sizes) {
+    tuning = sizes;
   }
 
   /** How busy the machine is: timers and tasks run up to this late. */
@@ -111,6 +117,10 @@ public final class Machine {
 
   Incarnation incarnation() {
     return incarnation;
+  }
+
+  Tuning tuning() {
+    return tuning;
   }
 
   long memoryBudget() {

@@ -1,10 +1,12 @@
 package io.tidemark.simulator.world;
 
 import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
@@ -16,11 +18,25 @@ public final class SimulatedDisk implements Disk {
   /** Unwinds the job during which the power failed. Nothing in the node may catch it. */
   static final class PowerCut extends Error {}
 
-  /** A failure that was asked for, and so a fair reason for a node to halt. */
-  public static final class Failure extends IOException {
+  /** A failure that was asked for. */
+  public static class Failure extends IOException {
     Failure(String message) {
       super(message);
     }
+  }
+
+  public static final class NoSpace extends Failure {
+    NoSpace() {
+      super("No space left on device");
+    }
+  }
+
+  /** How a disk that has stopped answering treats a worker's jobs. */
+  public enum Hang {
+    /** No job starts, as when every thread is stuck in the kernel. */
+    BEFORE_JOBS,
+    /** A job that calls the disk has its effect, and does not return. */
+    INSIDE_JOBS
   }
 
   public static final long USUAL_DELAY = Micros.MILLI;
@@ -32,6 +48,10 @@ public final class SimulatedDisk implements Disk {
   private long delay = USUAL_DELAY;
   private int changesUntilPowerCut;
   private boolean failNextSync;
+  private double readErrorRate;
+  private long calls;
+  private Hang hang;
+  private final List<Runnable> hungJobs = new ArrayList<>();
 
   /** An empty disk that belongs to no machine. */
   public SimulatedDisk(long seed) {
@@ -45,11 +65,13 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public File open(String path) {
+    beforeRead();
     return files.computeIfAbsent(path, unused -> new SimulatedFile(this, new Image()));
   }
 
   @Override
   public List<String> list(String folder) {
+    beforeRead();
     String prefix = folder.isEmpty() || folder.equals(".") ? "" : folder + "/";
     return files.subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream()
         .map(path -> path.substring(prefix.length()).split("/")[0])
@@ -75,6 +97,7 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public long freeBytes() {
+    calls++;
     return capacity == Long.MAX_VALUE ? 1L << 40 : Math.max(0, capacity - usedBytes());
   }
 
@@ -116,6 +139,28 @@ public final class SimulatedDisk implements Disk {
     capacity = usedBytes() + freeBytes;
   }
 
+  /** Makes this share of all opens, listings and reads fail, as when descriptors run out. */
+  public void failReads(double rate) {
+    readErrorRate = rate;
+  }
+
+  public void hang(Hang how) {
+    hang = how;
+  }
+
+  public boolean isHung() {
+    return hang != null;
+  }
+
+  /** Ends a hang. The jobs that it held go on. */
+  public void respond() {
+    hang = null;
+    List<Runnable> held = List.copyOf(hungJobs);
+    hungJobs.clear();
+    held.forEach(Runnable::run);
+  }
+
+  /** The next sync fails as on Linux: its writes stay readable, but no later sync saves them. */
   public void failNextSync() {
     failNextSync = true;
   }
@@ -164,25 +209,54 @@ public final class SimulatedDisk implements Disk {
     return random.nextLong(delay / 2 + 1);
   }
 
+  /** How many calls have been made so far. */
+  long calls() {
+    return calls;
+  }
+
+  void beforeJob(Runnable start) {
+    if (hang == Hang.BEFORE_JOBS) {
+      hungJobs.add(start);
+    } else {
+      start.run();
+    }
+  }
+
+  void onceResponsive(Runnable step) {
+    if (hang != null) {
+      hungJobs.add(step);
+    } else {
+      step.run();
+    }
+  }
+
+  void beforeRead() {
+    calls++;
+    if (readErrorRate > 0 && random.nextDouble() < readErrorRate) {
+      throw new DiskUnavailableException(new Failure("Too many open files"));
+    }
+  }
+
   void beforeChange() {
+    calls++;
     if (changesUntilPowerCut > 0 && --changesUntilPowerCut == 0) {
       throw new PowerCut();
     }
   }
 
-  void beforeWrite(long growth, long hash) throws Failure {
+  void beforeWrite(long growth, long hash) {
     beforeChange();
     if (growth > freeBytes()) {
-      throw new Failure("No space left on device");
+      throw new DiskUnavailableException(new NoSpace());
     }
     trace.accept(hash);
   }
 
-  void beforeSync() throws Failure {
+  void beforeSync(SimulatedFile file) throws Failure {
     beforeChange();
     if (failNextSync) {
       failNextSync = false;
-      losePower();
+      file.abandonUnsynced(random);
       throw new Failure("Input/output error");
     }
   }

@@ -37,6 +37,7 @@ final class SimulatedFile implements Disk.File {
 
   @Override
   public void read(long position, byte[] into, int offset, int length) throws EOFException {
+    disk.beforeRead();
     if (position + length > size()) {
       throw new EOFException(length + " bytes at " + position + " of " + size());
     }
@@ -64,7 +65,7 @@ final class SimulatedFile implements Disk.File {
 
   @Override
   public void sync() throws IOException {
-    disk.beforeSync();
+    disk.beforeSync(this);
     unsynced.forEach(this::apply);
     unsynced.clear();
   }
@@ -81,8 +82,15 @@ final class SimulatedFile implements Disk.File {
     platter.flip(position, mask);
   }
 
-  /** Loses all the unsynced changes, or none, or treats each by itself. */
   void losePower(RandomGenerator random) {
+    abandonUnsynced(random);
+    cache = platter.copy();
+  }
+
+  /**
+   * Loses all the unsynced changes, or none, or treats each by itself. The cache keeps them all.
+   */
+  void abandonUnsynced(RandomGenerator random) {
     if (unsynced.isEmpty()) {
       return;
     }
@@ -96,7 +104,6 @@ final class SimulatedFile implements Disk.File {
       }
     }
     unsynced.clear();
-    cache = platter.copy();
   }
 
   private void apply(Change change) {

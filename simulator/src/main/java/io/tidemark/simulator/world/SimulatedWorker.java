@@ -1,5 +1,6 @@
 package io.tidemark.simulator.world;
 
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Loop;
 import java.io.IOException;
@@ -32,14 +33,23 @@ final class SimulatedWorker implements Worker {
 
   private void startNext() {
     if (!jobs.isEmpty()) {
-      incarnation.after(disk.drawDelay(), jobs.element());
+      disk.beforeJob(() -> incarnation.after(disk.drawDelay(), jobs.element()));
     }
   }
 
   private <T> void run(Job<T> job, Consumer<T> done) {
+    long callsBefore = disk.calls();
     try {
       T result = job.run();
-      incarnation.after(disk.drawDelay(), () -> finish(() -> done.accept(result)));
+      Runnable finish =
+          () -> incarnation.after(disk.drawDelay(), () -> finish(() -> done.accept(result)));
+      if (disk.calls() > callsBefore) {
+        disk.onceResponsive(finish);
+      } else {
+        finish.run();
+      }
+    } catch (DiskUnavailableException e) {
+      incarnation.after(RETRY_MICROS, this::startNext);
     } catch (IOException e) {
       incarnation.halt("A job of " + name + " failed: " + e.getMessage(), e);
     }

@@ -39,6 +39,7 @@ public final class World {
   private final SimulatedNetwork network;
   private final Loop outside = new Outside();
   private HaltListener haltListener = this::fail;
+  private String clusterId = "simulated";
   private long trace;
   private int running = -1;
 
@@ -59,6 +60,15 @@ public final class World {
 
   public Layout layout() {
     return layout;
+  }
+
+  public String clusterId() {
+    return clusterId;
+  }
+
+  /** Processes that start from now on take themselves for members of another cluster. */
+  public void setClusterId(String id) {
+    clusterId = id;
   }
 
   public Machine machine(int node) {

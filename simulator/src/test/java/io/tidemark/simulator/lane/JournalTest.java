@@ -137,6 +137,46 @@ class JournalTest {
   }
 
   @Test
+  void aFolderOfAnotherClusterWithTheSameSettingsIsRefused() {
+    world.setClusterId("another");
+    assertThatThrownBy(this::restart)
+        .cause()
+        .hasMessageContainingAll("id is another", "written with simulated");
+  }
+
+  @Test
+  void aFailedReadIsNeitherDamageNorAReasonToHalt() throws IOException {
+    fill(300);
+    restart();
+    disk().failReads(1);
+    assertThat(readAll()).isEmpty();
+    world.runFor(2 * SECOND);
+    disk().failReads(0.01);
+    world.runFor(60 * SECOND);
+    disk().failReads(0);
+    assertRepaired(0);
+    assertThat(world.machine(0).host().counters().get(Counter.ENTRIES_REPAIRED)).isZero();
+  }
+
+  @Test
+  void whatAFailedSyncLeftInTheCacheIsOnTheDiskOnceAStartHasTrustedIt() {
+    for (long seed = 0; seed < 10; seed++) {
+      world = boot(seed, Settings.DEFAULTS, 3);
+      world.onHalt((node, reason, cause) -> {});
+      disk().failNextSync();
+      log().append(1, entry(1));
+      journals[0].sync(() -> {});
+      world.runFor(SECOND);
+      assertThat(world.machine(0).isUp()).isFalse();
+
+      world.machine(0).start();
+      assertThat(readAll()).containsExactly(1L);
+      restart();
+      assertThat(readAll()).as("seed %d, after a power cut", seed).containsExactly(1L);
+    }
+  }
+
+  @Test
   void anotherNodesFolderIsRefused() {
     world.machine(0).kill();
     disk().rollBackTo(world.machine(1).disk());

@@ -91,6 +91,28 @@ class OwnerStorageTest {
     }
   }
 
+  @Test
+  void aFailedReadCutsNothingAndIsComputedByNobodyAgain() {
+    OwnerRig rig = new OwnerRig(steady(200, 4));
+    rig.settle(ms(201_000));
+    long stored = rig.machine.disk().usedBytes();
+    Query pairs = new Query.Pairs(rig.partitionOf(KEY), KEY, ms(0), Grade.CERTAIN, null, null, 10);
+
+    rig.machine.disk().failReads(1);
+    assertThat(rig.ask(pairs, Answer.Unavailable.class).toString()).contains("Too many open files");
+    rig.world.runFor(610 * Micros.SECOND);
+    rig.machine.kill();
+    rig.machine.start();
+    rig.machine.disk().failReads(0.2);
+    rig.world.runFor(10 * Micros.SECOND);
+    rig.machine.disk().failReads(0);
+    rig.world.runFor(Micros.SECOND);
+
+    assertThat(rig.machine.disk().usedBytes()).isEqualTo(stored);
+    assertThat(rig.feed().from).isGreaterThanOrEqualTo(ms(200_000));
+    assertThat(rig.ask(pairs, Answer.PairPage.class).pairs()).hasSize(4);
+  }
+
   private static List<DamagedException> damage(OwnerRig rig) throws IOException {
     try (ArchiveReader reader = reader(rig)) {
       return reader.damage();

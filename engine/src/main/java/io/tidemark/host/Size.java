@@ -1,0 +1,54 @@
+package io.tidemark.host;
+
+/**
+ * The sizes of buffers, caches, batches and credits. They decide how fast a node is, and never what
+ * it answers. A real node uses the usual value of each. The simulator draws values down to the
+ * least, so that a light load reaches the code that handles a full buffer.
+ */
+public enum Size {
+  /** An entry is appended at once when its events have this many bytes. */
+  ENTRY_BYTES(1 << 20, 1),
+  /** Events are refused while this much of a lane waits to be committed. */
+  UNCONFIRMED_BYTES(32 << 20, 16 << 10),
+  /** Events are refused while this much of the journal waits for this node's own disk. */
+  UNWRITTEN_BYTES(64 << 20, 16 << 10),
+  /** What a lane's leader may send a follower before the follower has synced it. */
+  REPLICATION_WINDOW_BYTES(16 << 20, 256 << 10),
+  REPLICATION_BATCH_BYTES(1 << 20, 256),
+  JOURNAL_CACHE_BYTES(32 << 20, 1),
+  JOURNAL_WRITE_BYTES(1 << 20, 1),
+  JOURNAL_SEGMENT_RECORDS(1 << 14, 16),
+  REPAIR_REPLY_BYTES(4 << 20, 256),
+  /** How much of a lane is read at a time for a relay. */
+  LANE_READ_BYTES(1 << 20, 1),
+  /** The most credit that the reader of a stream gives its sender. */
+  STREAM_CREDIT_BYTES(8 << 20, 4 << 10),
+  /** A relay sends a round at once when it has gathered this much. */
+  RELAY_ROUND_BYTES(1 << 20, 1),
+  /** The recent rounds that a relay keeps for an owner that joins late. */
+  RELAY_REPLAY_BYTES(16 << 20, 1),
+  /** How far a shared feed may overrun an owner's limit before that owner gets its own. */
+  RELAY_OVERSHOOT_BYTES(256 << 10, 1),
+  /** An owner gives no more credit while this much waits to be computed. */
+  OWNER_BACKLOG_BYTES(16 << 20, 1 << 10),
+  /** An answer with finals ends once it has this many bytes, or this many windows. */
+  ANSWER_BYTES(2 << 20, 1),
+  ANSWER_WINDOWS(256, 2);
+
+  private final int usual;
+  private final int least;
+
+  Size(int usual, int least) {
+    this.usual = usual;
+    this.least = least;
+  }
+
+  public int usual() {
+    return usual;
+  }
+
+  /** The smallest value with which a cluster still keeps up with the simulator's load. */
+  public int least() {
+    return least;
+  }
+}

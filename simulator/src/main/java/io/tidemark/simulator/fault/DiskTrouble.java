@@ -1,0 +1,91 @@
+package io.tidemark.simulator.fault;
+
+import io.tidemark.host.Host;
+import io.tidemark.node.Status;
+import io.tidemark.simulator.check.Fleet;
+import io.tidemark.simulator.check.Promise;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.SimulatedDisk;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Disks that refuse or delay calls, and lose nothing that was synced. Each returns its cure. */
+final class DiskTrouble {
+  /** A node must have noticed a hang that has lasted this long. */
+  static final long LONG_HANG_MICROS = 9 * Micros.SECOND;
+
+  private static final Logger LOG = LoggerFactory.getLogger(DiskTrouble.class);
+  private static final long WATCH_MICROS = 100 * Micros.MILLI;
+
+  private final Fleet fleet;
+  private final World world;
+  private final Dice dice;
+
+  DiskTrouble(Fleet fleet, Dice dice) {
+    this.fleet = fleet;
+    this.world = fleet.world();
+    this.dice = dice;
+  }
+
+  /** The time of a hang is counted in the process's own timers, so a pause does not count. */
+  Runnable hang(Machine machine) {
+    SimulatedDisk.Hang how = dice.pick(List.of(SimulatedDisk.Hang.values()));
+    LOG.info("It hangs {}", how);
+    machine.disk().hang(how);
+    Host process = machine.host();
+    long[] hungMicros = {0};
+    Cancellable watch =
+        process
+            .loop()
+            .every(
+                WATCH_MICROS,
+                () -> {
+                  hungMicros[0] = machine.disk().isHung() ? hungMicros[0] + WATCH_MICROS : 0;
+                  if (hungMicros[0] > LONG_HANG_MICROS) {
+                    requireGivenUp(machine.node());
+                  }
+                });
+    return () -> {
+      watch.cancel();
+      machine.disk().respond();
+    };
+  }
+
+  private void requireGivenUp(int node) {
+    Status status = fleet.status(node);
+    Promise.HUNG_DISK_STEPS_ASIDE.require(
+        !status.ready() && status.lanes().stream().noneMatch(Status.LaneStatus::leads),
+        "node %d is ready, or leads a lane, though its disk hangs",
+        node);
+  }
+
+  Runnable failReads(Machine machine) {
+    double rate = dice.pick(1, 10, 50, 100) / 100.0;
+    LOG.info("A share of {} of its reads fail", rate);
+    machine.disk().failReads(rate);
+    return () -> machine.disk().failReads(0);
+  }
+
+  /** Every disk stays full, perhaps to the last byte, and some nodes must start on theirs. */
+  Runnable fillAll() {
+    long freeBytes = dice.oneIn(2) ? 0 : dice.roughly(1, 1 << 20);
+    LOG.info("Every disk has {} bytes free", freeBytes);
+    for (Machine machine : world.machines()) {
+      machine.disk().fill(freeBytes);
+      if (dice.oneIn(2)) {
+        world.loop().schedule(dice.between(0, Micros.SECOND), machine::kill);
+      }
+    }
+    return () -> world.machines().forEach(machine -> machine.disk().mend());
+  }
+
+  Runnable failSync(Machine machine) {
+    fleet.excuses().failedSync(machine.node());
+    machine.disk().failNextSync();
+    return machine.disk()::mend;
+  }
+}

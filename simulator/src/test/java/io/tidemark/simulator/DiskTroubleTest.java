@@ -1,0 +1,133 @@
+package io.tidemark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipt;
+import io.tidemark.host.Host;
+import io.tidemark.host.Size;
+import io.tidemark.lane.Lane;
+import io.tidemark.node.Node;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.Program;
+import io.tidemark.simulator.world.SimulatedDisk;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Whole nodes on disks that hang or are full. A node that halts fails the test. */
+class DiskTroubleTest {
+  private final Node[] nodes = new Node[3];
+  private World world;
+  private int sent;
+  private int saved;
+
+  @Test
+  void aLeaderWhoseDiskHangsStepsAsideAndTheOthersGoOn() {
+    boot(Map.of());
+    disk(0).hang(SimulatedDisk.Hang.BEFORE_JOBS);
+    world.runFor(8 * Micros.SECOND);
+
+    assertThat(nodes[0].status().notReady()).anyMatch(why -> why.contains("finishing writes"));
+    assertThat(nodes[0].lanes().all()).noneMatch(Lane::leads);
+    assertThat(nodes[1].status().frontier()).isGreaterThan(world.now() - Micros.SECOND);
+    long taken = nodes[0].lanes().get(1).committed();
+    send(1, 10, 5 * Micros.SECOND);
+    assertThat(saved).isEqualTo(sent);
+    assertThat(nodes[0].lanes().get(1).committed()).as("as a follower").isEqualTo(taken);
+
+    disk(0).respond();
+    awaitReady();
+  }
+
+  @Test
+  void eventsAreRefusedOnceTooManyWaitForTheNodesOwnDisk() {
+    world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
+    world.machine(0).setTuning(size -> size == Size.UNWRITTEN_BYTES ? 32 << 10 : size.usual());
+    start();
+    disk(0).hang(SimulatedDisk.Hang.INSIDE_JOBS);
+    send(0, 500, 4 * Micros.SECOND);
+    assertThat(saved).as("of %d, each over 8 bytes", sent).isBetween(500, (32 << 10) / 8);
+  }
+
+  @Test
+  void nodesOutlastDisksThatAreFullToTheLastByte() {
+    boot(Map.of());
+    world.machines().forEach(machine -> machine.disk().fill(0));
+    world.runFor(60 * Micros.SECOND);
+    assertThat(nodes).noneMatch(node -> node.status().ready());
+
+    world.machines().forEach(machine -> machine.disk().mend());
+    awaitReady();
+  }
+
+  @Test
+  void aStartWithKeepDeletesOnDisksThatAreFullToTheLastByte() {
+    boot(Map.of("horizon", "1s"));
+    send(0, 20, 150 * Micros.SECOND);
+    world.machines().forEach(machine -> machine.disk().fill(0));
+    world.runFor(20 * Micros.SECOND);
+    World before = world;
+
+    world = new World(2, Cluster.standard(3, Settings.of(Map.of("horizon", "1s", "keep", "10s"))));
+    world.runFor(before.now() - world.now());
+    for (Machine machine : world.machines()) {
+      machine.disk().rollBackTo(before.machine(machine.node()).disk());
+      machine.disk().fill(0);
+    }
+    long used = disk(0).usedBytes();
+    world.boot(this::open);
+    world.runFor(40 * Micros.SECOND);
+
+    assertThat(disk(0).usedBytes()).isLessThan(used / 2);
+    assertThat(disk(0).paths()).noneMatch(path -> path.endsWith("/" + World.EPOCH + ".data"));
+    assertThat(nodes).allMatch(node -> node.status().frontier() > world.now() - Micros.SECOND);
+  }
+
+  private void boot(Map<String, String> settings) {
+    world = new World(1, Cluster.standard(3, Settings.of(settings)));
+    start();
+  }
+
+  private void start() {
+    world.boot(this::open);
+    awaitReady();
+  }
+
+  private Program.Receiver open(Host host) throws IOException {
+    nodes[host.self()] = Node.open(host, 32 << 10);
+    return nodes[host.self()]::receive;
+  }
+
+  private void awaitReady() {
+    world.runUntil(
+        () -> Arrays.stream(nodes).allMatch(node -> node.status().ready()), 10 * Micros.SECOND);
+    assertThat(nodes).allSatisfy(node -> assertThat(node.status().notReady()).isEmpty());
+  }
+
+  /** Sends a batch every 100 ms, and waits for the last receipts. */
+  private void send(int node, int batch, long micros) {
+    for (long end = world.now() + micros; world.now() < end; world.runFor(100 * Micros.MILLI)) {
+      EventWriter events = new EventWriter(64);
+      for (int i = 0; i < batch; i++) {
+        events.add(Event.authorization("event-" + sent++, "m" + i, 100));
+      }
+      nodes[node].submit(
+          events.array(),
+          0,
+          events.size(),
+          receipts -> saved += receipts.get(0) instanceof Receipt.Saved ? batch : 0);
+    }
+    world.runFor(500 * Micros.MILLI);
+  }
+
+  private SimulatedDisk disk(int node) {
+    return world.machine(node).disk();
+  }
+}
