@@ -21,7 +21,8 @@ class ImportRulesTest {
           .importPackages("io.tidemark");
   private static final String HTTP = "io.tidemark.server.http";
   private static final List<String> ENGINE_LAYERS =
-      List.of("host", "clock lane window join", "ingest gossip", "route", "owner", "node");
+      List.of(
+          "host", "clock lane membership window join", "ingest gossip", "route", "owner", "node");
 
   @Test
   void noPackagesImportEachOther() {

@@ -4,6 +4,7 @@ import io.tidemark.clock.CheckedClock;
 import io.tidemark.clock.Seats;
 import io.tidemark.host.Host;
 import io.tidemark.host.Topic;
+import io.tidemark.membership.ChangeLog;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
@@ -24,11 +25,13 @@ public final class Gossip {
   private final Progress progress;
   private final View view;
   private final Liveness liveness;
+  private final ChangeLog changes;
 
   /** Tells answers to this run from answers to an earlier one, whose monotonic time was another. */
   private final long run;
 
-  public Gossip(Host host, Seats seats, CheckedClock clock, Progress progress) {
+  public Gossip(Host host, Seats seats, CheckedClock clock, Progress progress, ChangeLog changes) {
+    this.changes = changes;
     this.host = host;
     this.seats = seats;
     this.clock = clock;
@@ -49,6 +52,7 @@ public final class Gossip {
     long askersRun = in.int64();
     long askedAt = in.int64();
     progress.merge(in);
+    changes.mergeSummary(from, in);
     liveness.merge(from, in);
     if (type == PING) {
       // Answered even by a node that doubts its clock, or a cold start would deadlock.
@@ -71,6 +75,7 @@ public final class Gossip {
   private Writer message(int type, long askersRun, long askedAt) {
     Writer out = Topic.GOSSIP.message().varint(type).int64(askersRun).int64(askedAt);
     progress.writeTo(out);
+    changes.writeSummary(out);
     liveness.writeTo(out);
     return out;
   }

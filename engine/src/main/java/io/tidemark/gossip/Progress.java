@@ -12,18 +12,19 @@ import java.util.Arrays;
  * times. They are hints, and never stand in for data.
  */
 public final class Progress {
-  private final long[] rowFrontiers;
+  private long[] rowFrontiers = {};
   private final long[] columnsStored;
 
   public Progress(Layout layout) {
-    rowFrontiers = new long[layout.rows()];
+
     columnsStored = new long[layout.columns()];
-    Arrays.fill(rowFrontiers, Micros.BEGINNING);
+
     Arrays.fill(columnsStored, Micros.BEGINNING);
   }
 
   /** Every lane of the row has promised this. */
   public void rowReached(int row, long frontier) {
+    growTo(row + 1);
     rowFrontiers[row] = Math.max(rowFrontiers[row], frontier);
   }
 
@@ -33,7 +34,7 @@ public final class Progress {
   }
 
   public long rowFrontier(int row) {
-    return rowFrontiers[row];
+    return row < rowFrontiers.length ? rowFrontiers[row] : Micros.BEGINNING;
   }
 
   /** No window before this is unfinished anywhere. */
@@ -42,13 +43,24 @@ public final class Progress {
   }
 
   void writeTo(Writer out) {
-    write(rowFrontiers, out);
+    write(rowFrontiers, out.varint(rowFrontiers.length));
     write(columnsStored, out);
   }
 
   void merge(Reader in) {
-    merge(rowFrontiers, in);
-    merge(columnsStored, in);
+    int rows = in.count();
+    growTo(rows);
+    merge(rowFrontiers, rows, in);
+    merge(columnsStored, columnsStored.length, in);
+  }
+
+  /** Rows are added as nodes join, and a peer may know of more than this node does. */
+  private void growTo(int rows) {
+    int known = rowFrontiers.length;
+    if (rows > known) {
+      rowFrontiers = Arrays.copyOf(rowFrontiers, rows);
+      Arrays.fill(rowFrontiers, known, rows, Micros.BEGINNING);
+    }
   }
 
   private static void write(long[] times, Writer out) {
@@ -59,9 +71,9 @@ public final class Progress {
     }
   }
 
-  private static void merge(long[] times, Reader in) {
+  private static void merge(long[] times, int count, Reader in) {
     long time = 0;
-    for (int i = 0; i < times.length; i++) {
+    for (int i = 0; i < count; i++) {
       time += in.zigzag();
       times[i] = Math.max(times[i], time);
     }

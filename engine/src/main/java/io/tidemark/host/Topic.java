@@ -6,6 +6,8 @@ import io.tidemark.wire.Writer;
 public enum Topic {
   LANE,
   LANE_REPAIR,
+  CHANGES,
+  MEMBER_STEPS,
   ROUTE,
   GOSSIP,
   QUERY,

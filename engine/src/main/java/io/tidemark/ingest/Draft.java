@@ -1,6 +1,7 @@
 package io.tidemark.ingest;
 
 import io.tidemark.cluster.Keys;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.event.EventCursor;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
@@ -18,6 +19,7 @@ final class Draft {
   record Waiting(Submission submission, Receipt.Saved saved) {}
 
   private final EventWriter[] partitions;
+  private final List<Proposal> proposals = new ArrayList<>();
   private List<Waiting> waiting = new ArrayList<>();
   private long lowestEarliest = Micros.NEVER;
   private long highestEarliest = Micros.BEGINNING;
@@ -40,12 +42,19 @@ final class Draft {
     bytes += event.bodyLength();
   }
 
+  /** A proposal is ordered by its time as an event is by its {@code earliest}. */
+  void add(Proposal proposal) {
+    proposals.add(proposal);
+    lowestEarliest = Math.min(lowestEarliest, proposal.timeMicros());
+    highestEarliest = Math.max(highestEarliest, proposal.timeMicros());
+  }
+
   void await(Submission submission, Stamp stamp) {
     waiting.add(new Waiting(submission, new Receipt.Saved(stamp)));
   }
 
   boolean isEmpty() {
-    return waiting.isEmpty();
+    return waiting.isEmpty() && proposals.isEmpty();
   }
 
   int bytes() {
@@ -58,6 +67,7 @@ final class Draft {
 
   Entry toEntry(long frontier, long reachBefore) {
     Writer out = Entry.header(frontier, Math.max(reachBefore, highestEarliest), bytes + bytes / 2);
+    proposals.forEach(proposal -> Sections.write(out, proposal));
     for (int partition = 0; !isEmpty() && partition < partitions.length; partition++) {
       EventWriter events = partitions[partition];
       if (events != null && events.count() > 0) {
@@ -80,6 +90,7 @@ final class Draft {
     lowestEarliest = Micros.NEVER;
     highestEarliest = Micros.BEGINNING;
     bytes = 0;
+    proposals.clear();
     List<Waiting> taken = waiting;
     waiting = new ArrayList<>();
     return taken;

@@ -1,6 +1,9 @@
 package io.tidemark.ingest;
 
 import io.tidemark.clock.Clock;
+import io.tidemark.cluster.Change;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.EventCursor;
 import io.tidemark.event.Receipt;
@@ -14,6 +17,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -29,6 +33,12 @@ public final class Ingest {
       new Receipt.Refused(
           Refusal.UNAVAILABLE,
           "Another clock has moved this node's frontier ahead of its own, for a moment. Send to another node.");
+  private static final Receipt.Refused JOINING =
+      new Receipt.Refused(
+          Refusal.UNAVAILABLE, "This node is still joining the cluster. Send to another node.");
+  private static final Receipt.Refused LEAVING =
+      new Receipt.Refused(
+          Refusal.UNAVAILABLE, "This node is leaving the cluster. Send to another node.");
   private static final Receipt.Refused OVERLOADED =
       new Receipt.Refused(
           Refusal.OVERLOADED,
@@ -67,7 +77,11 @@ public final class Ingest {
     throttle = new Throttle(host.loop(), host.layout().cluster().size(), this::congestion);
     for (Lane lane : lanes.all()) {
       if (lane != home) {
-        new LaneWriter(host, lane, new Draft(0), () -> clock.passed() - settings.grace());
+        new LaneWriter(
+            host,
+            lane,
+            new Draft(0),
+            () -> isLeaving(lane.id()) ? Micros.NEVER : clock.passed() - settings.grace());
       }
     }
   }
@@ -114,6 +128,22 @@ public final class Ingest {
     }
   }
 
+  /**
+   * Puts a change into the lane's next entry, at the earliest time that the frontier still allows.
+   * It needs neither a good clock nor much room, so that a node with such troubles can be removed.
+   *
+   * @return empty if this node's lane takes nothing now
+   */
+  public Optional<Proposal> propose(Change change) {
+    if (laneObstacle() != null || home.promised() == Micros.BEGINNING) {
+      return Optional.empty();
+    }
+    Proposal proposal = new Proposal(home.promised(), host.random().nextLong(), change);
+    draft.add(proposal);
+    writer.wake();
+    return Optional.of(proposal);
+  }
+
   /** Returns null once the hold is in place. */
   public Receipt.Refused hold(String name, long from, String token) {
     if (shuttingDown) {
@@ -123,8 +153,8 @@ public final class Ingest {
     if (!Rules.isName(spelled, 0, spelled.length)) {
       return Rules.badName("name");
     }
-    if (!home.leads()) {
-      return LaneWriter.NOT_LEADING;
+    if (laneObstacle() != null) {
+      return laneObstacle();
     }
     if (from < home.promised()) {
       return Rules.frontierPassed("from", Math.max(from, Micros.BEGINNING), home.promised());
@@ -137,7 +167,7 @@ public final class Ingest {
   }
 
   public long promised() {
-    return home.leads() ? home.promised() : Micros.BEGINNING;
+    return laneObstacle() == null ? home.promised() : Micros.BEGINNING;
   }
 
   public Holds holds() {
@@ -167,8 +197,8 @@ public final class Ingest {
       return new Receipt.Refused(
           Refusal.CLOCK_UNTRUSTED, clock.doubt() + ". Send to another node.");
     }
-    if (!home.leads()) {
-      return LaneWriter.NOT_LEADING;
+    if (laneObstacle() != null) {
+      return laneObstacle();
     }
     if (home.promised() > now.latest()) {
       return new Receipt.Refused(
@@ -184,6 +214,23 @@ public final class Ingest {
 
   private boolean isBackedUp() {
     return writer.isBackedUp() || lanes.diskBackedUp();
+  }
+
+  /**
+   * Why this node's lane takes nothing now, or null. Finals would miss what an uncounted one took.
+   */
+  private Receipt.Refused laneObstacle() {
+    if (isLeaving(host.self()) || home.leads() && home.promised() == Micros.NEVER) {
+      return LEAVING;
+    } else if (!home.leads()) {
+      return LaneWriter.NOT_LEADING;
+    }
+    return home.promised() < host.layout().countedFrom(host.self()) ? JOINING : null;
+  }
+
+  /** The lane of a node that leaves is closed, by a frontier of {@code NEVER}. */
+  private boolean isLeaving(int node) {
+    return host.layout().state(node).compareTo(MemberState.LEAVING) >= 0;
   }
 
   private String congestion() {
@@ -203,6 +250,9 @@ public final class Ingest {
   }
 
   private long wantedFrontier() {
+    if (isLeaving(host.self())) {
+      return Micros.NEVER;
+    }
     Stamp own = clock.trusted();
     if (own != null && own.earliest() > furthest.earliest()) {
       furthest = own;

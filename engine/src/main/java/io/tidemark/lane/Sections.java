@@ -1,11 +1,20 @@
 package io.tidemark.lane;
 
+import io.tidemark.cluster.Proposal;
 import io.tidemark.event.EventCursor;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
+import java.util.function.Consumer;
 
-/** Walks over runs of events that are each labelled with a partition, in an entry or a feed. */
+/**
+ * Walks over runs of events that are each labelled with a partition, in an entry or a feed. Before
+ * an entry's runs there may be proposals to change the cluster, which are for every node.
+ */
 public final class Sections {
+  /** In place of a partition: the section is one {@link Proposal}. */
+  private static final int PROPOSAL = Integer.MAX_VALUE - 1;
+
+  private Consumer<Proposal> onProposal = proposal -> {};
   private final Reader in;
   private int start;
   private int partition;
@@ -20,15 +29,29 @@ public final class Sections {
     out.varint(partition).varint(length).raw(events, offset, length);
   }
 
+  public static void write(Writer out, Proposal proposal) {
+    out.varint(PROPOSAL).bytes(proposal.writeTo(new Writer()).toBytes());
+  }
+
+  /** Has {@link #next} hand over the proposals that it passes. */
+  public Sections onProposal(Consumer<Proposal> listener) {
+    onProposal = listener;
+    return this;
+  }
+
+  /** Moves to the next run of events. */
   public boolean next() {
-    if (in.remaining() == 0) {
-      return false;
+    while (in.remaining() > 0) {
+      start = in.position();
+      partition = in.below(Integer.MAX_VALUE);
+      length = in.count();
+      offset = in.skip(length);
+      if (partition != PROPOSAL) {
+        return true;
+      }
+      onProposal.accept(Proposal.read(new Reader(in.array(), offset, length)));
     }
-    start = in.position();
-    partition = in.below(Integer.MAX_VALUE);
-    length = in.count();
-    offset = in.skip(length);
-    return true;
+    return false;
   }
 
   /** Copies this section, with its label. */

@@ -5,6 +5,7 @@ import io.tidemark.clock.Seats;
 import io.tidemark.cluster.Change;
 import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
@@ -21,6 +22,7 @@ import io.tidemark.lane.Lanes;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LaneStore;
+import io.tidemark.membership.ChangeLog;
 import io.tidemark.owner.Owner;
 import io.tidemark.query.Asker;
 import io.tidemark.route.Feeds;
@@ -32,6 +34,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +46,7 @@ public final class Node implements Service {
 
   private final Host host;
   private final CheckedClock clock;
+  private final ChangeLog changes;
   private final Gossip gossip;
   private final LaneStore store;
   private final Lanes lanes;
@@ -51,6 +55,7 @@ public final class Node implements Service {
   private final Owner owner;
   private final Queries queries;
   private final Survey survey;
+  private final MemberSteps memberSteps;
 
   /** Reads the disk, and starts. Call it on the node's loop. */
   public static Node open(Host host) throws IOException {
@@ -69,19 +74,22 @@ public final class Node implements Service {
   public Node(Host host, LaneStore store, long longAbsence) throws IOException {
     this.host = host;
     this.store = store;
+    changes = new ChangeLog(host);
     Seats seats = new Seats(host.layout());
     Progress progress = new Progress(host.layout());
     clock = new CheckedClock(host, seats);
-    gossip = new Gossip(host, seats, clock, progress);
+    gossip = new Gossip(host, seats, clock, progress, changes);
     lanes =
         new FencedLanes(
             PacedHost.of(host), store, () -> clock.passed() != Micros.BEGINNING, longAbsence);
-    routes = new Routes(PacedHost.of(host), clock, lanes, progress);
+    routes = new Routes(PacedHost.of(host), clock, lanes, progress, gossip.liveness(), changes);
     ingest = new Ingest(host, clock, lanes, routes::ownersStrained);
     owner = Owner.open(host, clock, routes);
     queries = new Queries(host, owner::ask);
+    memberSteps =
+        new MemberSteps(host, gossip.liveness(), lanes, () -> notWhole().isEmpty(), this::propose);
     survey = new Survey(host, this::sighting);
-    Retention.start(host, clock, progress, lanes, owner);
+    Retention.start(host, clock, progress, changes, lanes, owner);
   }
 
   /** Takes a message from another node, or from this one. */
@@ -89,7 +97,16 @@ public final class Node implements Service {
     try {
       Reader in = new Reader(message);
       Topic topic = TOPICS[in.below(TOPICS.length)];
+      if (topic != Topic.CHANGES && !host.layout().isMember(from)) {
+        // One of the two is behind. If that is the sender, it now learns that it was removed.
+        if (topic == Topic.GOSSIP && from < host.layout().cluster().size()) {
+          changes.sendHistory(from);
+        }
+        return;
+      }
       switch (topic) {
+        case CHANGES -> changes.receive(in);
+        case MEMBER_STEPS -> memberSteps.receive(from, in);
         case LANE, LANE_REPAIR -> lanes.receive(topic, from, in);
         case ROUTE, RELIEF -> routes.receive(topic, from, in);
         case GOSSIP -> gossip.receive(from, in);
@@ -99,7 +116,10 @@ public final class Node implements Service {
       }
     } catch (MalformedException e) {
       host.counters().add(Counter.MALFORMED_MESSAGES, 1);
-      LOG.warn("Dropped a message from {}: {}", name(from), e.getMessage());
+      LOG.warn(
+          "Dropped a message from {}: {}",
+          from < host.layout().cluster().size() ? name(from) : from,
+          e.getMessage());
     }
   }
 
@@ -156,12 +176,35 @@ public final class Node implements Service {
 
   @Override
   public void propose(Change change, Consumer<ChangeOutcome> done) {
-    done.accept(new ChangeOutcome.Rejected("The members of a cluster are fixed."));
+    Optional<String> objection = host.layout().objection(change);
+    Optional<Proposal> saved =
+        objection.isPresent() ? Optional.empty() : ingest.propose(avoidingAbsentNodes(change));
+    if (saved.isPresent()) {
+      changes.await(saved.get(), done);
+    } else {
+      done.accept(
+          objection
+              .<ChangeOutcome>map(ChangeOutcome.Rejected::new)
+              .orElse(
+                  new ChangeOutcome.Unknown(
+                      "This node's lane takes nothing now. Ask another node.")));
+    }
+  }
+
+  private Change avoidingAbsentNodes(Change change) {
+    return change instanceof Change.Join join
+        ? new Change.Join(
+            join.nodes(),
+            Arrays.stream(host.layout().members())
+                .filter(gossip.liveness()::isAway)
+                .boxed()
+                .toList())
+        : change;
   }
 
   /** Takes a layout that a peer has shown, if it is newer than this node's. */
   public void learn(Layout other) {
-    host.adopt(host.layout().upTo(other.history()));
+    changes.learn(other.history(), Micros.BEGINNING);
   }
 
   /** Passes this node's work on, and calls back when the process may end. Call it only once. */
@@ -198,6 +241,17 @@ public final class Node implements Service {
     }
     if (!owner.caughtUp()) {
       reasons.add("It is catching up on the results of its keys.");
+    }
+    return reasons;
+  }
+
+  /** What this node lacks of all that the newest layout gives it. */
+  private List<String> notWhole() {
+    List<String> reasons = new ArrayList<>();
+    for (int lane : host.layout().lanesHeldBy(host.self())) {
+      if (lanes.get(lane) == null || !lanes.get(lane).caughtUp()) {
+        reasons.add("It does not yet hold " + name(lane) + "'s lane.");
+      }
     }
     return reasons;
   }

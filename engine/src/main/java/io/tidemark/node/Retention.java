@@ -5,6 +5,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.Progress;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Lanes;
+import io.tidemark.membership.ChangeLog;
 import io.tidemark.owner.Owner;
 import io.tidemark.time.Micros;
 
@@ -12,7 +13,8 @@ import io.tidemark.time.Micros;
 final class Retention {
   private Retention() {}
 
-  static void start(Host host, Clock clock, Progress progress, Lanes lanes, Owner owner) {
+  static void start(
+      Host host, Clock clock, Progress progress, ChangeLog changes, Lanes lanes, Owner owner) {
     Settings settings = host.layout().settings();
     if (settings.keep() == 0) {
       return;
@@ -30,7 +32,7 @@ final class Retention {
             () -> {
               long oldestKept = Math.min(clock.passed() - settings.keep(), progress.storedBefore());
               if (oldestKept > 0) {
-                lanes.removeBefore(oldestKept - needed);
+                lanes.removeBefore(Math.min(oldestKept - needed, changes.savedBeforeMicros()));
                 owner.removeBefore(oldestKept - needed);
               }
             });

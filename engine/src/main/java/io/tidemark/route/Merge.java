@@ -2,8 +2,8 @@ package io.tidemark.route;
 
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Cluster;
-import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.host.Size;
@@ -51,6 +51,7 @@ final class Merge {
   private final Streams streams;
   private final List<Source> sources = new ArrayList<>();
   private final Writer[] pending;
+  private final Writer pendingProposals = new Writer(0);
   private final Alarm alarm;
   private final long openedAt;
   private int pendingBytes;
@@ -68,7 +69,7 @@ final class Merge {
       Host host,
       Clock clock,
       Streams streams,
-      int row,
+      int[] lanes,
       PartitionSet partitions,
       long from,
       long[] positions,
@@ -85,7 +86,7 @@ final class Merge {
             .toArray(Writer[]::new);
     alarm = new Alarm(host.loop(), this::flushUnlessDeaf);
     openedAt = flushedAt = host.loop().now();
-    int[] lanes = host.layout().row(row);
+
     for (int i = 0; i < lanes.length; i++) {
       Source source = new Source(lanes[i], positions[i]);
       source.follower =
@@ -110,8 +111,8 @@ final class Merge {
         .toArray();
   }
 
-  static long[] nowhere(Layout layout, int row) {
-    long[] positions = new long[layout.row(row).length];
+  static long[] nowhere(int[] lanes) {
+    long[] positions = new long[lanes.length];
     Arrays.fill(positions, Follow.NOWHERE);
     return positions;
   }
@@ -136,11 +137,11 @@ final class Merge {
     return reach != Micros.BEGINNING;
   }
 
-  /** The highest frontier of any lane. */
+  /** The highest frontier of any lane that is not closed. */
   long newest() {
     long newest = Micros.BEGINNING;
     for (Source source : sources) {
-      newest = Math.max(newest, source.frontier);
+      newest = source.isClosed() ? newest : Math.max(newest, source.frontier);
     }
     return newest;
   }
@@ -169,13 +170,21 @@ final class Merge {
       events[i] = pending[i].size() == 0 ? EMPTY : pending[i].toBytes();
       pending[i].clear();
     }
+    byte[] proposals = pendingProposals.size() == 0 ? EMPTY : pendingProposals.toBytes();
+    pendingProposals.clear();
     pendingBytes = 0;
     flushedAt = host.loop().now();
     flushedFrontier = frontier();
     Mark mark = mark();
     alarm.cancel();
     alarm.ringBy(flushedAt + Lane.IDLE_PERIOD + mark.rest());
-    drain.take(new Round(mark, partitions.first(), events, reach, flushedAt));
+    drain.take(new Round(mark, proposals, partitions.first(), events, reach, flushedAt));
+  }
+
+  private void passOn(Proposal proposal) {
+    int before = pendingProposals.size();
+    Sections.write(pendingProposals, proposal);
+    pendingBytes += pendingProposals.size() - before;
   }
 
   private long frontier() {
@@ -191,9 +200,12 @@ final class Merge {
     boolean settledIn = flushedAt - openedAt > FAR_BEHIND;
     boolean current = true;
     boolean stale = false;
-    long rest = Micros.NEVER;
+    long rest = Pace.rest(host.layout());
     int[] laggards = Mark.NOBODY;
     for (Source source : sources) {
+      if (source.isClosed()) {
+        continue;
+      }
       boolean silent = !source.follower.isFed() && (settledIn || source.position != Follow.NOWHERE);
       current &= source.current || silent && source.position == Follow.NOWHERE;
       stale |= silent;
@@ -222,9 +234,14 @@ final class Merge {
       this.position = position;
     }
 
+    /** Whether the lane has promised never to save anything again, and all of it has come. */
+    boolean isClosed() {
+      return frontier == Micros.NEVER;
+    }
+
     @Override
     public Follow request() {
-      return new Follow(Follow.Source.LANE, lane, partitions, from, position);
+      return new Follow(Follow.Source.LANE, lane, List.of(lane), partitions, from, position);
     }
 
     @Override
@@ -242,6 +259,7 @@ final class Merge {
       if (mark.position() < position) {
         return;
       }
+      events.onProposal(Merge.this::passOn);
       while (mark.position() > position && events.next()) {
         if (partitions.contains(events.partition())) {
           pending[events.partition() - partitions.first()].raw(
@@ -257,6 +275,9 @@ final class Merge {
       rest = mark.rest();
       reach = Math.max(reach, mark.reach());
       removedBefore = Math.max(removedBefore, mark.removedBefore());
+      if (isClosed()) {
+        host.loop().execute(follower::close);
+      }
       if (pendingBytes >= host.tuning().get(Size.RELAY_ROUND_BYTES)
           || endsWindow && settings.endsWindow(flushedFrontier, frontier())) {
         flush();

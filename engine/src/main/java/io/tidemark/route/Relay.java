@@ -40,6 +40,7 @@ final class Relay implements Merge.Drain {
   private final Streams streams;
   private final Progress progress;
   private final int row;
+  private final int[] lanes;
   private final int column;
   private final Runnable onClose;
   private final long since;
@@ -58,6 +59,7 @@ final class Relay implements Merge.Drain {
       Streams streams,
       Progress progress,
       int row,
+      int[] lanes,
       int column,
       long firstFrom,
       Runnable onClose) {
@@ -66,6 +68,7 @@ final class Relay implements Merge.Drain {
     this.streams = streams;
     this.progress = progress;
     this.row = row;
+    this.lanes = lanes;
     this.column = column;
     this.onClose = onClose;
     replay = new Replay(host.tuning().get(Size.RELAY_REPLAY_BYTES));
@@ -76,7 +79,7 @@ final class Relay implements Merge.Drain {
             : Math.max(
                 firstFrom - host.layout().settings().paced(SPREAD),
                 passed - host.layout().settings().paced(LOOK_BACK));
-    flushed = Merge.nowhere(host.layout(), row);
+    flushed = Merge.nowhere(lanes);
     shared = merge(PartitionSet.of(host.layout().column(column)), since, flushed, this);
   }
 
@@ -96,7 +99,7 @@ final class Relay implements Merge.Drain {
       customer.join(replay.since(from));
     } else if (gone
         || shared.hasSeenEvents() && host.loop().now() - customer.arrivedAt() > LONGEST_WAIT) {
-      customer.cutLoose(Merge.nowhere(host.layout(), row));
+      customer.cutLoose(Merge.nowhere(lanes));
     }
   }
 
@@ -120,7 +123,7 @@ final class Relay implements Merge.Drain {
 
   private void time(Round round) {
     long windowEnd = host.layout().settings().windowOf(round.mark().frontier());
-    if (windowEnd > timedEnd) {
+    if (windowEnd > timedEnd && round.mark().frontier() < Micros.NEVER && row < rows()) {
       timedEnd = windowEnd;
       if (host.layout().relays(row, column)[0] == host.self()) {
         host.reached(Milestone.RELAYED, windowEnd);
@@ -153,7 +156,7 @@ final class Relay implements Merge.Drain {
   }
 
   Merge merge(PartitionSet partitions, long from, long[] positions, Merge.Drain drain) {
-    return new Merge(host, clock, streams, row, partitions, from, positions, drain);
+    return new Merge(host, clock, streams, lanes, partitions, from, positions, drain);
   }
 
   void remove(Customer customer) {

@@ -3,21 +3,32 @@ package io.tidemark.route;
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
+import io.tidemark.gossip.Liveness;
 import io.tidemark.gossip.Progress;
 import io.tidemark.host.Host;
 import io.tidemark.host.Topic;
 import io.tidemark.lane.Lanes;
+import io.tidemark.membership.ChangeLog;
 import io.tidemark.route.stream.Follow;
 import io.tidemark.route.stream.Outlet;
 import io.tidemark.route.stream.Streams;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** A node's three parts in getting events to their owners: lane holder, relay and owner. */
 public final class Routes implements Feeds.Opener {
-  private record Crossing(int row, int column) {}
+  /**
+   * One node in each region looks for changes at once; each of the others waits this much longer.
+   */
+  private static final long SCAN_STEP_MICROS = 500 * Micros.MILLI;
+
+  private record Crossing(int row, List<Integer> lanes, int column) {}
 
   private final Host host;
   private final Clock clock;
@@ -27,19 +38,58 @@ public final class Routes implements Feeds.Opener {
   private final Map<Integer, Taps> taps = new HashMap<>();
   private final Map<Crossing, Relay> relays = new HashMap<>();
 
-  public Routes(Host host, Clock clock, Lanes lanes, Progress progress) {
+  private final Liveness liveness;
+  private final ChangeLog changes;
+  private final List<RowFeeds> feeds = new ArrayList<>();
+  private Feeds changeScan;
+  private int stepsWaited;
+
+  public Routes(
+      Host host,
+      Clock clock,
+      Lanes lanes,
+      Progress progress,
+      Liveness liveness,
+      ChangeLog changes) {
+    this.liveness = liveness;
+    this.changes = changes;
+
     this.host = host;
     this.clock = clock;
     this.progress = progress;
     this.relief = new Relief(host);
     this.streams = new Streams(host, this::serve);
+    host.loop().every(SCAN_STEP_MICROS, this::scanForChanges);
     lanes.all().forEach(lane -> taps.put(lane.id(), new Taps(host, lane, relief)));
   }
 
   @Override
   public Feeds open(PartitionSet partitions, long from, FeedSink sink) {
-    return new RowFeeds(
-        host, streams, progress, partitions, columnOf(partitions, host.self()), from, sink);
+    int column = columnOf(partitions, host.self());
+    RowFeeds opened =
+        new RowFeeds(host, streams, progress, liveness, changes, partitions, column, from, sink);
+    feeds.add(opened);
+    return opened;
+  }
+
+  /**
+   * A feed that starts later than the change log ends can't tell which lanes there are. Gossip
+   * usually closes that gap at once. After a restart of all nodes, one of them must read the lanes.
+   */
+  private void scanForChanges() {
+    feeds.removeIf(RowFeeds::isClosed);
+    if (feeds.stream().noneMatch(feed -> feed != changeScan && feed.startsAfterKnownChanges())) {
+      stepsWaited = 0;
+      if (changeScan != null) {
+        changeScan.close();
+        changeScan = null;
+      }
+      return;
+    }
+    int[] region = host.layout().nodesIn(host.layout().cluster().region(host.self()));
+    if (changeScan == null && stepsWaited++ >= Arrays.binarySearch(region, host.self())) {
+      changeScan = open(PartitionSet.NONE, changes.knownBeforeMicros(), ChangeScan.SINK);
+    }
   }
 
   /** The column whose relays feed these partitions to a node. */
@@ -73,11 +123,15 @@ public final class Routes implements Feeds.Opener {
       Taps lane = taps.get(request.source());
       return lane == null ? null : lane.open(request, outlet);
     }
+    if (request.lanes().stream().anyMatch(lane -> lane >= host.layout().cluster().size())) {
+      // This node has not yet heard that the lane exists. The follower asks again.
+      return null;
+    }
     int column = columnOf(request.partitions(), outlet.follower());
     if (request.partitions().end() > host.layout().column(column).end()) {
       throw new MalformedException("A feed's partitions must lie in one column.");
     }
-    Crossing crossing = new Crossing(request.source(), column);
+    Crossing crossing = new Crossing(request.source(), request.lanes(), column);
     return relays
         .computeIfAbsent(
             crossing,
@@ -88,6 +142,7 @@ public final class Routes implements Feeds.Opener {
                     streams,
                     progress,
                     at.row(),
+                    at.lanes().stream().mapToInt(lane -> lane).toArray(),
                     at.column(),
                     request.from(),
                     () -> relays.remove(at)))

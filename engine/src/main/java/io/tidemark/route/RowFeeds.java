@@ -2,10 +2,12 @@ package io.tidemark.route;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
+import io.tidemark.gossip.Liveness;
 import io.tidemark.gossip.Progress;
 import io.tidemark.host.Host;
 import io.tidemark.host.Size;
 import io.tidemark.lane.Sections;
+import io.tidemark.membership.ChangeLog;
 import io.tidemark.route.stream.Credit;
 import io.tidemark.route.stream.Follow;
 import io.tidemark.route.stream.Follower;
@@ -15,8 +17,12 @@ import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
-/** An owner's feeds: one from each row, of which the slowest sets the frontier. */
+/**
+ * An owner's feeds: one from each row, of which the slowest sets the frontier. They also bring the
+ * proposals to change the cluster, and follow the rows as those changes give them new lanes.
+ */
 final class RowFeeds implements Feeds {
 
   /** Credit takes a round trip, so less of a lead than this could not keep up with the clock. */
@@ -27,6 +33,10 @@ final class RowFeeds implements Feeds {
 
   private final Host host;
   private final Progress progress;
+  private final Streams streams;
+  private final Liveness liveness;
+  private final ChangeLog changes;
+  private final int column;
   private final PartitionSet partitions;
   private final long from;
   private final FeedSink sink;
@@ -35,31 +45,74 @@ final class RowFeeds implements Feeds {
   private long frontier = Micros.BEGINNING;
   private long removedBefore = Micros.BEGINNING;
   private boolean caughtUp;
+  private boolean closed;
+  private Layout followed;
+  private long followedAtFrontier;
 
   RowFeeds(
       Host host,
       Streams streams,
       Progress progress,
+      Liveness liveness,
+      ChangeLog changes,
       PartitionSet partitions,
       int column,
       long from,
       FeedSink sink) {
     this.host = host;
     this.progress = progress;
+    this.streams = streams;
+    this.liveness = liveness;
+    this.changes = changes;
+    this.column = column;
     this.partitions = partitions;
     this.from = from;
     this.sink = sink;
     this.strain = new Strain(host, sink::workedBefore, sink::backlogBytes);
-    Layout layout = host.layout();
-    for (int number = 0; number < layout.rows(); number++) {
-      Row row = new Row(number);
-      row.follower =
-          streams.follow(
-              row,
-              () -> host.layout().relays(row.number, column),
-              Pace.windowBytes(host, layout.rows()));
-      rows.add(row);
+    followRows();
+  }
+
+  /** Follows anew each row that has gained a lane, or has a closed one that is no longer needed. */
+  private void followRows() {
+    followed = host.layout();
+    followedAtFrontier = frontier;
+    for (int number = 0; number < followed.rows(); number++) {
+      List<Integer> lanes =
+          Arrays.stream(followed.row(number, Math.max(from, frontier))).boxed().toList();
+      if (number == rows.size()) {
+        rows.add(new Row(number, lanes, null));
+      } else if (!rows.get(number).lanes.equals(lanes)) {
+        rows.set(number, new Row(number, lanes, rows.get(number)));
+      }
     }
+  }
+
+  /**
+   * Moves the frontier as far as all rows have come. A change that is accepted on the way may count
+   * another lane, so the rows are looked at again after each.
+   */
+  private void advance() {
+    long complete;
+    do {
+      if (followed != host.layout() || frontier - followedAtFrontier > Micros.SECOND) {
+        followRows();
+      }
+      complete = Micros.NEVER;
+      for (Row row : rows) {
+        complete = Math.min(complete, row.reached());
+      }
+      changes.complete(Math.max(from, removedBefore), complete);
+    } while (followed != host.layout());
+    frontier = Math.max(frontier, Math.min(complete, changes.lanesKnownBeforeMicros()));
+  }
+
+  /** Whether there may be changes from before these feeds' start that this node has not seen. */
+  boolean startsAfterKnownChanges() {
+    return Math.max(from, removedBefore) > changes.knownBeforeMicros();
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   @Override
@@ -69,7 +122,11 @@ final class RowFeeds implements Feeds {
 
   @Override
   public long newest() {
-    return rows.stream().mapToLong(row -> row.frontier).max().orElseThrow();
+    return rows.stream()
+        .mapToLong(Row::reached)
+        .filter(time -> time < Micros.NEVER)
+        .max()
+        .orElse(frontier);
   }
 
   /** Most rows must have been sound, or a cut-off node would take its own few lanes for all. */
@@ -84,36 +141,93 @@ final class RowFeeds implements Feeds {
 
   @Override
   public int[] heldBackBy() {
-    return rows.stream()
-        .flatMapToInt(
-            row -> {
-              Mark best = row.follower.best();
-              return Arrays.stream(best == null ? host.layout().row(row.number) : best.laggards());
-            })
-        .sorted()
-        .toArray();
+    return rows.stream().flatMapToInt(Row::laggards).sorted().toArray();
   }
 
   @Override
   public void close() {
-    rows.forEach(row -> row.follower.close());
+    closed = true;
+    rows.forEach(Row::close);
   }
 
+  /**
+   * The feed of one set of lanes. When a row's lanes change, the old feed goes on beside the new
+   * until that has caught up. The old one can't speak for a new lane beyond where that is counted.
+   */
   private final class Row implements Follower.Listener {
     private final int number;
+    private final List<Integer> lanes;
+    private final long newLanesFrom;
+    private Row predecessor;
     private Follower follower;
     private long frontier = Micros.BEGINNING;
     private boolean wasCurrent;
     private boolean wasSound;
 
-    Row(int number) {
+    Row(int number, List<Integer> lanes, Row predecessor) {
       this.number = number;
+      this.lanes = lanes;
+      this.predecessor = predecessor;
+      newLanesFrom =
+          lanes.stream()
+              .filter(lane -> predecessor == null || !predecessor.lanes.contains(lane))
+              .mapToLong(followed::countedFrom)
+              .min()
+              .orElse(Micros.NEVER);
+      wasCurrent = lanes.isEmpty() || predecessor != null && predecessor.wasCurrent;
+      wasSound = lanes.isEmpty() || predecessor != null && predecessor.wasSound;
+      if (lanes.isEmpty()) {
+        finish();
+      } else {
+        follower =
+            streams.follow(
+                this,
+                () -> host.layout().relays(number, column, liveness::isAvailable),
+                Pace.windowBytes(host, followed.rows()));
+      }
+    }
+
+    /** All events of these lanes before this have come. */
+    long reached() {
+      return Math.max(
+          frontier,
+          Math.min(newLanesFrom, predecessor == null ? Micros.NEVER : predecessor.reached()));
+    }
+
+    IntStream laggards() {
+      if (predecessor != null) {
+        return predecessor.laggards();
+      } else if (frontier == Micros.NEVER) {
+        return IntStream.empty();
+      }
+      Mark best = follower.best();
+      return best == null ? lanes.stream().mapToInt(lane -> lane) : IntStream.of(best.laggards());
+    }
+
+    /** For a row whose lanes are all closed, and have nothing more to give. */
+    private void finish() {
+      frontier = Micros.NEVER;
+      host.loop().execute(this::close);
+    }
+
+    void close() {
+      if (follower != null) {
+        follower.close();
+      }
+      closePredecessor();
+    }
+
+    private void closePredecessor() {
+      if (predecessor != null) {
+        predecessor.close();
+        predecessor = null;
+      }
     }
 
     @Override
     public Follow request() {
       return new Follow(
-          Follow.Source.ROW, number, partitions, Math.max(from, frontier), Follow.NOWHERE);
+          Follow.Source.ROW, number, lanes, partitions, Math.max(from, reached()), Follow.NOWHERE);
     }
 
     /** A relay always starts at or before the time that it was asked for. */
@@ -129,6 +243,7 @@ final class RowFeeds implements Feeds {
         sink.removedBefore(removedBefore);
       }
 
+      events.onProposal(changes::add);
       while (events.next()) {
         if (partitions.contains(events.partition())) {
           sink.events(events.partition(), events.array(), events.offset(), events.length());
@@ -136,14 +251,16 @@ final class RowFeeds implements Feeds {
       }
       wasCurrent |= mark.current();
       wasSound |= mark.current() && !mark.stale();
-      if (mark.frontier() > frontier) {
-        boolean wasSlowest = frontier == RowFeeds.this.frontier;
+      if (mark.frontier() == Micros.NEVER) {
+        finish();
+      } else if (mark.frontier() > frontier) {
         frontier = mark.frontier();
         progress.rowReached(number, frontier);
-        if (wasSlowest) {
-          RowFeeds.this.frontier = slowest();
-        }
       }
+      if (predecessor != null && frontier >= reached()) {
+        closePredecessor();
+      }
+      advance();
       sink.frontier(RowFeeds.this.frontier);
     }
 
@@ -166,13 +283,5 @@ final class RowFeeds implements Feeds {
     public long expectedFrontier() {
       return progress.rowFrontier(number) - host.layout().settings().paced(BEHIND_GOSSIP);
     }
-  }
-
-  private long slowest() {
-    long slowest = Micros.NEVER;
-    for (Row row : rows) {
-      slowest = Math.min(slowest, row.frontier);
-    }
-    return slowest;
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.route;
 
+import io.tidemark.cluster.Proposal;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Sections;
@@ -9,6 +10,7 @@ import io.tidemark.route.stream.Outlet;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Writer;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Sends one relay its part of a lane's committed entries, in order. A backlog waits on the disk.
@@ -122,8 +124,9 @@ final class Tap implements Outlet.Filler {
       return;
     }
     Writer out = taps.scratch();
+    Consumer<Proposal> passOn = proposal -> Sections.write(out, proposal);
     for (Entry entry : entries) {
-      Sections sections = entry.sections();
+      Sections sections = entry.sections().onProposal(passOn);
       while (sections.next() && sections.partition() < request.partitions().end()) {
         if (request.partitions().contains(sections.partition())) {
           sections.copyTo(out);

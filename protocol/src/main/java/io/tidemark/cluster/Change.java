@@ -48,6 +48,19 @@ public sealed interface Change {
   /** A lane that takes no more entries. {@code reach} is the highest time of anything in it. */
   record ClosedLane(int lane, long reach) {}
 
+  /** In words, for a log. {@code cluster} must have all the nodes that it names. */
+  default String describe(Cluster cluster) {
+    if (this instanceof Join join) {
+      return join.nodes().stream().map(Joiner::name).toList() + " joining";
+    } else if (this instanceof Activate activate) {
+      return activate.nodes().stream().map(cluster::name).toList() + " active";
+    } else if (this instanceof Leave leave) {
+      return leave.nodes().stream().map(cluster::name).toList() + " leaving";
+    }
+    return ((Retire) this).lanes().stream().map(one -> cluster.name(one.lane())).toList()
+        + " removed";
+  }
+
   default Writer writeTo(Writer out) {
     if (this instanceof Join join) {
       return writeNodes(out.int8(0).list(join.nodes(), Change::writeJoiner), join.away());

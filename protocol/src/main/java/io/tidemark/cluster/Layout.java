@@ -1,5 +1,6 @@
 package io.tidemark.cluster;
 
+import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
@@ -23,6 +24,12 @@ import java.util.stream.IntStream;
  * nodes join.
  */
 public final class Layout {
+  /**
+   * A new lane is counted this long after its activation, so that feeds have time to take it in
+   * without holding up a window.
+   */
+  public static final long ACTIVATION_DELAY_MICROS = 3 * Micros.SECOND;
+
   private final Cluster founding;
   private final List<Proposal> history;
   private final Tables tables;

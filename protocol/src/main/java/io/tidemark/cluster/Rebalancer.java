@@ -14,11 +14,6 @@ import java.util.stream.IntStream;
  * the same changes, so what it decides is part of the disk and wire formats.
  */
 final class Rebalancer {
-  /**
-   * A new lane is counted this long after the change, so that feeds have time to take it in without
-   * holding up a window. Only speed depends on the figure.
-   */
-  static final long ACTIVATION_DELAY_MICROS = 3 * Micros.SECOND;
 
   /** One copy of a partition: {@code owners[partition][place]}. */
   private record Copy(int partition, int place) {}
@@ -49,7 +44,7 @@ final class Rebalancer {
     if (change instanceof Change.Join join) {
       next.join(join);
     } else if (change instanceof Change.Activate activate) {
-      next.activate(activate.nodes(), proposal.timeMicros() + ACTIVATION_DELAY_MICROS);
+      next.activate(activate.nodes(), proposal.timeMicros() + Layout.ACTIVATION_DELAY_MICROS);
     } else if (change instanceof Change.Leave leave) {
       next.leave(leave.nodes());
     } else {

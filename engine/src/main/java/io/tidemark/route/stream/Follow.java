@@ -4,16 +4,20 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
+import java.util.List;
 
 /**
  * Opens a stream of the events that one lane, or one row, has for some partitions.
  *
  * @param source the lane's or the row's number
+ * @param lanes all that the stream's frontier must cover. The follower names them, since a relay
+ *     may not yet have heard that a row has a new lane
  * @param partitions from a row: any that lie in one column, or none
  * @param from events with an {@code earliest} before this are not needed
  * @param after the last lane entry that the follower already has, or {@link #NOWHERE}
  */
-public record Follow(Source kind, int source, PartitionSet partitions, long from, long after) {
+public record Follow(
+    Source kind, int source, List<Integer> lanes, PartitionSet partitions, long from, long after) {
   public static final long NOWHERE = -1;
 
   public enum Source {
@@ -22,15 +26,17 @@ public record Follow(Source kind, int source, PartitionSet partitions, long from
   }
 
   void writeTo(Writer out) {
-    partitions.writeTo(out.varint(kind.ordinal()).varint(source)).int64(from).varint(after + 1);
+    out.varint(kind.ordinal()).varint(source).list(lanes, (to, lane) -> to.varint(lane));
+    partitions.writeTo(out).int64(from).varint(after + 1);
   }
 
   static Follow read(Reader in, Layout layout) {
     Source kind = Source.values()[in.below(Source.values().length)];
-    int source = in.below(kind == Source.LANE ? layout.cluster().size() : layout.rows());
+
     return new Follow(
         kind,
-        source,
+        in.natural(),
+        in.list(Reader::natural),
         PartitionSet.read(in, layout.partitions()),
         in.int64(),
         Math.max(0, in.varint()) - 1);

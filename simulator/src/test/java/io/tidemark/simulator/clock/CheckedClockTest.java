@@ -10,6 +10,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.Gossip;
 import io.tidemark.gossip.Progress;
+import io.tidemark.membership.ChangeLog;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
@@ -25,7 +26,13 @@ class CheckedClockTest {
         host -> {
           Seats seats = new Seats(host.layout());
           clocks[host.self()] = new CheckedClock(host, seats);
-          Gossip gossip = new Gossip(host, seats, clocks[host.self()], new Progress(host.layout()));
+          Gossip gossip =
+              new Gossip(
+                  host,
+                  seats,
+                  clocks[host.self()],
+                  new Progress(host.layout()),
+                  new ChangeLog(host));
           return (from, message) ->
               gossip.receive(from, new Reader(message, 1, message.length - 1));
         });

@@ -17,6 +17,7 @@ import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.Lanes;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
+import io.tidemark.membership.ChangeLog;
 import io.tidemark.route.FeedSink;
 import io.tidemark.route.Feeds;
 import io.tidemark.route.Routes;
@@ -52,10 +53,11 @@ final class RouteRig {
           Seats seats = new Seats(host.layout());
           Progress progress = new Progress(host.layout());
           CheckedClock clock = new CheckedClock(host, seats);
-          Gossip gossip = new Gossip(host, seats, clock, progress);
+          ChangeLog changes = new ChangeLog(host);
+          Gossip gossip = new Gossip(host, seats, clock, progress, changes);
           Lanes lanes =
               new FencedLanes(host, Journal.open(host), () -> true, FencedLanes.LONG_ABSENCE);
-          Routes routes = new Routes(host, clock, lanes, progress);
+          Routes routes = new Routes(host, clock, lanes, progress, gossip.liveness(), changes);
           routesOf[host.self()] = routes;
           ingests[host.self()] = new Ingest(host, clock, lanes, routes::ownersStrained);
           Sink sink = new Sink(host.self());

@@ -1,0 +1,220 @@
+package io.tidemark.membership;
+
+import io.tidemark.cluster.ChangeOutcome;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Proposal;
+import io.tidemark.host.Host;
+import io.tidemark.host.Topic;
+import io.tidemark.host.Worker;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which changes to the cluster are accepted, alike on every node.
+ *
+ * <p>A proposal is saved in a lane like an event, and rides on every feed. Once a feed's frontier
+ * has passed its time, this node has every earlier proposal too, and judges them in order against
+ * the layout so far. The verdicts depend only on the lanes, so a node may as well take them from
+ * any peer that is further on, which is how one that was away or is new catches up.
+ *
+ * <p>Use it on the node's loop.
+ */
+public final class ChangeLog {
+  private static final Logger LOG = LoggerFactory.getLogger(ChangeLog.class);
+
+  /** A start of the whole cluster reads up to this much of the lanes again, to look for changes. */
+  private static final long LONGEST_UNSAVED_MICROS = 30 * Micros.SECOND;
+
+  private static final long VERDICT_PATIENCE_MICROS = 10 * Micros.SECOND;
+  private static final ChangeOutcome STALLED =
+      new ChangeOutcome.Unknown(
+          "Finals are stalled or held back, and the members change only once they go on. Ask again.");
+
+  private final Host host;
+  private final Worker saver;
+  private final TreeSet<Proposal> undecided = new TreeSet<>(Proposal.ORDER);
+  private final Map<Proposal, Consumer<ChangeOutcome>> awaited = new TreeMap<>(Proposal.ORDER);
+  private long knownBeforeMicros = Micros.BEGINNING;
+  private SavedChanges saved;
+  private boolean saving;
+
+  /** Blocks while it reads the disk, and gives the host the newest layout that it finds there. */
+  public ChangeLog(Host host) throws IOException {
+    this.host = host;
+    saver = host.worker("members", host.loop());
+    saved =
+        SavedChanges.read(host.disk())
+            .orElse(new SavedChanges(new Layout(host.layout().founding()), Micros.BEGINNING));
+    learn(saved.layout().history(), saved.knownBeforeMicros());
+    host.loop().every(Micros.SECOND, this::saveIfDue);
+  }
+
+  /** The host's layout has every accepted change that is earlier than this. */
+  public long knownBeforeMicros() {
+    return knownBeforeMicros;
+  }
+
+  /** The same for this node's disk. The lanes must keep all later proposals. */
+  public long savedBeforeMicros() {
+    return saved.knownBeforeMicros();
+  }
+
+  /** No lane that the host's layout does not count can hold anything earlier than this. */
+  public long lanesKnownBeforeMicros() {
+    return knownBeforeMicros == Micros.BEGINNING
+        ? Micros.BEGINNING
+        : knownBeforeMicros + Layout.ACTIVATION_DELAY_MICROS;
+  }
+
+  /** Takes a proposal that came on a feed. It may come any number of times. */
+  public void add(Proposal proposal) {
+    if (!isDecided(proposal)) {
+      undecided.add(proposal);
+    }
+  }
+
+  /**
+   * Takes a feed's word that it has delivered all proposals in a stretch of time, from all lanes
+   * that the present layout counts. It stops at the first that it accepts, since that one may count
+   * more lanes; the caller then looks at the new layout, and calls again.
+   */
+  public void complete(long fromMicros, long untilMicros) {
+    if (fromMicros > knownBeforeMicros || untilMicros <= knownBeforeMicros) {
+      return;
+    }
+    while (!undecided.isEmpty() && undecided.first().timeMicros() < untilMicros) {
+      Proposal next = undecided.pollFirst();
+      Optional<String> objection = host.layout().objection(next.change());
+      if (objection.isEmpty()) {
+        adopt(host.layout().after(next));
+        advance(next.timeMicros());
+        return;
+      }
+      tell(next, new ChangeOutcome.Rejected(objection.get()));
+    }
+    advance(untilMicros);
+  }
+
+  /** Takes the changes that another node has accepted, which are all those before a time. */
+  public void learn(List<Proposal> history, long theirKnownBeforeMicros) {
+    adopt(host.layout().upTo(history));
+    advance(theirKnownBeforeMicros);
+  }
+
+  /** Calls back once: when the proposal has been judged, or when that has taken too long. */
+  public void await(Proposal proposal, Consumer<ChangeOutcome> done) {
+    awaited.put(proposal, done);
+    host.loop()
+        .schedule(
+            host.layout().settings().paced(VERDICT_PATIENCE_MICROS), () -> tell(proposal, STALLED));
+  }
+
+  /** Adds to a gossip message how far this node has come. */
+  public void writeSummary(Writer out) {
+    out.varint(host.layout().version()).int64(knownBeforeMicros);
+  }
+
+  /** Takes a peer's summary, and sends it the changes if it lacks some. */
+  public void mergeSummary(int peer, Reader in) {
+    int version = in.natural();
+    long theirKnownBeforeMicros = time(in);
+    if (version <= host.layout().version()) {
+      advance(theirKnownBeforeMicros);
+    }
+    if (version < host.layout().version()) {
+      sendHistory(peer);
+    }
+  }
+
+  public void sendHistory(int peer) {
+    Writer out = Topic.CHANGES.message().int64(knownBeforeMicros);
+    host.network().send(peer, out.list(host.layout().history(), (to, one) -> one.writeTo(to)));
+  }
+
+  /** Takes a message of {@link Topic#CHANGES}. */
+  public void receive(Reader in) {
+    long theirKnownBeforeMicros = time(in);
+    learn(in.list(Proposal::read), theirKnownBeforeMicros);
+  }
+
+  private void adopt(Layout layout) {
+    int before = host.layout().version();
+    if (layout.version() > before) {
+      host.adopt(layout);
+      for (Proposal accepted : layout.history().subList(before, layout.version())) {
+        LOG.info("The members have changed: {}.", accepted.change().describe(layout.cluster()));
+      }
+      saveIfDue();
+    }
+  }
+
+  private void advance(long micros) {
+    knownBeforeMicros = Math.max(knownBeforeMicros, micros);
+    while (!undecided.isEmpty() && isDecided(undecided.first())) {
+      undecided.pollFirst();
+    }
+    if (!awaited.isEmpty()) {
+      awaited.keySet().stream().filter(this::isDecided).toList().forEach(p -> tell(p, verdict(p)));
+    }
+  }
+
+  private boolean isDecided(Proposal proposal) {
+    List<Proposal> history = host.layout().history();
+    return proposal.timeMicros() < knownBeforeMicros
+        || !history.isEmpty()
+            && Proposal.ORDER.compare(proposal, history.get(history.size() - 1)) <= 0;
+  }
+
+  /** With no objection, it never got into its lane, or was judged before a later change. */
+  private ChangeOutcome verdict(Proposal decided) {
+    Layout layout = host.layout();
+    return layout.history().contains(decided)
+        ? new ChangeOutcome.Accepted(layout)
+        : layout
+            .objection(decided.change())
+            .<ChangeOutcome>map(ChangeOutcome.Rejected::new)
+            .orElse(new ChangeOutcome.Unknown("The change was not saved in time. Ask again."));
+  }
+
+  private void tell(Proposal proposal, ChangeOutcome outcome) {
+    Consumer<ChangeOutcome> done = awaited.remove(proposal);
+    if (done != null) {
+      host.loop().execute(() -> done.accept(outcome));
+    }
+  }
+
+  private void saveIfDue() {
+    long periodMicros = Math.min(LONGEST_UNSAVED_MICROS, host.layout().settings().horizon());
+    if (!saving
+        && (host.layout().version() > saved.layout().version()
+            || knownBeforeMicros - saved.knownBeforeMicros() >= periodMicros)) {
+      saving = true;
+      SavedChanges now = new SavedChanges(host.layout(), knownBeforeMicros);
+      saver.submit(
+          () -> now.write(host.disk()),
+          written -> {
+            saving = false;
+            saved = written;
+          });
+    }
+  }
+
+  private static long time(Reader in) {
+    long micros = in.int64();
+    if (micros < Micros.BEGINNING || micros >= Micros.NEVER) {
+      throw new MalformedException("The time of a peer's changes is out of range.");
+    }
+    return micros;
+  }
+}

@@ -1,0 +1,176 @@
+package io.tidemark.node;
+
+import io.tidemark.cluster.Change;
+import io.tidemark.cluster.ChangeOutcome;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.gossip.Liveness;
+import io.tidemark.host.Host;
+import io.tidemark.host.Topic;
+import io.tidemark.lane.Lane;
+import io.tidemark.lane.Lanes;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Finishes the changes that operators begin. It activates a joining node once its lane runs, and
+ * retires a leaving node once its lane is closed and no copy depends on it any more.
+ *
+ * <p>To save messages, only the first active node that is up asks the others how far they are. It
+ * is not in charge: if two do so at once, the change log rejects the second proposal.
+ */
+final class MemberSteps {
+  private static final long PERIOD_MICROS = Micros.SECOND;
+
+  /** Each activation makes feeds follow new rows, so joiners that are ready wait for the rest. */
+  private static final int ROUNDS_TO_WAIT_FOR_JOINERS = 3;
+
+  private static final int ASK = 0;
+  private static final int ANSWER = 1;
+
+  private record Report(boolean ownLaneRuns, boolean whole) {}
+
+  private final Host host;
+  private final Liveness liveness;
+  private final Lanes lanes;
+  private final BooleanSupplier whole;
+  private final BiConsumer<Change, Consumer<ChangeOutcome>> proposer;
+  private final Map<Integer, Report> reports = new HashMap<>();
+  private final Map<Integer, Long> closedReach = new HashMap<>();
+  private long round;
+  private int askedAtVersion;
+  private int joinersRunning;
+  private int roundsWithoutNewJoiner;
+  private boolean proposing;
+
+  /** {@code whole} is whether this node has all that the newest layout gives it. */
+  MemberSteps(
+      Host host,
+      Liveness liveness,
+      Lanes lanes,
+      BooleanSupplier whole,
+      BiConsumer<Change, Consumer<ChangeOutcome>> proposer) {
+    this.host = host;
+    this.liveness = liveness;
+    this.lanes = lanes;
+    this.whole = whole;
+    this.proposer = proposer;
+    host.loop().every(host.layout().settings().paced(PERIOD_MICROS), this::step);
+  }
+
+  void receive(int from, Reader in) {
+    int type = in.below(ANSWER + 1);
+    long itsRound = in.int64();
+    if (type == ASK) {
+      answer(from, itsRound);
+    } else if (itsRound == round && in.natural() == askedAtVersion) {
+      reports.put(from, new Report(in.bool(), in.bool()));
+      for (int left = in.count(); left > 0; left--) {
+        closedReach.put(in.natural(), in.int64());
+      }
+    }
+  }
+
+  private void answer(int to, long itsRound) {
+    Layout layout = host.layout();
+    Lane own = lanes.get(host.self());
+    List<Lane> closed =
+        lanes.all().stream()
+            .filter(lane -> layout.state(lane.id()) == MemberState.LEAVING)
+            .filter(lane -> lane.seek(Micros.NEVER).frontier() == Micros.NEVER)
+            .toList();
+    Writer out = message(ANSWER, itsRound).varint(layout.version());
+    out.bool(own != null && own.leads() && own.seek(Micros.NEVER).frontier() > Micros.BEGINNING);
+    out.bool(whole.getAsBoolean());
+    out.list(closed, (list, lane) -> list.varint(lane.id()).int64(lane.seek(Micros.NEVER).reach()));
+    host.network().send(to, out);
+  }
+
+  private void step() {
+    Layout layout = host.layout();
+    int[] joining = layout.nodes(MemberState.JOINING);
+    int[] leaving = layout.nodes(MemberState.LEAVING);
+    if (joining.length + leaving.length > 0 && isFirstUp(layout) && !proposing) {
+      if (askedAtVersion == layout.version()) {
+        activate(joining);
+        retire(layout, leaving);
+      }
+      round = host.random().nextLong();
+      askedAtVersion = layout.version();
+      for (int node : leaving.length > 0 ? layout.members() : joining) {
+        host.network().send(node, message(ASK, round));
+      }
+    }
+    reports.clear();
+    closedReach.clear();
+  }
+
+  private boolean isFirstUp(Layout layout) {
+    return IntStream.of(layout.nodes(MemberState.ACTIVE))
+            .filter(liveness::isAvailable)
+            .findFirst()
+            .orElse(-1)
+        == host.self();
+  }
+
+  private void activate(int[] joining) {
+    List<Integer> running =
+        IntStream.of(joining)
+            .filter(node -> reports.containsKey(node) && reports.get(node).ownLaneRuns())
+            .boxed()
+            .toList();
+    roundsWithoutNewJoiner = running.size() > joinersRunning ? 0 : roundsWithoutNewJoiner + 1;
+    joinersRunning = running.size();
+    if (!running.isEmpty()
+        && (running.size() == joining.length
+            || roundsWithoutNewJoiner >= ROUNDS_TO_WAIT_FOR_JOINERS)) {
+      propose(new Change.Activate(running));
+    }
+  }
+
+  /**
+   * Every active node that is up must be whole. So that a node which is down does not block a
+   * removal for ever, it is enough that most copies of each lane and partition are on those.
+   */
+  private void retire(Layout layout, int[] leaving) {
+    IntPredicate isWhole = node -> reports.containsKey(node) && reports.get(node).whole();
+    boolean safe =
+        IntStream.of(layout.nodes(MemberState.ACTIVE))
+                .allMatch(node -> isWhole.test(node) || liveness.isAway(node))
+            && IntStream.range(0, layout.cluster().size())
+                .filter(lane -> layout.countedFrom(lane) != Micros.NEVER)
+                .allMatch(lane -> isMajority(layout.holders(lane), isWhole))
+            && IntStream.range(0, layout.partitions())
+                .allMatch(partition -> isMajority(layout.owners(partition), isWhole));
+    List<Change.ClosedLane> closed =
+        IntStream.of(leaving)
+            .filter(closedReach::containsKey)
+            .mapToObj(lane -> new Change.ClosedLane(lane, closedReach.get(lane)))
+            .toList();
+    if (safe && !closed.isEmpty()) {
+      propose(new Change.Retire(closed));
+    }
+  }
+
+  private static boolean isMajority(int[] nodes, IntPredicate test) {
+    return 2 * IntStream.of(nodes).filter(test).count() > nodes.length;
+  }
+
+  private void propose(Change change) {
+    proposing = true;
+    proposer.accept(change, outcome -> proposing = false);
+  }
+
+  private static Writer message(int type, long round) {
+    return Topic.MEMBER_STEPS.message().varint(type).int64(round);
+  }
+}
