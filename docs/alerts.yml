@@ -49,6 +49,14 @@ groups:
           summary: "The clock of {{ $labels.instance }} is wrong or too wide, so it refuses events."
           description: Check `chronyc tracking` there. The node serves again once its clock is good.
 
+      - alert: TidemarkClocksJumped
+        expr: max(abs(tidemark_clock_jump_seconds)) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Most clocks have jumped by {{ $value | humanizeDuration }}, so nodes refuse events."
+          description: Mend the clocks. Only if they are right now, run `tidemark clock accept`.
+
       - alert: TidemarkDiskFull
         expr: increase(tidemark_events_refused_total{code="disk-full"}[5m]) > 0
         labels: {severity: critical}

@@ -261,6 +261,24 @@ paths:
         "204": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/clock/accept:
+    post:
+      operationId: acceptClockJump
+      x-right: administer
+      summary: Believe a jump of most clocks. The other nodes follow within seconds.
+      description: A jump ahead closes every window that it passes, and that can't be taken back.
+      responses:
+        "200":
+          description: What was accepted.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [accepted_jump]
+                properties:
+                  accepted_jump: {type: integer, format: int64, description: "Microseconds ahead, or 0 if this node sees no jump."}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/faults/clock:
     post:
       operationId: breakClock
@@ -444,6 +462,7 @@ components:
         frontier: {type: [integer, "null"], format: int64, description: "The cluster's, as known here."}
         now: {type: [integer, "null"], format: int64, description: This node's best idea of the true time.}
         held_back_by: {type: array, items: {type: string}}
+        clock_jump: {type: integer, format: int64, description: "How many microseconds ahead most clocks have jumped, while that is too far to be believed. Otherwise 0."}
         owner_caught_up: {type: boolean}
         simulated: {type: boolean}
         clock: {$ref: "#/components/schemas/Clock"}

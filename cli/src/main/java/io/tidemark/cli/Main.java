@@ -9,6 +9,7 @@ import io.tidemark.cli.operate.NodeCommand;
 import io.tidemark.cli.operate.SalvageCommand;
 import io.tidemark.cli.operate.StartCommand;
 import io.tidemark.cli.operate.UpCommand;
+import io.tidemark.cli.use.ClockCommand;
 import io.tidemark.cli.use.GetCommand;
 import io.tidemark.cli.use.PairsCommand;
 import io.tidemark.cli.use.SendCommand;
@@ -39,6 +40,7 @@ import picocli.CommandLine.ScopeType;
       GetCommand.class,
       PairsCommand.class,
       StatusCommand.class,
+      ClockCommand.class,
       InitCommand.class,
       NodeCommand.class,
     },

@@ -1,5 +1,6 @@
 package io.tidemark.clock;
 
+import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.List;
 
@@ -8,8 +9,8 @@ import java.util.List;
  * constant, so a band can be carried forward whatever the clocks do meanwhile.
  */
 record Band(long low, long high, long takenAt) {
-  /** Monotonic time is assumed to drift by at most one part in this many. */
-  private static final long DRIFT = 5_000;
+  /** Monotonic time is assumed to drift by at most one part in this many: 500 ppm. */
+  private static final long DRIFT = 2_000;
 
   /** From a reading that was made at some moment between two monotonic times. */
   static Band of(Stamp reading, long askedAt, long answeredAt) {
@@ -17,8 +18,42 @@ record Band(long low, long high, long takenAt) {
   }
 
   Band carriedTo(long now) {
-    long slack = (now - takenAt) / DRIFT;
+    long slack = driftOver(now - takenAt);
     return new Band(low - slack, high + slack, now);
+  }
+
+  static long driftOver(long elapsedMicros) {
+    return elapsedMicros / DRIFT;
+  }
+
+  /** The interval that this band gives for the true time at a monotonic time. */
+  Stamp at(long now) {
+    Band carried = carriedTo(now);
+    return new Stamp(now + carried.low, now + carried.high);
+  }
+
+  static long timeToDrift(long micros) {
+    return Math.min(micros, Micros.NEVER / DRIFT) * DRIFT;
+  }
+
+  long width() {
+    return high - low;
+  }
+
+  long nearestTo(long point) {
+    return Math.max(low, Math.min(high, point));
+  }
+
+  long middle() {
+    return Stamp.midpoint(low, high);
+  }
+
+  long distanceTo(long point) {
+    return Math.abs(point - nearestTo(point));
+  }
+
+  long edgeFarthestFrom(long point) {
+    return point > middle() ? low : high;
   }
 
   boolean meets(Band other) {

@@ -4,15 +4,20 @@ import io.tidemark.host.Host;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Holds the node's own clock against what a majority of seats last agreed on, at every reading. So
- * a jump is caught before it can stamp or promise anything, and a mended clock serves at once.
+ * a jump is caught before it can stamp or promise anything, and a mended clock serves at once. The
+ * majority itself is believed only as far as the {@link JumpGuard} allows.
  */
 public final class CheckedClock implements Clock {
   private static final Logger LOG = LoggerFactory.getLogger(CheckedClock.class);
@@ -21,9 +26,17 @@ public final class CheckedClock implements Clock {
   /** A slower answer says too little about the time. */
   private static final long SLOWEST_ANSWER = Micros.SECOND;
 
+  private static final long STARTING_WAIT_MICROS = 3 * Micros.SECOND;
+
+  /** A peer's {@link ClockReport}. A part that it lacked is null. */
+  private record Sample(long takenAt, Band reading, Band believed, Band steady) {}
+
   private final Host host;
   private final Seats seats;
-  private final Map<Integer, Band> samples = new TreeMap<>();
+  private final JumpGuard guard;
+  private final Map<Integer, Sample> samples = new TreeMap<>();
+  private long firstMajorityAt = Micros.NEVER;
+  private long checkedAt = Micros.BEGINNING;
 
   /** Outlives its samples: while no majority agrees, the last agreement is carried forward. */
   private Band agreed;
@@ -33,24 +46,64 @@ public final class CheckedClock implements Clock {
   public CheckedClock(Host host, Seats seats) {
     this.host = host;
     this.seats = seats;
+    guard = new JumpGuard(host.layout().settings().horizon());
     reconsider();
   }
 
-  /** Takes what a peer's clock read, if anything, some time since {@code askedAt}. */
-  public void sample(int peer, Stamp reading, long askedAt) {
+  /** What to answer a peer that asks for the time. */
+  public ClockReport report() {
+    Stamp reading = host.clock().read();
     long now = host.loop().now();
-    if (!isUsable(reading)) {
+    return agreed == null
+        ? new ClockReport(reading, null, null)
+        : new ClockReport(reading, agreed.at(now), guard.steadyTime(now));
+  }
+
+  /** Takes what a peer reported at some time since {@code askedAt}. */
+  public void sample(int peer, ClockReport report, long askedAt) {
+    long now = host.loop().now();
+    if (peer != host.self() && now - askedAt <= SLOWEST_ANSWER) {
+      boolean runs = report.believed() != null;
+      samples.put(
+          peer,
+          new Sample(
+              now,
+              isUsable(report.reading()) ? Band.of(report.reading(), askedAt, now) : null,
+              runs ? Band.of(report.believed(), askedAt, now) : null,
+              runs ? Band.of(report.steady(), askedAt, now) : null));
+    } else if (!isUsable(report.reading())) {
       samples.remove(peer);
-    } else if (now - askedAt <= SLOWEST_ANSWER) {
-      samples.put(peer, Band.of(reading, askedAt, now));
     }
     reconsider();
     logChange();
   }
 
-  /** Whether a majority has agreed on the time lately. */
+  /** Whether a majority has agreed on the time lately, believed or not. */
   public boolean isChecked() {
-    return agreed != null && host.loop().now() - agreed.takenAt() < SAMPLE_LIFE;
+    return host.loop().now() - checkedAt < SAMPLE_LIFE;
+  }
+
+  /** How far most clocks have jumped ahead, if that is too far to be believed, and else 0. */
+  public long jumpMicros() {
+    return guard.jumpMicros();
+  }
+
+  /**
+   * Believes the jump that most clocks have made. The other nodes follow as they hear of it.
+   *
+   * @return the size of the jump, or 0 if this node sees none
+   */
+  public long acceptJump() {
+    reconsider();
+    long jump = guard.jumpMicros();
+    Band clocks = mostClocks();
+    if (jump == 0 || clocks == null) {
+      return 0;
+    }
+    LOG.warn("An operator has accepted the clocks' jump of {} ms.", jump / Micros.MILLI);
+    guard.accept(clocks);
+    agreed = clocks;
+    return jump;
   }
 
   @Override
@@ -58,18 +111,23 @@ public final class CheckedClock implements Clock {
     long before = host.loop().now();
     Stamp reading = host.clock().read();
     long now = host.loop().now();
-    if (seats.count() == 1) {
-      return isUsable(reading) ? reading : null;
+    return isUsable(reading) && isPlausible(Band.of(reading, before, now)) ? reading : null;
+  }
+
+  private boolean isPlausible(Band own) {
+    if (agreed == null || guard.jumpMicros() != 0) {
+      return false;
     }
-    return isUsable(reading)
-            && agreed != null
-            && agreed.carriedTo(now).meets(Band.of(reading, before, now))
-        ? reading
-        : null;
+    return seats.count() == 1 ? guard.isNear(own) : agreed.carriedTo(own.takenAt()).meets(own);
   }
 
   @Override
   public String doubt() {
+    long jump = guard.jumpMicros();
+    if (jump != 0) {
+      return "Most clocks have jumped %d s %s. Mend them, or if they are right now, run 'tidemark clock accept'"
+          .formatted(Math.abs(jump) / Micros.SECOND, jump > 0 ? "ahead" : "back");
+    }
     Stamp reading = host.clock().read();
     if (reading == null) {
       return "This node's clock has no error bound";
@@ -83,8 +141,7 @@ public final class CheckedClock implements Clock {
     if (agreed == null) {
       return "This node's clock has not yet been checked against a majority of its peers'";
     }
-    long error =
-        reading.midpoint() - host.loop().now() - Stamp.midpoint(agreed.low(), agreed.high());
+    long error = reading.midpoint() - host.loop().now() - agreed.middle();
     return "This node's clock is about %d ms %s its peers'"
         .formatted(Math.abs(error) / Micros.MILLI, error > 0 ? "ahead of" : "behind");
   }
@@ -102,7 +159,7 @@ public final class CheckedClock implements Clock {
   /** The middle of what most clocks agree on. Only for display: it promises nothing. */
   public long estimate() {
     long now = host.loop().now();
-    return agreed == null ? Micros.BEGINNING : now + Stamp.midpoint(agreed.low(), agreed.high());
+    return agreed == null ? Micros.BEGINNING : now + agreed.middle();
   }
 
   private boolean isUsable(Stamp reading) {
@@ -120,31 +177,80 @@ public final class CheckedClock implements Clock {
   }
 
   private void reconsider() {
-    long before = host.loop().now();
-    Stamp own = host.clock().read();
-    long now = host.loop().now();
-    samples.remove(host.self());
-    if (isUsable(own)) {
-      samples.put(host.self(), Band.of(own, before, now));
+    Band clocks = mostClocks();
+    if (clocks == null) {
+      return;
     }
-    samples.values().removeIf(sample -> now - sample.takenAt() > SAMPLE_LIFE);
-    Band found = Band.agreed(votes(now), seats.count() / 2 + 1, now);
-    if (found != null) {
-      agreed = found;
+    long now = clocks.takenAt();
+    firstMajorityAt = Math.min(firstMajorityAt, now);
+    List<Band> steadyTimes = List.copyOf(ofPeers(Sample::steady, now).values());
+    if (guard.judge(clocks, steadyTimes, hasHeardEnough(now))) {
+      agreed = clocks;
+    } else if (guard.isStarted()) {
+      keepUpWithPeers(now);
+    }
+    if (guard.isStarted()) {
+      checkedAt = now;
     }
   }
 
-  /** One band for each seat whose samples agree. A seat that is at odds with itself abstains. */
-  private List<Band> votes(long now) {
-    Map<Integer, List<Band>> bySeat = new TreeMap<>();
+  /** What a majority of seats say now, or null. */
+  private Band mostClocks() {
+    long before = host.loop().now();
+    Stamp own = host.clock().read();
+    long now = host.loop().now();
+    samples.values().removeIf(sample -> now - sample.takenAt() > SAMPLE_LIFE);
+    Map<Integer, Band> readings = ofPeers(Sample::reading, now);
+    if (isUsable(own)) {
+      readings.put(host.self(), Band.of(own, before, now));
+    }
+    return majority(readings, now);
+  }
+
+  /** A starting node gives every seat some time to say that it runs, and knows better. */
+  private boolean hasHeardEnough(long now) {
+    BitSet heard = new BitSet();
+    heard.set(seats.of(host.self()));
+    samples.keySet().forEach(peer -> heard.set(seats.of(peer)));
+    return heard.cardinality() == seats.count() || now - firstMajorityAt >= STARTING_WAIT_MICROS;
+  }
+
+  /**
+   * While the clocks are not believed, frontiers follow monotonic time. A node that has started or
+   * was paused since the jump must learn from its peers how far that has come.
+   */
+  private void keepUpWithPeers(long now) {
+    Map<Integer, Band> beliefs = ofPeers(Sample::believed, now);
+    Band most = majority(beliefs, now);
+    if (most != null && (agreed == null || !agreed.carriedTo(now).meets(most))) {
+      agreed = most;
+    } else if (agreed == null) {
+      agreed = Collections.min(beliefs.values(), Comparator.comparingLong(Band::low));
+    }
+  }
+
+  private Map<Integer, Band> ofPeers(Function<Sample, Band> part, long now) {
+    Map<Integer, Band> bands = new TreeMap<>();
     samples.forEach(
-        (node, sample) ->
-            bySeat
-                .computeIfAbsent(seats.of(node), seat -> new ArrayList<>())
-                .add(sample.carriedTo(now)));
-    return bySeat.values().stream()
-        .filter(bands -> bands.stream().allMatch(one -> bands.stream().allMatch(one::meets)))
-        .map(bands -> bands.stream().reduce(Band::span).orElseThrow())
-        .toList();
+        (peer, sample) -> {
+          if (part.apply(sample) != null) {
+            bands.put(peer, part.apply(sample).carriedTo(now));
+          }
+        });
+    return bands;
+  }
+
+  /** Each seat votes with the span of its bands. A seat that is at odds with itself abstains. */
+  private Band majority(Map<Integer, Band> byNode, long now) {
+    Map<Integer, List<Band>> bySeat = new TreeMap<>();
+    byNode.forEach(
+        (node, band) ->
+            bySeat.computeIfAbsent(seats.of(node), seat -> new ArrayList<>()).add(band));
+    List<Band> votes =
+        bySeat.values().stream()
+            .filter(bands -> bands.stream().allMatch(one -> bands.stream().allMatch(one::meets)))
+            .map(bands -> bands.stream().reduce(Band::span).orElseThrow())
+            .toList();
+    return Band.agreed(votes, seats.count() / 2 + 1, now);
   }
 }

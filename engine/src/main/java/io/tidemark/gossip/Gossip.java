@@ -57,11 +57,11 @@ public final class Gossip {
     if (type == PING) {
       // Answered even by a node that doubts its clock, or a cold start would deadlock.
       host.network()
-          .send(from, Readings.write(message(PONG, askersRun, askedAt), host.clock().read()));
+          .send(from, Readings.writeReport(message(PONG, askersRun, askedAt), clock.report()));
     } else if (askersRun == run && askedAt <= host.loop().now()) {
       view.answered(from);
       liveness.answered(from);
-      clock.sample(from, Readings.read(in), askedAt);
+      clock.sample(from, Readings.readReport(in), askedAt);
     }
   }
 

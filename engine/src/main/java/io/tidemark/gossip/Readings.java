@@ -1,5 +1,6 @@
 package io.tidemark.gossip;
 
+import io.tidemark.clock.ClockReport;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
@@ -14,6 +15,18 @@ public final class Readings {
     return reading == null
         ? out.bool(false)
         : out.bool(true).int64(reading.earliest()).varint(reading.uncertainty());
+  }
+
+  static Writer writeReport(Writer out, ClockReport report) {
+    return write(write(write(out, report.reading()), report.believed()), report.steady());
+  }
+
+  static ClockReport readReport(Reader in) {
+    ClockReport report = new ClockReport(read(in), read(in), read(in));
+    if ((report.believed() == null) != (report.steady() == null)) {
+      throw new MalformedException("A report of the time is incomplete.");
+    }
+    return report;
   }
 
   public static Stamp read(Reader in) {

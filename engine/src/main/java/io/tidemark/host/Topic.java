@@ -13,7 +13,8 @@ public enum Topic {
   QUERY,
   DIGEST,
   SURVEY,
-  RELIEF;
+  RELIEF,
+  RETENTION;
 
   public Writer message() {
     return message(64);

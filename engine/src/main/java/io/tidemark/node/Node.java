@@ -56,6 +56,7 @@ public final class Node implements Service {
   private final Queries queries;
   private final Survey survey;
   private final MemberSteps memberSteps;
+  private final Retention retention;
 
   /** Reads the disk, and starts. Call it on the node's loop. */
   public static Node open(Host host) throws IOException {
@@ -81,15 +82,17 @@ public final class Node implements Service {
     gossip = new Gossip(host, seats, clock, progress, changes);
     lanes =
         new FencedLanes(
-            PacedHost.of(host), store, () -> clock.passed() != Micros.BEGINNING, longAbsence);
+            PacedHost.of(host), store, this::knowsTheTime, longAbsence);
     routes = new Routes(PacedHost.of(host), clock, lanes, progress, gossip.liveness(), changes);
+    
     ingest = new Ingest(host, clock, lanes, routes::ownersStrained);
     owner = Owner.open(host, clock, routes);
     queries = new Queries(host, owner::ask);
     memberSteps =
         new MemberSteps(host, gossip.liveness(), lanes, () -> notWhole().isEmpty(), this::propose);
     survey = new Survey(host, this::sighting);
-    Retention.start(host, clock, progress, changes, lanes, owner);
+    
+    retention = new Retention(host, clock, progress, this::removeBefore);
   }
 
   /** Takes a message from another node, or from this one. */
@@ -113,6 +116,7 @@ public final class Node implements Service {
         case QUERY -> queries.receive(from, in);
         case DIGEST -> owner.receive(from, in);
         case SURVEY -> survey.receive(from, in);
+        case RETENTION -> retention.receive(from, in);
       }
     } catch (MalformedException e) {
       host.counters().add(Counter.MALFORMED_MESSAGES, 1);
@@ -144,6 +148,11 @@ public final class Node implements Service {
   }
 
   @Override
+  public long acceptClockJump() {
+    return clock.acceptJump();
+  }
+
+  @Override
   public Asker asker() {
     return queries;
   }
@@ -163,6 +172,7 @@ public final class Node implements Service {
         Arrays.stream(feeds.heldBackBy()).mapToObj(this::name).toList(),
         host.clock().read(),
         clock.trusted() != null,
+        clock.jumpMicros(),
         clock.estimate(),
         owner.caughtUp(),
         lanes.all().stream()
@@ -212,8 +222,18 @@ public final class Node implements Service {
     Shutdown.run(host.loop(), ingest, lanes, routes, queries, done);
   }
 
+  /** False from the start until most clocks, or the peers that run, have told it. */
+  public boolean knowsTheTime() {
+    return clock.passed() != Micros.BEGINNING;
+  }
+
   public Lanes lanes() {
     return lanes;
+  }
+
+  private void removeBefore(long time) {
+    lanes.removeBefore(Math.min(time, changes.savedBeforeMicros()));
+    owner.removeBefore(time);
   }
 
   private List<String> notReady() {

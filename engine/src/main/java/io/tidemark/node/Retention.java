@@ -3,22 +3,86 @@ package io.tidemark.node;
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.Progress;
+import io.tidemark.host.Disk;
 import io.tidemark.host.Host;
-import io.tidemark.lane.Lanes;
-import io.tidemark.membership.ChangeLog;
-import io.tidemark.owner.Owner;
+import io.tidemark.host.Topic;
+import io.tidemark.host.Worker;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.io.IOException;
+import java.util.function.LongConsumer;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Applies {@code keep}, and never to what an unfinished window or a repeat check needs. */
+/**
+ * Applies {@code keep}. A window is removed only when it is that old by the clock, and the cluster
+ * has also run for that long since the window's finals were stored. What an unfinished window or a
+ * repeat check needs is never removed.
+ *
+ * <p>Running time is counted even while {@code keep} is unset, so that setting it frees space at
+ * once. The count is saved now and then, and fetched from peers, so that a node with a new disk
+ * does not keep history twice as long.
+ */
 final class Retention {
-  private Retention() {}
+  private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
+  private static final String FOLDER = "retention";
+  private static final String FILE = "ages";
+  private static final String PATH = FOLDER + "/" + FILE;
+  private static final int MOST_FILE_BYTES = 1 << 20;
+  private static final long TICK_MICROS = Micros.SECOND;
+  private static final long FIRST_SAVE_MICROS = 2 * Micros.SECOND;
+  private static final long LONGEST_UNSAVED_MICROS = 600 * Micros.SECOND;
 
-  static void start(
-      Host host, Clock clock, Progress progress, ChangeLog changes, Lanes lanes, Owner owner) {
+  private final Host host;
+  private final Clock clock;
+  private final Progress progress;
+  private final LongConsumer removeBefore;
+  private final Worker worker;
+  private final HistoryAges ages = new HistoryAges();
+  private long tickedAt;
+  private long upMicros;
+  private long saveAtUpMicros = FIRST_SAVE_MICROS;
+  private boolean saving;
+
+  Retention(Host host, Clock clock, Progress progress, LongConsumer removeBefore) {
+    this.host = host;
+    this.clock = clock;
+    this.progress = progress;
+    this.removeBefore = removeBefore;
+    worker = host.worker("retention", host.loop());
+    load();
+    tickedAt = host.loop().now();
+    host.loop().every(TICK_MICROS, this::tick);
+  }
+
+  /** A message is either a peer's request for our ages, or its answer to ours. */
+  void receive(int from, Reader in) {
+    if (in.bool()) {
+      host.network().send(from, ages.writeTo(Topic.RETENTION.message().bool(false)));
+    } else {
+      // The ages are counted from the last tick, so that the next does not add time twice.
+      count();
+      ages.merge(in, true);
+    }
+  }
+
+  private void tick() {
+    count();
+    if (upMicros >= saveAtUpMicros) {
+      // Often at first, so that a node which keeps restarting still counts most of its time.
+      saveAtUpMicros = upMicros + Math.min(upMicros, LONGEST_UNSAVED_MICROS);
+      save();
+      askPeers();
+    }
     Settings settings = host.layout().settings();
     if (settings.keep() == 0) {
       return;
     }
+    long oldestKept = Math.min(clock.passed() - settings.keep(), ages.olderThan(settings.keep()));
+    oldestKept = Math.min(oldestKept, progress.storedBefore());
     // To compute a window again takes its neighbours, and all ids of two horizons before those.
     long needed =
         2
@@ -26,15 +90,73 @@ final class Retention {
                 + settings.maxUncertainty()
                 + settings.within()
                 + settings.window());
-    host.loop()
-        .every(
-            Micros.SECOND,
-            () -> {
-              long oldestKept = Math.min(clock.passed() - settings.keep(), progress.storedBefore());
-              if (oldestKept > 0) {
-                lanes.removeBefore(Math.min(oldestKept - needed, changes.savedBeforeMicros()));
-                owner.removeBefore(oldestKept - needed);
-              }
-            });
+    if (oldestKept > 0) {
+      removeBefore.accept(oldestKept - needed);
+    }
+  }
+
+  /** A late tick counts as a short one: neither a pause nor a leap of this clock is running. */
+  private void count() {
+    long now = host.loop().now();
+    long elapsed = Math.min(now - tickedAt, 2 * TICK_MICROS);
+    tickedAt = now;
+    upMicros += elapsed;
+    ages.advance(elapsed, progress.storedBefore());
+  }
+
+  private void askPeers() {
+    for (int peer : host.layout().holders(host.self())) {
+      if (peer != host.self()) {
+        host.network().send(peer, Topic.RETENTION.message().bool(true));
+      }
+    }
+  }
+
+  private void load() {
+    try {
+      if (host.disk().list(FOLDER).contains(FILE)) {
+        try (Disk.File file = host.disk().open(PATH)) {
+          byte[] bytes = new byte[(int) Math.min(file.size(), MOST_FILE_BYTES)];
+          file.read(0, bytes, 0, bytes.length);
+          Reader in = new Reader(bytes);
+          if (in.int32() != checksum(bytes, Integer.BYTES)) {
+            throw new MalformedException("Its checksum is wrong.");
+          }
+          ages.merge(in, false);
+        }
+      }
+    } catch (IOException | MalformedException e) {
+      LOG.warn("Can't read {}, so peers must tell how old the history is: {}", PATH, e.toString());
+    }
+  }
+
+  private void save() {
+    if (!saving) {
+      saving = true;
+      byte[] body = ages.writeTo(new Writer()).toBytes();
+      byte[] bytes = new Writer().int32(checksum(body, 0)).raw(body).toBytes();
+      worker.submit(() -> write(bytes), nothing -> saving = false);
+    }
+  }
+
+  /** A failure stops nothing, since a full disk is when history must go on being removed. */
+  private Void write(byte[] bytes) {
+    try {
+      try (Disk.File file = host.disk().open(PATH + ".new")) {
+        file.truncate(0);
+        file.write(0, bytes, 0, bytes.length);
+        file.sync();
+      }
+      host.disk().rename(PATH + ".new", PATH);
+    } catch (IOException e) {
+      LOG.warn("Can't write {}, so history may be kept a little longer: {}", PATH, e.toString());
+    }
+    return null;
+  }
+
+  private static int checksum(byte[] bytes, int from) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, from, bytes.length - from);
+    return (int) crc.getValue();
   }
 }

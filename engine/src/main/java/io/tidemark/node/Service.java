@@ -32,6 +32,13 @@ public interface Service {
    */
   void propose(Change change, Consumer<ChangeOutcome> done);
 
+  /**
+   * Takes the operator's word that most clocks were right to jump.
+   *
+   * @return how far ahead they had jumped, in microseconds, or 0 if this node sees no jump
+   */
+  long acceptClockJump();
+
   /** Reaches any node's owner, this one's included. */
   Asker asker();
 

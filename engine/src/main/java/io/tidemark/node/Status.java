@@ -10,6 +10,7 @@ import java.util.Map;
  *
  * @param frontier the cluster's, as known here; {@code Micros.BEGINNING} if not yet
  * @param clock what the node's own clock claims, trusted or not; null if it knows no bound
+ * @param clockJumpMicros how far ahead most clocks have jumped, while that is not believed; else 0
  * @param notReady why it is not ready, in words; empty if it is
  */
 public record Status(
@@ -19,6 +20,7 @@ public record Status(
     List<String> heldBackBy,
     Stamp clock,
     boolean clockTrusted,
+    long clockJumpMicros,
     long now,
     boolean ownerCaughtUp,
     List<LaneStatus> lanes,

@@ -4,6 +4,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Partitions;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
+import io.tidemark.node.Service;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
@@ -49,6 +50,14 @@ final class Recovery {
   void require(Merchants merchants, Inquirer inquirer, List<Subscriber> subscribers) {
     if (isAheadOfTime()) {
       return;
+    }
+    if (fleet.excuses().mayHaveLostTime()) {
+      // All clocks are right again, so an operator accepts any jump that a node complains of.
+      world
+          .loop()
+          .every(
+              TRY_AGAIN,
+              () -> everyNode().forEach(node -> fleet.call(node, Service::acceptClockJump)));
     }
     awaitReady();
     awaitAll("to save an event", everyNode(), (node, done) -> save(node, merchants.key(), done));

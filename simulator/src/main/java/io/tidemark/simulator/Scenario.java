@@ -100,7 +100,7 @@ record Scenario(
         dice.oneIn(3),
         Settings.DEFAULTS.authorizationKind(),
         Settings.DEFAULTS.signalKind(),
-        !tolerable && dice.oneIn(5) ? dice.between(1, 5) * Micros.SECOND : 0,
+        !tolerable && dice.oneIn(3) ? dice.pick(1, 2, 3, 4, 5, 600, 7_776_000) * Micros.SECOND : 0,
         0,
         1,
         Settings.DEFAULTS.partitions(),

@@ -98,6 +98,7 @@ final class Trial {
     for (Machine machine : world.machines()) {
       long bound = dice.pick(1, 20, 100, 100, 100) * Micros.MILLI;
       machine.setClock(dice.between(-bound, bound), bound, (int) dice.between(-100, 100));
+      machine.monotonic().setRate(dice.between(-100, 100));
       machine.setMemoryBudget(scenario.memoryBudget());
       machine.setTuning(size -> sizes.getOrDefault(size, size.usual()));
     }
@@ -143,7 +144,7 @@ final class Trial {
   private Map<String, Double> reckon() {
     subscribers.forEach(Subscriber::close);
     fleet.reckon();
-    double seconds = (double) (world.now() - World.EPOCH) / Micros.SECOND;
+    double seconds = (double) (world.now() - World.EPOCH - world.skippedMicros()) / Micros.SECOND;
     long messages =
         IntStream.range(0, fleet.size())
             .mapToLong(n -> world.network().traffic(n).messages())

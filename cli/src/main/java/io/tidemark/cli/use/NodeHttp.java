@@ -53,12 +53,26 @@ final class NodeHttp {
     }
   }
 
+  /** For a call that has no body, and does no harm if it is made twice. */
+  JsonNode post(String path) throws IOException {
+    try (BufferedReader body = open("POST", path, 0, Map.of())) {
+      return JSON.readTree(body);
+    }
+  }
+
   BufferedReader open(String path, long waitMicros, Map<String, String> headers) {
+    return open("GET", path, waitMicros, headers);
+  }
+
+  private BufferedReader open(
+      String method, String path, long waitMicros, Map<String, String> headers) {
     String first = null;
     for (int tried = 0; tried < access.urls().size(); tried++, moveOn()) {
       String url = access.urls().get(current);
       try {
-        return read(request(url + path, waitMicros, headers));
+        HttpURLConnection request = request(url + path, waitMicros, headers);
+        request.setRequestMethod(method);
+        return read(request);
       } catch (IOException e) {
         first = first != null ? first : url + ": " + e.getMessage();
       }

@@ -63,6 +63,12 @@ public final class StatusCommand implements Callable<Integer> {
     if (!frontier.isNull() && !status.get("now").isNull()) {
       out.printf("Behind by    %s%n", Text.millis(status.get("now").asLong() - frontier.asLong()));
     }
+    long jump = status.path("clock_jump").asLong();
+    if (jump != 0) {
+      out.printf(
+          "Clocks       most have jumped %s; see 'tidemark clock accept --help'%n",
+          ClockCommand.describe(jump));
+    }
     List<String> names = waitedFor(status);
     out.printf("Waiting for  %s%n", names.isEmpty() ? "nobody" : String.join(", ", names));
   }

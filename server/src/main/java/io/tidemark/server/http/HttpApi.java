@@ -89,6 +89,7 @@ public final class HttpApi {
         Route.open("GET /readyz", status::readiness),
         Route.of("PUT /v1/nodes/{name}/address", ADMINISTER, admin::move),
         Route.of("POST /v1/nodes/{name}/faults/{fault}", ADMINISTER, admin::passOn),
+        Route.of("POST /v1/clock/accept", ADMINISTER, status::acceptClockJump),
         Route.of("POST /v1/faults/clock", ADMINISTER, admin::clock),
         Route.of("POST /v1/faults/cut", ADMINISTER, admin::cut),
         Route.of("POST /v1/faults/slow", ADMINISTER, admin::slow),

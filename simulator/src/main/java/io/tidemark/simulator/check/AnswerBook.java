@@ -115,6 +115,9 @@ public final class AnswerBook {
       long keep = layout.settings().keep();
       require(keep > 0, removed, "nothing removed");
       requireClosed(removed.oldestWindow() - layout.settings().window());
+      long age = heardAt - ledger.closedAt(removed.oldestWindow() - layout.settings().window());
+      Promise.KEPT_LONG_ENOUGH.require(
+          age >= keep - keep / 1_000, "%s, only %d us after it became final", removed, age);
     }
     require(!(answer instanceof Answer.Invalid), answer, "an answer");
   }

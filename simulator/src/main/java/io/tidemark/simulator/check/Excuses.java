@@ -21,6 +21,9 @@ public final class Excuses {
   private final BitSet lied = new BitSet();
   private final Set<Set<Integer>> brokenLinks = new HashSet<>();
   private Liars liars = Liars.NONE;
+  private boolean mostLieNow;
+  private boolean anySuspended;
+  private boolean timeLost;
 
   /** Whether the node's disk has lost synced data, and has not yet got all of it back. */
   public boolean isDamaged(int node) {
@@ -76,6 +79,36 @@ public final class Excuses {
 
   public void broke(int one, int other) {
     brokenLinks.add(Set.of(one, other));
+  }
+
+  /** Whether most regions have a wrong clock now, or had one so lately that peers remember it. */
+  public boolean mostClocksLieNow() {
+    return mostLieNow;
+  }
+
+  public void mostClocksLieNow(boolean lie) {
+    mostLieNow = lie;
+  }
+
+  /** Whether a monotonic clock has stood still. A node that starts may take its time from that. */
+  boolean wasAnySuspended() {
+    return anySuspended;
+  }
+
+  public void suspended() {
+    anySuspended = true;
+  }
+
+  /**
+   * Whether the nodes may have lost all good memory of the time. They may then believe any jump,
+   * and may need an operator to believe the truth.
+   */
+  public boolean mayHaveLostTime() {
+    return timeLost;
+  }
+
+  public void timeMayBeLost() {
+    timeLost = true;
   }
 
   public Liars liars() {

@@ -46,6 +46,7 @@ public final class Fleet {
 
   private final List<Host> processes = new ArrayList<>();
   private boolean opening;
+  private final ClockWatch clockWatch;
 
   public Fleet(World world) {
     this.world = world;
@@ -53,6 +54,7 @@ public final class Fleet {
     receipts = new ReceiptBook(world, ledger, excuses);
     answers = new AnswerBook(world, ledger);
     nodes = new Node[world.machines().size()];
+    clockWatch = new ClockWatch(world, excuses, this::knowsTheTime);
     world.onHalt(this::requireCause);
   }
 
@@ -182,6 +184,11 @@ public final class Fleet {
             });
   }
 
+  /** To be called when clocks have begun to lie. */
+  public void clocksChanged() {
+    clockWatch.look();
+  }
+
   /** Holds all the receipts and answers against the logs. */
   public void reckon() {
     Oracle oracle = new Oracle(world.layout().settings(), ledger.events());
@@ -205,6 +212,8 @@ public final class Fleet {
 
     processes.add(host);
     opening = true;
+    nodes[self] = null;
+    clockWatch.look();
     nodes[self] = new Node(host, Journal.open(host, segmentBytes), longAbsence);
     opening = false;
     ledger.watch(host, nodes[self].lanes());
@@ -212,6 +221,10 @@ public final class Fleet {
       whenWhole(self, excuses.mending(self));
     }
     return nodes[self]::receive;
+  }
+
+  private boolean knowsTheTime(int node) {
+    return world.machine(node).isUp() && nodes[node] != null && nodes[node].knowsTheTime();
   }
 
   private <T> Consumer<T> toClient(Consumer<T> client) {

@@ -132,11 +132,16 @@ public final class Ledger {
   }
 
   private void requireTimely(int lane, Entry entry) {
+    // Nor can they tell it from what their monotonic clocks may have drifted in a long silence.
+    long unseen = UNSEEN_LIE + world.skippedMicros() / 500;
     long allowed =
         switch (excuses.liars()) {
           case NONE -> 0;
-          case MINORITY -> UNSEEN_LIE;
-          case MAJORITY -> Micros.NEVER;
+          case MINORITY -> unseen;
+          case MAJORITY ->
+              excuses.mayHaveLostTime()
+                  ? Micros.NEVER
+                  : unseen + world.layout().settings().horizon();
         };
     long ahead = entry.frontier() - world.now();
     Promise.NOT_EARLY.require(

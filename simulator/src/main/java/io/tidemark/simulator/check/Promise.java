@@ -22,6 +22,8 @@ public enum Promise {
   RIGHT_ANSWERS,
   /** A subscriber misses no final and gets none twice. */
   GAPLESS_SUBSCRIPTIONS,
+  /** No window is removed until its finals have existed for {@code keep} of true time. */
+  KEPT_LONG_ENOUGH,
   /** A fault that the cluster can tolerate holds finals for 2 s at most. */
   FINALS_GO_ON,
   /** A node whose disk hangs stops being ready, and gives up the lanes that it leads. */

@@ -3,8 +3,10 @@ package io.tidemark.simulator.fault;
 import io.tidemark.clock.SimulatedClock;
 import io.tidemark.cluster.Member;
 import io.tidemark.simulator.check.Excuses;
+import io.tidemark.simulator.check.Fleet;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.World;
+import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,24 +21,28 @@ final class ClockLies {
   private static final Logger LOG = LoggerFactory.getLogger(ClockLies.class);
   private static final long HOUR = 3_600 * Micros.SECOND;
 
+  private static final long DAY = 24 * HOUR;
+
   /** A lie goes on misleading for as long as peers keep their samples of it. */
   private static final long REMEMBERED = 7 * Micros.SECOND;
 
+  private final Fleet fleet;
   private final World world;
   private final Excuses excuses;
   private final Dice dice;
   private final List<Integer> lyingRegions = new ArrayList<>();
 
-  ClockLies(World world, Excuses excuses, Dice dice) {
-    this.world = world;
-    this.excuses = excuses;
+  ClockLies(Fleet fleet, Dice dice) {
+    this.fleet = fleet;
+    this.world = fleet.world();
+    this.excuses = fleet.excuses();
     this.dice = dice;
   }
 
   /** The nodes all tell the same lie, or now and then each its own. */
   Runnable tell(int... nodes) {
     Runnable mend = enlist(nodes);
-    // A majority that jumps an hour ahead is believed, which leaves little of the run to check.
+    // A majority that jumps an hour stops all events, which leaves little of the run to check.
     long furthest = areFew() || dice.oneIn(10) ? HOUR : 3 * Micros.SECOND;
     IntConsumer shared = dice.oneIn(4) ? null : invent(furthest);
     for (int node : nodes) {
@@ -62,15 +68,72 @@ final class ClockLies {
     };
   }
 
+  /** The clocks jump together by far more than a horizon, at once or in several steps. */
+  Runnable leap(int... nodes) {
+    Runnable mend = enlist(nodes);
+    long horizon = world.layout().settings().horizon();
+    long step = dice.pick(List.of(365 * DAY, 365 * DAY, HOUR, -HOUR, horizon * 3 / 4));
+    Runnable leap = () -> Arrays.stream(nodes).forEach(jump(step));
+    leap.run();
+    Cancellable again =
+        step > 0 && step < horizon ? world.loop().every(Micros.SECOND, leap) : Cancellable.NOTHING;
+    return () -> {
+      again.cancel();
+      mend.run();
+    };
+  }
+
+  /**
+   * Stops a virtual machine and its monotonic clock. Half the time its other clock wakes up stale
+   * too, and is set a little later.
+   */
+  Runnable suspend(Machine machine) {
+    long since = world.now();
+    boolean stale = dice.oneIn(2);
+    excuses.suspended();
+    Runnable mend = enlist(machine.node());
+    if (!areFew()) {
+      excuses.timeMayBeLost();
+    }
+    machine.suspend();
+    return () -> {
+      if (stale) {
+        jump(since - world.now()).accept(machine.node());
+      }
+      machine.resume();
+      world.loop().schedule(stale ? dice.between(0, 2 * Micros.SECOND) : 0, mend);
+    };
+  }
+
+  /** Every fault that is on now lasts for days, and so does the drift of every clock. */
+  void letDaysPass() {
+    long micros = dice.roughly(HOUR, 10 * DAY);
+    LOG.info("{} hours pass", micros / HOUR);
+    if (!areFew()) {
+      // A lie that is no greater than the drift of so long a time can't be told from it.
+      excuses.timeMayBeLost();
+    }
+    world.skip(micros);
+  }
+
   /** Counts these clocks as wrong, and returns what mends them. */
   private Runnable enlist(int... nodes) {
     List<Integer> regions =
         Arrays.stream(nodes).map(world.layout().cluster()::region).boxed().toList();
     lyingRegions.addAll(regions);
     excuses.clocksLie(areFew() ? Excuses.Liars.MINORITY : Excuses.Liars.MAJORITY);
+    excuses.mostClocksLieNow(!areFew());
+    fleet.clocksChanged();
     return () -> {
       Arrays.stream(nodes).forEach(node -> world.machine(node).clock().reset());
-      world.loop().schedule(REMEMBERED, () -> regions.forEach(lyingRegions::remove));
+      world
+          .loop()
+          .schedule(
+              REMEMBERED,
+              () -> {
+                regions.forEach(lyingRegions::remove);
+                excuses.mostClocksLieNow(!areFew());
+              });
     };
   }
 

@@ -36,7 +36,7 @@ public final class Nemesis {
     power = new Power(world);
     damage = new DiskDamage(world, fleet.excuses(), power, dice);
     trouble = new DiskTrouble(fleet, dice);
-    lies = new ClockLies(world, fleet.excuses(), dice);
+    lies = new ClockLies(fleet, dice);
     everyone = IntStream.range(0, fleet.size()).toArray();
   }
 
@@ -111,6 +111,10 @@ public final class Nemesis {
       case NODE_CLOCK -> lies.tell(node);
       case REGION_CLOCKS -> lies.tell(region);
       case ALL_CLOCKS -> lies.tell(everyone);
+      case MOST_CLOCKS_LEAP ->
+          lies.leap(Arrays.stream(everyone).filter(n -> n != node || dice.oneIn(2)).toArray());
+      case SUSPENDED_MACHINE -> lies.suspend(machine);
+      case DAYS_PASS -> apply(lies::letDaysPass, () -> {});
       case FAST_STAND_IN -> standInFast(machine);
       case CHANGING_PARTNERS -> new ChangingPartners(world, damage, dice).start(node, longAbsence);
     };

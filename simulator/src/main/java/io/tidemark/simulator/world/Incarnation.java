@@ -40,7 +40,7 @@ final class Incarnation implements Host {
     world = machine.world;
     layout = world.layout();
     random = machine.random.split();
-    monotonicShift = random.nextLong(-1L << 40, 1L << 40) - world.now();
+    monotonicShift = random.nextLong(-1L << 40, 1L << 40);
     loop = new SimulatedLoop(this, machine);
     network =
         (to, message, payloadBytes) -> {
@@ -89,12 +89,23 @@ final class Incarnation implements Host {
     return timer;
   }
 
+  /** As {@link #after}, but never before the monotonic clock has counted the delay. */
+  Cancellable afterMonotonic(long delayMicros, long latenessMicros, Runnable task) {
+    Timer timer = new Timer(this, task, monotonicTime() + delayMicros);
+    wake(timer, delayMicros + latenessMicros);
+    return timer;
+  }
+
+  void wake(Timer timer, long monotonicMicros) {
+    world.timeline.at(world.now() + machine.monotonic().trueDuration(monotonicMicros), timer);
+  }
+
   void receive(int from, byte[] message) {
     receiver.receive(from, message);
   }
 
   long monotonicTime() {
-    return world.now() + monotonicShift;
+    return machine.monotonic().read() + monotonicShift;
   }
 
   boolean isAlive() {

@@ -15,6 +15,7 @@ public final class Machine {
   final SplittableRandom random;
   private final int node;
   private final SimulatedDisk disk;
+  private final MonotonicClock monotonic;
   private SimulatedClock clock;
   private Program program;
   private Incarnation incarnation;
@@ -26,6 +27,7 @@ public final class Machine {
     this.world = world;
     this.node = node;
     this.random = random;
+    monotonic = new MonotonicClock(world);
     disk = new SimulatedDisk(random.split(), world::record);
     setClock(random.nextLong(-CLOCK_BOUND, CLOCK_BOUND + 1), CLOCK_BOUND, 0);
   }
@@ -41,6 +43,11 @@ public final class Machine {
   /** At first it is honest, and within 100 ms of true time. */
   public SimulatedClock clock() {
     return clock;
+  }
+
+  /** At first it keeps true time exactly. */
+  public MonotonicClock monotonic() {
+    return monotonic;
   }
 
   /** Fits another honest clock, whose offset wanders no further than its bound. */
@@ -78,6 +85,7 @@ public final class Machine {
   public void kill() {
     if (isUp()) {
       world.record(~node);
+      monotonic.setStopped(false);
       incarnation.die();
     }
   }
@@ -95,7 +103,14 @@ public final class Machine {
     }
   }
 
+  /** As {@link #pause}, for a whole virtual machine: its monotonic clock stands still too. */
+  public void suspend() {
+    pause();
+    monotonic.setStopped(isUp());
+  }
+
   public void resume() {
+    monotonic.setStopped(false);
     if (isUp()) {
       incarnation.resume();
     }

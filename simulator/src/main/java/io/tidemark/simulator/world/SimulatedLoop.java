@@ -33,6 +33,6 @@ final class SimulatedLoop implements Loop {
   @Override
   public Cancellable schedule(long delayMicros, Runnable task) {
     long delay = Math.max(0, Math.min(delayMicros, Micros.NEVER));
-    return incarnation.after(delay + machine.drawLateness(), task);
+    return incarnation.afterMonotonic(delay, machine.drawLateness(), task);
   }
 }

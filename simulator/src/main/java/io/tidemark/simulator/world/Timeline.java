@@ -1,5 +1,9 @@
 package io.tidemark.simulator.world;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * Everything that is yet to happen, in order of time and then of arrival. It is a wheel of wheels,
  * so a task costs the same whether ten wait or a million.
@@ -25,6 +29,7 @@ final class Timeline {
   private long cursor;
 
   private long now;
+  private long skipped;
 
   Timeline(long start) {
     cursor = start;
@@ -38,6 +43,26 @@ final class Timeline {
   void at(long time, Task task) {
     task.time = Math.max(time, now);
     place(task);
+  }
+
+  long skipped() {
+    return skipped;
+  }
+
+  /** Moves the present on, and with it all that is yet to happen. */
+  void skip(long micros) {
+    List<Task> pending = new ArrayList<>();
+    for (Task head : heads) {
+      for (Task task = head; task != null; task = task.next) {
+        pending.add(task);
+      }
+    }
+    Arrays.fill(heads, null);
+    Arrays.fill(occupied, 0);
+    skipped += micros;
+    now += micros;
+    cursor = now;
+    pending.forEach(task -> at(task.time + micros, task));
   }
 
   /** Runs the next task if it is due by {@code limit}. If none is, time moves on to the limit. */

@@ -1,13 +1,20 @@
 package io.tidemark.simulator.world;
 
 import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
 
 /** A task that can be called off. It belongs to an incarnation, or to none if it is a client's. */
 final class Timer extends Timeline.Task implements Cancellable, Runnable {
   private final Incarnation owner;
+  private final long monotonicDue;
   private Runnable task;
 
   Timer(Incarnation owner, Runnable task) {
+    this(owner, task, Micros.BEGINNING);
+  }
+
+  Timer(Incarnation owner, Runnable task, long monotonicDue) {
+    this.monotonicDue = monotonicDue;
     this.owner = owner;
     this.task = task;
   }
@@ -23,7 +30,13 @@ final class Timer extends Timeline.Task implements Cancellable, Runnable {
 
   @Override
   public void run() {
-    if (task != null) {
+    if (task == null) {
+      return;
+    }
+    long early = monotonicDue == Micros.BEGINNING ? 0 : monotonicDue - owner.monotonicTime();
+    if (early > 0) {
+      owner.wake(this, early);
+    } else {
       task.run();
     }
   }

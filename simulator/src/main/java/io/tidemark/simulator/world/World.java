@@ -98,15 +98,28 @@ public final class World {
     return timeline.now();
   }
 
+  /**
+   * Lets a long time pass at no cost. Nothing runs and no message moves meanwhile, but all clocks
+   * go on, so whatever is wrong at this moment has then been wrong for that long.
+   */
+  public void skip(long micros) {
+    timeline.skip(micros);
+  }
+
+  /** All that {@link #skip} has let pass. It does not count towards {@link #runFor}. */
+  public long skippedMicros() {
+    return timeline.skipped();
+  }
+
   public void runFor(long micros) {
     runUntil(() -> false, micros);
   }
 
   /** Asks {@code done} after every task. Returns false if the time ran out first. */
   public boolean runUntil(BooleanSupplier done, long limitMicros) {
-    long limit = now() + limitMicros;
+    long limit = now() - skippedMicros() + limitMicros;
     while (!done.getAsBoolean()) {
-      if (!timeline.step(limit)) {
+      if (!timeline.step(limit + skippedMicros())) {
         return done.getAsBoolean();
       }
     }

@@ -11,6 +11,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.Gossip;
 import io.tidemark.gossip.Progress;
 import io.tidemark.membership.ChangeLog;
+import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class CheckedClockTest {
   private static final long HOUR = 3_600 * SECOND;
+  private static final long YEAR = 365 * 24 * HOUR;
   private final World world = new World(1, Cluster.standard(18, Settings.DEFAULTS));
   private final CheckedClock[] clocks = new CheckedClock[18];
 
@@ -96,6 +98,122 @@ class CheckedClockTest {
     world.runFor(1_500 * MILLI);
     for (int node = 0; node < 3; node++) {
       assertFollowsItsPeers(node);
+    }
+  }
+
+  @Test
+  void aJumpOfMostClocksIsNotBelievedAndIsForgottenWhenTheyReturn() {
+    boot();
+    world.runFor(SECOND);
+    jumpMost(YEAR);
+    world.runFor(30 * SECOND);
+    assertAllFollowMonotonicTime();
+    assertThat(clocks[0].jumpMicros()).isBetween(YEAR - SECOND, YEAR + SECOND);
+    assertThat(clocks[5].doubt()).contains("clock accept");
+
+    world.machines().forEach(machine -> machine.clock().reset());
+    world.runFor(5 * SECOND);
+    assertAllAreTrusted();
+  }
+
+  @Test
+  void smallJumpsAddUpEvenAcrossARollingRestart() {
+    boot();
+    for (int node = 0; node < clocks.length; node++) {
+      world.runFor(5 * SECOND);
+      restart(node);
+      world.machines().forEach(machine -> machine.clock().jump(10 * SECOND));
+    }
+    world.runFor(5 * SECOND);
+    assertThat(clocks).allMatch(clock -> clock.trusted() == null);
+    assertThat(clocks).allMatch(clock -> clock.passed() < world.now() + 32 * SECOND);
+  }
+
+  @Test
+  void oneOperatorsWordReachesEveryNode() {
+    boot();
+    world.runFor(SECOND);
+    assertThat(clocks[7].acceptJump()).isZero();
+    world.machines().forEach(machine -> machine.clock().jump(HOUR));
+    world.runFor(10 * SECOND);
+    assertThat(clocks[7].acceptJump()).isBetween(HOUR - SECOND, HOUR + SECOND);
+    world.runFor(10 * SECOND);
+    assertAllAreTrusted();
+  }
+
+  @Test
+  void nodesThatStartDeferToTheOneRegionThatRuns() {
+    boot();
+    world.runFor(SECOND);
+    jumpMost(YEAR);
+    for (int node = 0; node < clocks.length; node++) {
+      if (node % 6 != 4) {
+        restart(node);
+      }
+    }
+    world.runFor(10 * SECOND);
+    assertAllFollowMonotonicTime();
+  }
+
+  @Test
+  void yearsOfHonestDriftAreNoJump() {
+    world.machines().forEach(machine -> machine.monotonic().setRate(100));
+    boot();
+    for (int month = 0; month < 36; month++) {
+      world.runFor(3 * SECOND);
+      assertAllAreTrusted();
+      world.skip(YEAR / 12);
+      restart(month % clocks.length);
+    }
+  }
+
+  @Test
+  void waitingDoesNotExcuseAJumpButClocksMayReturnAfterWeeks() {
+    world.machines().forEach(machine -> machine.monotonic().setRate(100));
+    boot();
+    world.runFor(SECOND);
+    world.machines().forEach(machine -> machine.clock().jump(HOUR));
+    world.runFor(5 * SECOND);
+    world.skip(YEAR / 3);
+    restart(3);
+    world.runFor(10 * SECOND);
+    assertThat(clocks).allMatch(clock -> clock.trusted() == null);
+
+    world.machines().forEach(machine -> machine.clock().reset());
+    world.runFor(10 * SECOND);
+    assertAllAreTrusted();
+  }
+
+  @Test
+  void machinesWhoseMonotonicClocksStoodStillLearnTheTimeFromOneThatRan() {
+    boot();
+    world.runFor(SECOND);
+    world.machines().stream().filter(one -> one.node() % 6 != 0).forEach(Machine::suspend);
+    world.skip(HOUR);
+    world.machines().forEach(Machine::resume);
+    world.runFor(10 * SECOND);
+    assertAllAreTrusted();
+  }
+
+  private void jumpMost(long micros) {
+    world.machines().stream()
+        .filter(one -> one.node() % 6 < 4)
+        .forEach(one -> one.clock().jump(micros));
+  }
+
+  private void restart(int node) {
+    world.machine(node).kill();
+    world.machine(node).start();
+  }
+
+  private void assertAllAreTrusted() {
+    assertThat(clocks).allMatch(clock -> clock.trusted() != null && clock.jumpMicros() == 0);
+  }
+
+  private void assertAllFollowMonotonicTime() {
+    for (CheckedClock clock : clocks) {
+      assertThat(clock.trusted()).isNull();
+      assertThat(clock.passed()).isBetween(world.now() - SECOND, world.now());
     }
   }
 

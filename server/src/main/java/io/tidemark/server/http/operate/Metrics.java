@@ -99,6 +99,10 @@ public final class Metrics {
     gauge(
         "clock_trusted", "1 if this node stamps by its own clock.", s -> s.clockTrusted() ? 1 : 0);
     gauge(
+        "clock_jump_seconds",
+        "How far ahead most clocks have jumped, while that is too far to be believed. Otherwise 0.",
+        s -> seconds(s.clockJumpMicros()));
+    gauge(
         "clock_uncertainty_seconds",
         "The width of the interval that this node's clock gives.",
         s -> s.clock() == null ? Double.NaN : seconds(s.clock().uncertainty()));

@@ -53,6 +53,11 @@ public final class StatusCalls {
             });
   }
 
+  public CompletableFuture<Reply> acceptClockJump(Call call) {
+    return engine.call(
+        service -> Reply.json(Json.object().put("accepted_jump", service.acceptClockJump())));
+  }
+
   /** All that the web page shows of the nodes. */
   public CompletableFuture<Reply> cluster(Call call) {
     return engine
@@ -69,6 +74,7 @@ public final class StatusCalls {
             .put("ready", status.ready())
             .put("frontier", known(status.frontier()))
             .put("now", known(status.now()))
+            .put("clock_jump", status.clockJumpMicros())
             .put("owner_caught_up", status.ownerCaughtUp())
             .put("simulated", node.faults() != null);
     json.set("held_back_by", Json.tree(status.heldBackBy()));

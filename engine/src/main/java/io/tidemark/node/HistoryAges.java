@@ -1,0 +1,96 @@
+package io.tidemark.node;
+
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * How old each part of the history is in running time, which no wall clock can change.
+ *
+ * <p>It is a list of marks. Each says that all windows before some time had been stored a known
+ * running time ago. Old marks are thinned out, so that years take a few kilobytes. Whatever is lost
+ * or thinned only makes history look younger than it is.
+ */
+final class HistoryAges {
+  /** History looks younger than it is by at most one part in this many. */
+  private static final int RESOLUTION = 32;
+
+  /** A peer's monotonic clock may run a little faster than ours, so its ages are cut by a part. */
+  private static final int PEER_DISCOUNT = 500;
+
+  private record Mark(long madeAt, long storedBefore) {}
+
+  /** The oldest first. Both parts of a mark grow along the list. */
+  private List<Mark> marks = new ArrayList<>();
+
+  private long runningMicros;
+
+  /** Counts some running time, at the end of which all windows before a time had been stored. */
+  void advance(long elapsedMicros, long storedBefore) {
+    runningMicros += elapsedMicros;
+    marks.add(new Mark(runningMicros, storedBefore));
+    thin();
+  }
+
+  /** All windows before this time were stored at least so much running time ago. */
+  long olderThan(long ageMicros) {
+    long time = Micros.BEGINNING;
+    for (Mark mark : marks) {
+      if (runningMicros - mark.madeAt() >= ageMicros) {
+        time = mark.storedBefore();
+      }
+    }
+    return time;
+  }
+
+  Writer writeTo(Writer out) {
+    out.varint(marks.size());
+    long previous = 0;
+    for (Mark mark : marks) {
+      out.varint((runningMicros - mark.madeAt()) / Micros.MILLI)
+          .zigzag(mark.storedBefore() - previous);
+      previous = mark.storedBefore();
+    }
+    return out;
+  }
+
+  /** Adds what {@link #writeTo} wrote, here before a restart or on a peer. */
+  void merge(Reader in, boolean fromPeer) {
+    List<Mark> read = new ArrayList<>();
+    long storedBefore = 0;
+    for (int left = in.count(); left > 0; left--) {
+      long ageMillis = in.varint();
+      storedBefore += in.zigzag();
+      if (ageMillis < 0
+          || ageMillis > Micros.NEVER / Micros.MILLI
+          || !Micros.isTime(storedBefore)) {
+        throw new MalformedException("An age of the history is out of range.");
+      }
+      long age = ageMillis * Micros.MILLI;
+      read.add(new Mark(runningMicros - age + (fromPeer ? age / PEER_DISCOUNT : 0), storedBefore));
+    }
+    marks.addAll(read);
+    marks.sort(Comparator.comparingLong(Mark::madeAt));
+    thin();
+  }
+
+  private void thin() {
+    List<Mark> kept = new ArrayList<>(marks.size());
+    for (Mark mark : marks) {
+      int last = kept.size() - 1;
+      if (mark.storedBefore() <= (last < 0 ? Micros.BEGINNING : kept.get(last).storedBefore())) {
+        continue;
+      }
+      long allowedGap = (runningMicros - mark.madeAt()) / RESOLUTION;
+      if (last > 0 && mark.madeAt() - kept.get(last - 1).madeAt() <= allowedGap) {
+        kept.remove(last);
+      }
+      kept.add(mark);
+    }
+    marks = kept;
+  }
+}
