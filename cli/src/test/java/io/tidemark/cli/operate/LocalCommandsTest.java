@@ -14,6 +14,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -65,6 +66,26 @@ class LocalCommandsTest {
     assertThat(local.pids()).isEmpty();
     succeed("up", "--dir", dir, "--nodes", 3, "--detach");
     calls.awaitFinalSum(london, result, 42);
+  }
+
+  @Test
+  @Tag("slow")
+  void aJumpOfMostClocksWaitsForAnOperator() throws Exception {
+    succeed("up", "--dir", dir, "--nodes", 3, "--per-process", 3, "--detach");
+    LocalCluster local = LocalCluster.open(dir);
+    assertThat(tidemark("clock", "accept", "--dir", dir).out()).contains("no jump");
+    for (int node = 0; node < 3; node++) {
+      succeed("fault", "--dir", dir, "clock", local.cluster().name(node), "--jump-ms", 3_600_000);
+    }
+    until(() -> tidemark("status", "--dir", dir).out().contains("most have jumped"));
+    until(
+        () ->
+            calls.send(local.address(2), "s", 0).path("detail").asText().contains("clock accept"));
+
+    assertThat(tidemark("clock", "accept", "--dir", dir).out()).contains("Accepted a jump of 3,");
+    calls.awaitReady(local.address(2));
+    assertThat(calls.send(local.address(2), "s", 0).path("earliest").asLong() / 1_000)
+        .isGreaterThan(System.currentTimeMillis() + 3_000_000);
   }
 
   @Test
