@@ -4,6 +4,7 @@ import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.Progress;
 import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.Topic;
 import io.tidemark.host.Worker;
@@ -125,7 +126,7 @@ final class Retention {
           ages.merge(in, false);
         }
       }
-    } catch (IOException | MalformedException e) {
+    } catch (IOException | DiskUnavailableException | MalformedException e) {
       LOG.warn("Can't read {}, so peers must tell how old the history is: {}", PATH, e.toString());
     }
   }
@@ -135,22 +136,27 @@ final class Retention {
       saving = true;
       byte[] body = ages.writeTo(new Writer()).toBytes();
       byte[] bytes = new Writer().int32(checksum(body, 0)).raw(body).toBytes();
-      worker.submit(() -> write(bytes), nothing -> saving = false);
+      // A failure stops nothing, since a full disk is when history must go on being removed.
+      worker.attempt(
+          () -> write(bytes),
+          nothing -> saving = false,
+          failure -> {
+            saving = false;
+            LOG.info(
+                "Can't write {}, so history may be kept a little longer: {}",
+                PATH,
+                failure.getMessage());
+          });
     }
   }
 
-  /** A failure stops nothing, since a full disk is when history must go on being removed. */
-  private Void write(byte[] bytes) {
-    try {
-      try (Disk.File file = host.disk().open(PATH + ".new")) {
-        file.truncate(0);
-        file.write(0, bytes, 0, bytes.length);
-        file.sync();
-      }
-      host.disk().rename(PATH + ".new", PATH);
-    } catch (IOException e) {
-      LOG.warn("Can't write {}, so history may be kept a little longer: {}", PATH, e.toString());
+  private Void write(byte[] bytes) throws IOException {
+    try (Disk.File file = host.disk().open(PATH + ".new")) {
+      file.truncate(0);
+      file.write(0, bytes, 0, bytes.length);
+      file.sync();
     }
+    host.disk().rename(PATH + ".new", PATH);
     return null;
   }
 
