@@ -80,18 +80,16 @@ public final class Node implements Service {
     Progress progress = new Progress(host.layout());
     clock = new CheckedClock(host, seats);
     gossip = new Gossip(host, seats, clock, progress, changes);
-    lanes =
-        new FencedLanes(
-            PacedHost.of(host), store, this::knowsTheTime, longAbsence);
+    lanes = new FencedLanes(PacedHost.of(host), store, this::knowsTheTime, longAbsence);
     routes = new Routes(PacedHost.of(host), clock, lanes, progress, gossip.liveness(), changes);
-    
+
     ingest = new Ingest(host, clock, lanes, routes::ownersStrained);
     owner = Owner.open(host, clock, routes);
     queries = new Queries(host, owner::ask);
     memberSteps =
         new MemberSteps(host, gossip.liveness(), lanes, () -> notWhole().isEmpty(), this::propose);
     survey = new Survey(host, this::sighting);
-    
+
     retention = new Retention(host, clock, progress, this::removeBefore);
   }
 

@@ -19,7 +19,7 @@ import javax.net.ssl.SSLContext;
 
 /** What an operator does in these tests: runs commands, and calls nodes over HTTP. */
 final class Calls {
-  record Outcome(int exit, String err) {}
+  record Outcome(int exit, String out, String err) {}
 
   static final ObjectMapper JSON = new ObjectMapper();
 
@@ -33,12 +33,14 @@ final class Calls {
   }
 
   static Outcome tidemark(Object... words) {
+    var out = new StringWriter();
     var err = new StringWriter();
     int exit =
         Main.commandLine()
+            .setOut(new PrintWriter(out, true))
             .setErr(new PrintWriter(err, true))
             .execute(Stream.of(words).map(String::valueOf).toArray(String[]::new));
-    return new Outcome(exit, err.toString());
+    return new Outcome(exit, out.toString(), err.toString());
   }
 
   static void succeed(Object... words) {

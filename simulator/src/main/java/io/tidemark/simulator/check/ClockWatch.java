@@ -32,6 +32,10 @@ final class ClockWatch {
 
   /** To be called when a node is about to start, or a lie has begun. */
   void look() {
+    if (excuses.mostClocksLieNow() && world.skippedMicros() > 0) {
+      // To a node that has heard nothing for days, a lie looks like the drift of so long a time.
+      excuses.timeMayBeLost();
+    }
     Cluster cluster = world.layout().cluster();
     long now = world.now() - world.skippedMicros();
     int[] ignorant = IntStream.range(0, cluster.size()).filter(knowsTheTime.negate()).toArray();

@@ -109,11 +109,8 @@ final class ClockLies {
   void letDaysPass() {
     long micros = dice.roughly(HOUR, 10 * DAY);
     LOG.info("{} hours pass", micros / HOUR);
-    if (!areFew()) {
-      // A lie that is no greater than the drift of so long a time can't be told from it.
-      excuses.timeMayBeLost();
-    }
     world.skip(micros);
+    fleet.clocksChanged();
   }
 
   /** Counts these clocks as wrong, and returns what mends them. */
