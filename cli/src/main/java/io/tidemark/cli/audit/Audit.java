@@ -4,6 +4,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventCursor;
 import io.tidemark.event.EventWriter;
+import io.tidemark.result.Result;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -119,6 +120,9 @@ public final class Audit {
               comparison.begin(comparable, frontier);
               return replay(partitions.get(partition), comparison, scratch);
             });
+    if (compared.sum() > 0) {
+      folders.reportNodesWithoutFinals(findings);
+    }
     Sorter.Source merged =
         Sorter.merge(lines.stream().<Sorter.Source>map(tape -> tape::read).toList());
     for (byte[] row = merged.next(); row != null; row = merged.next()) {
@@ -174,16 +178,24 @@ public final class Audit {
     Sorter lines = new Sorter(scratch, budgetBytes / 4);
     events.add(
         replay.run(
-            result -> {
-              results.increment();
-              comparison.expect(result);
-              if (resultsFile != null) {
-                lines.add(
-                    new Row()
-                        .text(result.key())
-                        .number(result.window())
-                        .text(Ndjson.result(result))
-                        .toBytes());
+            new Replay.Sink() {
+              @Override
+              public void copy(Event copy) {
+                comparison.expect(copy);
+              }
+
+              @Override
+              public void result(Result result) throws IOException {
+                results.increment();
+                comparison.expect(result);
+                if (resultsFile != null) {
+                  lines.add(
+                      new Row()
+                          .text(result.key())
+                          .number(result.window())
+                          .text(Ndjson.result(result))
+                          .toBytes());
+                }
               }
             }));
     compared.add(comparison.finish(span.equals(Span.ALL)));

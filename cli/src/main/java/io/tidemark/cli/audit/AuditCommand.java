@@ -123,7 +123,9 @@ public final class AuditCommand implements Callable<Integer> {
     out.printf(
         "Replayed %,d saved copies of %,d events into %,d results.%n",
         report.copies(), report.events(), report.results());
-    if (report.ok()) {
+    if (report.ok() && report.finalsCompared() == 0) {
+      out.println("The logs are whole. There were no finals to compare.");
+    } else if (report.ok()) {
       out.printf(
           "All %,d stored finals match to the cent, and the logs are whole.%n",
           report.finalsCompared());

@@ -1,6 +1,7 @@
 package io.tidemark.cli.audit;
 
-import io.tidemark.host.Disk;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
 import io.tidemark.owner.archive.ArchiveReader;
 import io.tidemark.result.PairCounts;
 import io.tidemark.result.Result;
@@ -14,11 +15,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Holds one partition's stored finals, on each of its owners, against the replayed results. */
+/**
+ * Holds one partition's stored finals and events, on each node that has some, against the replay.
+ */
 final class Comparison {
   private final Findings findings;
   private final List<StoredFinals> owners = new ArrayList<>();
   private final Map<String, Result> expected = new LinkedHashMap<>();
+  private final Settings settings;
+  private final int partition;
+  private final CopyComparison copies;
+  private MissingFinals missing;
   private Span span;
   private long window = Micros.BEGINNING;
   private long compared;
@@ -26,15 +33,15 @@ final class Comparison {
   /** Finals that are stored after this returns are left out. */
   Comparison(DataFolders folders, int partition, Findings findings) throws IOException {
     this.findings = findings;
-    for (int node : folders.layout().owners(partition)) {
-      Optional<Disk> disk = folders.disk(node);
-      if (disk.isPresent()) {
-        owners.add(
-            new StoredFinals(
-                folders.name(node),
-                new ArchiveReader(disk.get(), folders.layout().settings(), partition),
-                findings));
-      }
+    this.partition = partition;
+    settings = folders.layout().settings();
+    copies = new CopyComparison(findings);
+    for (int node : folders.nodesWithFinalsOf(partition)) {
+      owners.add(
+          new StoredFinals(
+              folders.name(node),
+              new ArchiveReader(folders.disk(node).orElseThrow(), settings, partition),
+              findings));
     }
   }
 
@@ -43,6 +50,7 @@ final class Comparison {
    */
   void begin(Span comparable, long frontier) {
     span = comparable;
+    missing = new MissingFinals(settings, partition, frontier, owners, findings);
     for (StoredFinals owner : owners) {
       if (owner.until() > frontier) {
         findings.damage(
@@ -53,17 +61,21 @@ final class Comparison {
     }
   }
 
-  /** Takes the replayed results, in the order of their windows. */
+  /** Takes what a {@link Replay.Sink} is given, in the same order. */
+  void expect(Event logged) {
+    compareBefore(settings.windowOf(logged.stamp().earliest()));
+    copies.expect(logged);
+  }
+
   void expect(Result result) {
-    if (result.window() != window) {
-      compareBefore(result.window());
-    }
+    compareBefore(result.window());
     expected.put(result.key(), result);
   }
 
   /** Returns how many stored finals were compared. */
   long finish(boolean verifyAll) throws IOException {
     compareBefore(Micros.NEVER);
+    missing.report();
     for (StoredFinals owner : owners) {
       if (verifyAll) {
         owner.verify();
@@ -84,14 +96,24 @@ final class Comparison {
       long stored =
           owners.stream().mapToLong(owner -> owner.nextWindow(from)).min().orElse(Micros.NEVER);
       window = stored < span.to() ? Math.min(stored, next) : next;
+      if (span.contains(window)) {
+        copies.begin(window, owners);
+      }
     }
   }
 
   private void compareWindow() {
     Map<String, Long> digests = new HashMap<>();
+    boolean accountedFor = expected.isEmpty();
     for (StoredFinals owner : owners) {
-      owner.finals(window).ifPresent(finals -> compare(owner.node(), finals, digests));
+      Optional<List<Result>> finals = owner.finals(window);
+      finals.ifPresent(stored -> compare(owner.node(), stored, digests));
+      accountedFor |= finals.isPresent() || owner.hasRemoved(window);
     }
+    if (!accountedFor) {
+      missing.add(window);
+    }
+    copies.finish();
   }
 
   private void compare(String node, List<Result> finals, Map<String, Long> digests) {

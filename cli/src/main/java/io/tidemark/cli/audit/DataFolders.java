@@ -9,10 +9,13 @@ import io.tidemark.server.runtime.SetupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** One cluster's data folders. Each says whose it is, so copies need no cluster file. */
@@ -21,6 +24,7 @@ public final class DataFolders {
 
   private final Map<Integer, Path> byNode = new TreeMap<>();
   private final Map<Path, String> unreadable = new TreeMap<>();
+  private final Map<String, Set<Integer>> nodesByPartition = new HashMap<>();
   private Layout layout;
   private String clusterId;
 
@@ -61,6 +65,26 @@ public final class DataFolders {
   /** Empty if that node's folder is absent, as after a lost disk. */
   Optional<Disk> disk(int node) {
     return Optional.ofNullable(byNode.get(node)).map(FolderDisk::forReading);
+  }
+
+  /**
+   * The partition's owners, and nodes that once computed it, as far as they have stored any of it.
+   */
+  Set<Integer> nodesWithFinalsOf(int partition) {
+    return nodesByPartition.getOrDefault(String.valueOf(partition), Set.of());
+  }
+
+  /**
+   * Call it last, since a node that has just started on an empty disk stores its first in seconds.
+   */
+  void reportNodesWithoutFinals(Findings findings) throws IOException {
+    for (int node : byNode.keySet()) {
+      if (layout.partitionsOf(node).length > 0
+          && disk(node).orElseThrow().list("finals").isEmpty()) {
+        findings.damage(
+            name(node), "it has logs, but no stored finals at all. Let it run until it is whole");
+      }
+    }
   }
 
   String name(int node) {
@@ -109,6 +133,11 @@ public final class DataFolders {
       throw new SetupException(
           "%s and %s are of different clusters. Audit one at a time."
               .formatted(folder, byNode.values().iterator().next()));
+    }
+    for (String partition : disk.list("finals")) {
+      nodesByPartition
+          .computeIfAbsent(partition, unused -> new TreeSet<>())
+          .add(saved.get().node());
     }
     Path other = byNode.put(saved.get().node(), folder);
     if (other != null && !other.equals(folder)) {

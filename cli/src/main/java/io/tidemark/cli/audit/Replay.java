@@ -4,6 +4,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.result.Result;
+import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,34 +16,41 @@ import java.util.Optional;
  * a second brings together all that decides one key's result in one window.
  */
 final class Replay {
+  /** Windows come in order, each with its copies and then its results, by key. */
   interface Sink {
-    /** Results come by window, and then by key. */
-    void accept(Result result) throws IOException;
+    /** Each distinct copy comes once, counted or not, in the window of its {@code earliest}. */
+    default void copy(Event copy) {}
+
+    void result(Result result) throws IOException;
   }
 
   private final Settings settings;
   private final Span span;
   private final Sorter byIdentity;
   private final Sorter byWindow;
+  private final Sorter copiesByWindow;
 
   Replay(Settings settings, Span span, Path scratch, long budgetBytes) {
     this.settings = settings;
     this.span = span;
-    byIdentity = new Sorter(scratch, budgetBytes / 2);
-    byWindow = new Sorter(scratch, budgetBytes / 2);
+    byIdentity = new Sorter(scratch, budgetBytes / 3);
+    byWindow = new Sorter(scratch, budgetBytes / 3);
+    copiesByWindow = new Sorter(scratch, budgetBytes / 3);
   }
 
   void add(Event copy) throws IOException {
-    byIdentity.add(
-        new Row()
-            .text(copy.key())
-            .flag(copy.kind() == Kind.SIGNAL)
-            .text(copy.id())
-            .number(copy.stamp().earliest())
-            .number(copy.stamp().latest())
-            .number(copy.amount())
-            .text(Objects.requireNonNullElse(copy.device(), ""))
-            .toBytes());
+    byIdentity.add(write(copy, new Row()).toBytes());
+  }
+
+  /** Appends every field that is saved of a copy. */
+  static Row write(Event copy, Row row) {
+    return row.text(copy.key())
+        .flag(copy.kind() == Kind.SIGNAL)
+        .text(copy.id())
+        .number(copy.stamp().earliest())
+        .number(copy.stamp().latest())
+        .number(copy.amount())
+        .text(Objects.requireNonNullElse(copy.device(), ""));
   }
 
   /** Returns how many of the copies count. */
@@ -62,6 +70,10 @@ final class Replay {
         counted++;
         file(copy);
       }
+      long window = settings.windowOf(copy.stamp().earliest());
+      if (!copy.equals(before) && span.contains(window)) {
+        copiesByWindow.add(write(copy, new Row().number(window)).toBytes());
+      }
       before = copy;
     }
     return counted;
@@ -72,7 +84,9 @@ final class Replay {
     Kind kind = fields.flag() ? Kind.SIGNAL : Kind.AUTHORIZATION;
     String id = fields.text();
     Stamp stamp = new Stamp(fields.number(), fields.number());
-    return new Event(id, key, kind, fields.number(), fields.text(), null, stamp);
+    long amount = fields.number();
+    String device = fields.text();
+    return new Event(id, key, kind, amount, device.isEmpty() ? null : device, null, stamp);
   }
 
   private boolean repeats(Event copy, Event before) {
@@ -95,7 +109,7 @@ final class Replay {
             new Row()
                 .number(window)
                 .text(event.key())
-                .text(settings.matchDevice() ? event.device() : "")
+                .text(settings.matchDevice() && event.device() != null ? event.device() : "")
                 .flag(signal)
                 .number(stamp.earliest())
                 .number(stamp.latest())
@@ -108,12 +122,15 @@ final class Replay {
   private void recount(Sink sink) throws IOException {
     Recount recount = null;
     Sorter.Source rows = byWindow.sorted();
+    Sorter.Source copies = copiesByWindow.sorted();
+    byte[] copy = copies.next();
     for (byte[] row = rows.next(); row != null; row = rows.next()) {
       Row.Fields fields = new Row.Fields(row);
       long window = fields.number();
       String key = fields.text();
       if (recount == null || !recount.isFor(key, window)) {
         finish(recount, sink);
+        copy = giveCopiesUpTo(window, copy, copies, sink);
         recount = new Recount(settings, key, window);
       }
       String device = fields.text();
@@ -122,12 +139,26 @@ final class Replay {
       recount.add(device, signal, fields.number(), stamp);
     }
     finish(recount, sink);
+    giveCopiesUpTo(Micros.NEVER, copy, copies, sink);
+  }
+
+  /** Returns the first row of a later window, or null. */
+  private static byte[] giveCopiesUpTo(long window, byte[] first, Sorter.Source rest, Sink sink)
+      throws IOException {
+    for (byte[] row = first; row != null; row = rest.next()) {
+      Row.Fields fields = new Row.Fields(row);
+      if (fields.number() > window) {
+        return row;
+      }
+      sink.copy(read(fields));
+    }
+    return null;
   }
 
   private static void finish(Recount recount, Sink sink) throws IOException {
     Optional<Result> result = recount == null ? Optional.empty() : recount.finish();
     if (result.isPresent()) {
-      sink.accept(result.get());
+      sink.result(result.get());
     }
   }
 }

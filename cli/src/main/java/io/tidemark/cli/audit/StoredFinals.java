@@ -1,5 +1,6 @@
 package io.tidemark.cli.audit;
 
+import io.tidemark.event.Event;
 import io.tidemark.owner.archive.ArchiveReader;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.result.Result;
@@ -10,6 +11,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** What one node has stored of one partition. What can't be read is reported, and passed over. */
 final class StoredFinals implements Closeable {
@@ -31,7 +33,7 @@ final class StoredFinals implements Closeable {
     return archive.until();
   }
 
-  /** The first window from {@code time} on that has results, or {@code NEVER}. */
+  /** The first window from {@code time} on that has results or events, or {@code NEVER}. */
   long nextWindow(long time) {
     try {
       long window = archive.nextWindow(time);
@@ -50,6 +52,21 @@ final class StoredFinals implements Closeable {
       damaged(e);
       return Optional.empty();
     }
+  }
+
+  /** As {@link ArchiveReader#copies}, and false if the copies can't be read. */
+  boolean copies(long window, Consumer<Event> visitor) {
+    try {
+      return archive.copies(window, visitor);
+    } catch (IOException | MalformedException e) {
+      damaged(e);
+      return false;
+    }
+  }
+
+  /** Whether the node says that {@code keep} has removed the window. */
+  boolean hasRemoved(long window) {
+    return window < archive.from();
   }
 
   /** Checks every checksum, those of the events that are stored with the finals too. */

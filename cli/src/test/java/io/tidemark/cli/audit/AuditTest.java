@@ -12,6 +12,8 @@ import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
+import io.tidemark.node.Node;
+import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
@@ -169,6 +171,54 @@ class AuditTest {
   void catchesAnAlteredCent() throws Exception {
     forgeEverywhere(oneCentMore());
     assertEveryNodeIsOffBy(-1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"device", "id", "stamp"})
+  void catchesAFieldThatNoTotalShowsAlteredOnEveryHolder(String field) throws Exception {
+    forgeEverywhere(
+        Forger.replacing(
+            TARGET.id(),
+            event ->
+                List.of(
+                    switch (field) {
+                      case "device" -> event.withDevice("forged");
+                      case "id" ->
+                          Event.authorization("forged", event.key(), event.amount())
+                              .withStamp(event.stamp());
+                      default ->
+                          event.withStamp(
+                              new Stamp(event.stamp().earliest() + 1, event.stamp().latest() - 1));
+                    })));
+    assertThat(command(1, "--dir", copy).get("findings"))
+        .filteredOn(
+            finding ->
+                finding.get("detail").asText().matches(".*stored .*the-target.*do not have."))
+        .extracting(finding -> finding.get("node").asText())
+        .containsExactlyInAnyOrder("virginia-0", "us-west-0", "london-0");
+  }
+
+  @Test
+  void doesNotPassWithEveryFinalDeleted() throws Exception {
+    for (Path folder : folders) {
+      Files.move(folder.resolve("finals"), folder.resolve("gone"));
+    }
+    assertThat(command(1, "--dir", copy).get("findings").toString())
+        .contains("no data folder has its finals");
+  }
+
+  @Test
+  void namesANodeWhoseFinalsWereAllDeleted() throws Exception {
+    Files.move(folders.get(2).resolve("finals"), folders.get(2).resolve("gone"));
+    assertOnlyDamage("london-0", "no stored finals");
+  }
+
+  @Test
+  void refusesAFolderOfAnotherClusterWithTheSameSettings() throws Exception {
+    World other = new World(0, DataFolders.find(List.of(copy)).layout().cluster());
+    other.boot(host -> Node.open(host)::receive);
+    Forger.export(other.machine(2).disk(), copy.resolve("foreign"));
+    command(2, "--data", folders.get(0), folders.get(1), copy.resolve("foreign"));
   }
 
   @Test

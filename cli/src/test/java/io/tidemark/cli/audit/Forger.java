@@ -9,6 +9,7 @@ import io.tidemark.lane.Sections;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.LaneLog;
+import io.tidemark.lane.store.SavedCluster;
 import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
@@ -43,6 +44,7 @@ final class Forger {
     Disk real = new FolderDisk(folder);
     JournalReader original = JournalReader.open(real);
     World world = new World(0, original.cluster());
+    world.setClusterId(SavedCluster.read(real).orElseThrow().clusterId());
     boolean[] synced = {false};
     world
         .machine(original.node())

@@ -85,6 +85,25 @@ class TrimmedLogsTest {
   }
 
   @Test
+  void finalsThatEveryOwnerLostWithoutATraceAreMissed() throws IOException {
+    become(afterThreeMinutes);
+    for (Path file : filesIn(folder)) {
+      if (file.toString().contains("/finals/")) {
+        Files.delete(file);
+      }
+    }
+    for (Path file : filesIn(afterOneMinute)) {
+      if (file.toString().contains("/finals/")) {
+        Files.copy(file, folder.resolve(afterOneMinute.relativize(file)));
+      }
+    }
+    assertThat(audit().findings())
+        .singleElement()
+        .asString()
+        .contains("no data folder has its finals");
+  }
+
+  @Test
   void logsThatKeepRemovesDuringTheAuditAreNoDamage() throws IOException {
     DataFolders folders = DataFolders.find(List.of(folder));
     Findings findings = new Findings();

@@ -1,6 +1,7 @@
 package io.tidemark.owner.archive;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
 import io.tidemark.host.Disk;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -47,12 +49,14 @@ public final class ArchiveReader implements Closeable {
     return syncedBefore;
   }
 
-  /** The first window at or after {@code time} that has results, or else {@link #until}. */
+  /**
+   * The first window at or after {@code time} that has results or events, or else {@link #until}.
+   */
   public long nextWindow(long time) throws IOException {
     for (long next = Math.max(from, time); next < until; ) {
       try {
         Seal seal = archive.covering(next);
-        if (seal.finals().length() > 0 && archive.windowOf(seal) >= next) {
+        if (seal.finals().length() + seal.pages().length() > 0 && archive.windowOf(seal) >= next) {
           return archive.windowOf(seal);
         }
         next = seal.until();
@@ -73,6 +77,28 @@ public final class ArchiveReader implements Closeable {
     } catch (DamagedException e) {
       throwUnlessRemoved(e);
       return Optional.empty();
+    }
+  }
+
+  /**
+   * Gives the visitor the stored copies, repeats included, whose {@code earliest} is in a window.
+   * Returns false if the window is not in the stored range.
+   */
+  public boolean copies(long window, Consumer<Event> visitor) throws IOException {
+    if (finals(window).isEmpty()) {
+      return false;
+    }
+    try {
+      for (PageView view : archive.pages(window, window + 1)) {
+        Page page = archive.load(view);
+        for (int i = 0; i < view.count(); i++) {
+          visitor.accept(page.event(i));
+        }
+      }
+      return true;
+    } catch (DamagedException e) {
+      throwUnlessRemoved(e);
+      return false;
     }
   }
 
