@@ -26,6 +26,7 @@ public final class Gossip {
   private final View view;
   private final Liveness liveness;
   private final ChangeLog changes;
+  private final ClusterStart start;
 
   /** Tells answers to this run from answers to an earlier one, whose monotonic time was another. */
   private final long run;
@@ -38,6 +39,7 @@ public final class Gossip {
     this.progress = progress;
     this.view = new View(host, seats);
     this.liveness = new Liveness(host);
+    this.start = new ClusterStart(host, clock);
     this.run = host.random().nextLong();
     host.loop().execute(this::round);
     host.loop().every(PERIOD, this::round);
@@ -47,6 +49,10 @@ public final class Gossip {
     return liveness;
   }
 
+  public ClusterStart clusterStart() {
+    return start;
+  }
+
   public void receive(int from, Reader in) {
     int type = in.below(PONG + 1);
     long askersRun = in.int64();
@@ -54,6 +60,7 @@ public final class Gossip {
     progress.merge(in);
     changes.mergeSummary(from, in);
     liveness.merge(from, in);
+    start.merge(in);
     if (type == PING) {
       // Answered even by a node that doubts its clock, or a cold start would deadlock.
       host.network()
@@ -67,6 +74,7 @@ public final class Gossip {
 
   private void round() {
     liveness.review();
+    start.review();
     for (int pings = clock.isChecked() ? 1 : seats.count(); pings > 0; pings--) {
       host.network().send(view.next(), message(PING, run, host.loop().now()));
     }
@@ -77,6 +85,7 @@ public final class Gossip {
     progress.writeTo(out);
     changes.writeSummary(out);
     liveness.writeTo(out);
+    start.writeTo(out);
     return out;
   }
 }

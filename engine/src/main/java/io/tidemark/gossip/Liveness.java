@@ -81,6 +81,13 @@ public final class Liveness {
     return node == host.self() ? 0 : host.loop().now() - Math.max(peer.workingAt, peer.knownSince);
   }
 
+  /**
+   * For how long this node has had news of most of the cluster without a break; 0 if it has not.
+   */
+  public long inTouchMicros() {
+    return Math.max(0, host.loop().now() - inTouchSince);
+  }
+
   /** Grows whenever a verdict changes, so that a caller can tell when to work out places anew. */
   public int version() {
     return version;

@@ -37,6 +37,11 @@ public final class Progress {
     return row < rowFrontiers.length ? rowFrontiers[row] : Micros.BEGINNING;
   }
 
+  /** Every lane has promised this, as some owner has seen. */
+  public long frontier() {
+    return Arrays.stream(rowFrontiers).min().orElse(Micros.BEGINNING);
+  }
+
   /** No window before this is unfinished anywhere. */
   public long storedBefore() {
     return Arrays.stream(columnsStored).min().orElseThrow();

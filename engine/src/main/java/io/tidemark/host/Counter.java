@@ -7,7 +7,8 @@ public enum Counter {
   HOLDS_REFUSED("Holds that were refused because this node, or their token, had too many."),
   REPEATED_COPIES("Copies that this owner did not count, because another of the same id counts."),
   CONFLICTING_COPIES("Repeated copies that differed in content."),
-  DIGEST_MISMATCHES("Final windows on which this owner and another disagreed. Must stay 0."),
+  DIGEST_MISMATCHES(
+      "Comparisons in which this owner's finals differed from another's. Must stay 0."),
   LANE_TAKEOVERS("Times that this node began to lead a lane."),
   LANE_MESSAGES_PASSED_ON("Messages passed on between holders that do not hear each other."),
   ENTRIES_REPAIRED("Damaged lane entries that were fetched again from a replica."),

@@ -11,7 +11,6 @@ public enum Topic {
   ROUTE,
   GOSSIP,
   QUERY,
-  DIGEST,
   SURVEY,
   RELIEF,
   RETENTION;

@@ -65,8 +65,10 @@ final class Draft {
     return lowestEarliest;
   }
 
-  Entry toEntry(long frontier, long reachBefore) {
-    Writer out = Entry.header(frontier, Math.max(reachBefore, highestEarliest), bytes + bytes / 2);
+  Entry toEntry(long frontier, long reachBefore, long writtenAfter) {
+    Writer out =
+        Entry.header(
+            frontier, Math.max(reachBefore, highestEarliest), writtenAfter, bytes + bytes / 2);
     proposals.forEach(proposal -> Sections.write(out, proposal));
     for (int partition = 0; !isEmpty() && partition < partitions.length; partition++) {
       EventWriter events = partitions[partition];

@@ -73,12 +73,13 @@ public final class Ingest {
     rules = new Rules(settings);
     holds = new Holds(host.layout().cluster().name(host.self()), host.loop(), settings.horizon());
     draft = new Draft(host.layout().partitions());
-    writer = new LaneWriter(host, home, draft, this::wantedFrontier);
+    writer = new LaneWriter(host, clock, home, draft, this::wantedFrontier);
     throttle = new Throttle(host.loop(), host.layout().cluster().size(), this::congestion);
     for (Lane lane : lanes.all()) {
       if (lane != home) {
         new LaneWriter(
             host,
+            clock,
             lane,
             new Draft(0),
             () -> isLeaving(lane.id()) ? Micros.NEVER : clock.passed() - settings.grace());

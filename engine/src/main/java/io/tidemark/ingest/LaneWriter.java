@@ -1,5 +1,6 @@
 package io.tidemark.ingest;
 
+import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
@@ -40,6 +41,7 @@ final class LaneWriter {
   private record Unconfirmed(long appendedAt, int bytes) {}
 
   private final Host host;
+  private final Clock clock;
   private final Lane lane;
   private final Draft draft;
   private final LongSupplier wantedFrontier;
@@ -53,8 +55,9 @@ final class LaneWriter {
   private int lastCompany;
   private int unconfirmedSubmissions;
 
-  LaneWriter(Host host, Lane lane, Draft draft, LongSupplier wantedFrontier) {
+  LaneWriter(Host host, Clock clock, Lane lane, Draft draft, LongSupplier wantedFrontier) {
     this.host = host;
+    this.clock = clock;
     this.lane = lane;
     this.draft = draft;
     this.settings = host.layout().settings();
@@ -116,7 +119,7 @@ final class LaneWriter {
   }
 
   private void append(long frontier) {
-    Entry entry = draft.toEntry(frontier, lane.reach());
+    Entry entry = draft.toEntry(frontier, lane.reach(), clock.passed());
     List<Draft.Waiting> waiting = draft.clear();
     lastCompany = waiting.size();
     unconfirmedSubmissions += waiting.size();

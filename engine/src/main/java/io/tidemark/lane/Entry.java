@@ -1,5 +1,6 @@
 package io.tidemark.lane;
 
+import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 
@@ -7,13 +8,13 @@ import io.tidemark.wire.Writer;
  * One entry of a lane: stamped events grouped by partition, and the frontier after them.
  *
  * <pre>
- * frontier:int64  reach:int64  (partition:varint  length:varint  events)*
+ * frontier:int64  reach:int64  writtenAfter:int64  (partition:varint  length:varint  events)*
  * </pre>
  *
  * Partitions ascend, so a column's part is one stretch of bytes that is passed on unread.
  */
 public record Entry(byte[] bytes) {
-  public static final int HEADER_BYTES = 16;
+  public static final int HEADER_BYTES = 24;
 
   /** No later entry has an event whose {@code earliest} is below this. It never falls. */
   public long frontier() {
@@ -27,12 +28,26 @@ public record Entry(byte[] bytes) {
     return in.int64();
   }
 
+  /**
+   * A time that had passed when the entry was written. Whatever the lane had saved by then is in
+   * this entry or an earlier one. Unlike the frontier, no hold and no {@code grace} keeps it back.
+   */
+  public long writtenAfter() {
+    Reader in = new Reader(bytes);
+    in.skip(16);
+    return in.int64();
+  }
+
   public Sections sections() {
     return new Sections(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
   }
 
   /** An entry's start; sections may be written after it. */
   public static Writer header(long frontier, long reach, int sectionBytes) {
-    return new Writer(HEADER_BYTES + sectionBytes).int64(frontier).int64(reach);
+    return header(frontier, reach, Micros.BEGINNING, sectionBytes);
+  }
+
+  public static Writer header(long frontier, long reach, long writtenAfter, int sectionBytes) {
+    return new Writer(HEADER_BYTES + sectionBytes).int64(frontier).int64(reach).int64(writtenAfter);
   }
 }

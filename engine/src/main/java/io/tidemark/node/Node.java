@@ -6,6 +6,7 @@ import io.tidemark.cluster.Change;
 import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
+import io.tidemark.cluster.Settings;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
@@ -44,10 +45,17 @@ public final class Node implements Service {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Topic[] TOPICS = Topic.values();
 
+  /** A stream that has waited this long is ended, if the node is out of touch by then. */
+  private static final long CUT_OFF_MICROS = 3 * Micros.SECOND;
+
+  /** Longer, since an owner that is in touch may only be slow to read its history. */
+  private static final long OVERDUE_MICROS = 10 * Micros.SECOND;
+
   private final Host host;
   private final CheckedClock clock;
   private final ChangeLog changes;
   private final Gossip gossip;
+  private final Progress progress;
   private final LaneStore store;
   private final Lanes lanes;
   private final Ingest ingest;
@@ -77,7 +85,7 @@ public final class Node implements Service {
     this.store = store;
     changes = new ChangeLog(host);
     Seats seats = new Seats(host.layout());
-    Progress progress = new Progress(host.layout());
+    progress = new Progress(host.layout());
     clock = new CheckedClock(host, seats);
     gossip = new Gossip(host, seats, clock, progress, changes);
     lanes = new FencedLanes(PacedHost.of(host), store, this::knowsTheTime, longAbsence);
@@ -85,7 +93,11 @@ public final class Node implements Service {
 
     ingest = new Ingest(host, clock, lanes, routes::ownersStrained);
     owner = Owner.open(host, clock, routes);
-    queries = new Queries(host, owner::ask);
+    Queries.Local lookUps = new LookUps(host, clock, owner::ask, partition -> owner.feeds());
+    queries =
+        new Queries(
+            host, new WindowsBeforeStart(host.layout().settings(), gossip.clusterStart(), lookUps));
+    DigestCheck.start(host, clock, queries);
     memberSteps =
         new MemberSteps(host, gossip.liveness(), lanes, () -> notWhole().isEmpty(), this::propose);
     survey = new Survey(host, this::sighting);
@@ -112,7 +124,6 @@ public final class Node implements Service {
         case ROUTE, RELIEF -> routes.receive(topic, from, in);
         case GOSSIP -> gossip.receive(from, in);
         case QUERY -> queries.receive(from, in);
-        case DIGEST -> owner.receive(from, in);
         case SURVEY -> survey.receive(from, in);
         case RETENTION -> retention.receive(from, in);
       }
@@ -153,6 +164,19 @@ public final class Node implements Service {
   @Override
   public Asker asker() {
     return queries;
+  }
+
+  @Override
+  public String whyBehind(long window, long waitedMicros) {
+    Settings settings = host.layout().settings();
+    if (waitedMicros > settings.paced(CUT_OFF_MICROS) && gossip.liveness().inTouchMicros() == 0) {
+      return "This node does not hear from most of the cluster, so it may have fallen behind.";
+    }
+    long overdue = progress.frontier() - window - settings.window();
+    return Math.min(overdue, waitedMicros) > settings.paced(OVERDUE_MICROS)
+        ? "The cluster's frontier is %d s past window %d, but this node can't get its finals."
+            .formatted(overdue / Micros.SECOND, window)
+        : null;
   }
 
   @Override

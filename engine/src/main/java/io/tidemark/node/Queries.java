@@ -21,7 +21,9 @@ import java.util.function.Consumer;
 
 /** Carries queries to other nodes' owners, and theirs to this node's. */
 public final class Queries implements Asker {
-  /** This node's owner. It always replies by the end of the wait, on the node's loop. */
+  /**
+   * This node's owner. It always replies, soon after the wait at the latest, on the node's loop.
+   */
   public interface Local {
     Cancellable ask(Query query, long waitMicros, Consumer<Answer> reply);
   }

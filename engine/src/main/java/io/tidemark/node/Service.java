@@ -45,6 +45,12 @@ public interface Service {
   Status status();
 
   /**
+   * Why a subscriber that has waited so long for a window's finals should go to another node. Null
+   * if no other would do better, as when the window is still open or the whole cluster is stalled.
+   */
+  String whyBehind(long window, long waitedMicros);
+
+  /**
    * Asks every node how it is, along the grid. Those that don't answer in a second are left out.
    */
   void survey(Consumer<List<Sighting>> done);

@@ -6,7 +6,6 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
 import io.tidemark.owner.answers.Question;
 import io.tidemark.owner.archive.DamagedException;
-import io.tidemark.owner.ledger.Digests;
 import io.tidemark.owner.ledger.Station;
 import io.tidemark.owner.ledger.Usage;
 import io.tidemark.query.Answer;
@@ -45,7 +44,6 @@ final class Crew implements FeedSink {
   private final List<Station> stations;
   private final Feeds.Opener opener;
   private final Policy policy;
-  private final Digests digests;
   private final int first;
   private final List<Shard> shards = new ArrayList<>();
   private final List<List<Shard.Run>> gathered = new ArrayList<>();
@@ -62,12 +60,11 @@ final class Crew implements FeedSink {
 
   private boolean closed;
 
-  Crew(Host host, List<Station> stations, Feeds.Opener opener, Policy policy, Digests digests) {
+  Crew(Host host, List<Station> stations, Feeds.Opener opener, Policy policy) {
     this.host = host;
     this.stations = stations;
     this.opener = opener;
     this.policy = policy;
-    this.digests = digests;
     this.first = host.layout().ownedBy(host.self()).first();
     this.reports = new Shard.Report[stations.size()];
     this.passedOnAt = host.loop().now() - GATHER_MICROS;
@@ -237,7 +234,6 @@ final class Crew implements FeedSink {
     public void opened(int partition, long shardFrom) {
       onLoop(
           () -> {
-            digests.start(partition, shardFrom);
             from = Math.min(from, shardFrom);
             if (++opened == shards.size()) {
               frontier = from;
@@ -257,16 +253,7 @@ final class Crew implements FeedSink {
 
     @Override
     public void reported(int partition, Shard.Report report) {
-      onLoop(
-          () -> {
-            reports[partition - first] = report;
-            digests.cover(partition, report.oldest(), report.finalBefore());
-          });
-    }
-
-    @Override
-    public void counted(int partition, long window, long digest) {
-      onLoop(() -> digests.counted(partition, window, digest));
+      onLoop(() -> reports[partition - first] = report);
     }
 
     @Override

@@ -6,14 +6,12 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.owner.archive.DamagedException;
-import io.tidemark.owner.ledger.Digests;
 import io.tidemark.owner.ledger.Station;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.route.Feeds;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.Reader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -35,7 +33,6 @@ public final class Owner {
   private final Feeds.Opener opener;
   private final Partitions partitions;
   private final List<Station> stations = new ArrayList<>();
-  private final Digests digests;
   private Crew exact;
   private Preview preview;
   private long frontierLastSecond = Micros.BEGINNING;
@@ -47,7 +44,6 @@ public final class Owner {
     this.clock = clock;
     this.opener = opener;
     this.partitions = host.layout().ownedBy(host.self());
-    this.digests = new Digests(host);
     for (int i = 0; i < partitions.size(); i++) {
       stations.add(new Station(host, partitions.first() + i, host.ownerLoop(i)));
     }
@@ -89,11 +85,6 @@ public final class Owner {
     }
   }
 
-  /** Takes a message of {@link Topic#DIGEST}, after its topic byte. */
-  public void receive(int from, Reader in) {
-    digests.receive(from, in);
-  }
-
   /** The feeds as they are now; a rebuild replaces them, so ask again each time. */
   public Feeds feeds() {
     return exact.feeds() == null ? Unopened.FEEDS : exact.feeds();
@@ -113,12 +104,10 @@ public final class Owner {
   }
 
   private void startExact(int damagedPartition, long damagedFrom) {
-    exact =
-        new Crew(host, stations, opener, new Exact(damagedPartition, damagedFrom), digests).open();
+    exact = new Crew(host, stations, opener, new Exact(damagedPartition, damagedFrom)).open();
   }
 
   private void everySecond() {
-    digests.tell();
     long frontier = exact.frontier();
     boolean heldBack = frontier + exact.lead() < clock.passed() - settings.grace();
     stoodStill = frontier == frontierLastSecond;

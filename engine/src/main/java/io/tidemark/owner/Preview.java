@@ -4,7 +4,6 @@ import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.owner.archive.DamagedException;
-import io.tidemark.owner.ledger.Digests;
 import io.tidemark.owner.ledger.Station;
 import io.tidemark.owner.ledger.Usage;
 import io.tidemark.query.Answer;
@@ -36,7 +35,7 @@ final class Preview implements Crew.Policy {
     this.openedFrom = settings.windowOf(clock.passed() - HEAD_START_MICROS);
     this.from = openedFrom;
     this.nextStepAt = host.loop().now();
-    this.crew = new Crew(host, stations, opener, this, new Digests(host));
+    this.crew = new Crew(host, stations, opener, this);
     crew.open();
   }
 

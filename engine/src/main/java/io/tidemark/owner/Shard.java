@@ -39,7 +39,7 @@ final class Shard {
       long oldest) {}
 
   /** Called on the shard's loop. */
-  interface Listener extends Sealer.Listener {
+  interface Listener {
     void opened(int partition, long from);
 
     void took(long bytes);
@@ -85,7 +85,7 @@ final class Shard {
         Jobs.Line.WRITE,
         () -> recovery.run(damagedFrom),
         recovered -> {
-          sealer = new Sealer(recovered, jobs, station.loop, writer, listener, this::advance);
+          sealer = new Sealer(recovered, jobs, station.loop, writer, this::advance);
           housekeeper = new Housekeeper(recovered, jobs, station, writer);
           scrubber = new Scrubber(recovered, jobs, station.loop, this::damaged);
           open(recovered, recovered.frontier());

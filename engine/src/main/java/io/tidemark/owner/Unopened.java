@@ -13,6 +13,11 @@ enum Unopened implements Feeds {
   }
 
   @Override
+  public long completeAsOf() {
+    return Micros.BEGINNING;
+  }
+
+  @Override
   public long newest() {
     return Micros.BEGINNING;
   }

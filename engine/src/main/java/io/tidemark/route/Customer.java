@@ -64,13 +64,16 @@ final class Customer implements Outlet.Filler, Merge.Drain {
     } else if (sharing) {
       overshoot += round.sendTo(outlet, request.partitions(), relay.scratch());
     } else if (isWaiting()) {
+      // A row with a stalled lane may keep it waiting for long, but owes it nothing without events.
+      boolean current = round.mark().current() && round.reach() == Micros.BEGINNING;
       outlet.send(
           new Mark(
+              Micros.BEGINNING,
               Micros.BEGINNING,
               0,
               Micros.BEGINNING,
               Micros.BEGINNING,
-              false,
+              current,
               round.mark().stale(),
               round.mark().rest(),
               round.mark().laggards()));

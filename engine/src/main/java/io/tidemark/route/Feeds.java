@@ -15,6 +15,9 @@ public interface Feeds {
   /** The lowest frontier of any lane, as far as its events have arrived here. */
   long frontier();
 
+  /** Every event that had been saved by this time, in any lane, has arrived here. */
+  long completeAsOf();
+
   /** The highest frontier of any row. Far above {@link #frontier} when a lane is stuck. */
   long newest();
 

@@ -200,6 +200,7 @@ final class Merge {
     boolean settledIn = flushedAt - openedAt > FAR_BEHIND;
     boolean current = true;
     boolean stale = false;
+    long completeAsOf = Micros.NEVER;
     long rest = Pace.rest(host.layout());
     int[] laggards = Mark.NOBODY;
     for (Source source : sources) {
@@ -209,6 +210,7 @@ final class Merge {
       boolean silent = !source.follower.isFed() && (settledIn || source.position != Follow.NOWHERE);
       current &= source.current || silent && source.position == Follow.NOWHERE;
       stale |= silent;
+      completeAsOf = Math.min(completeAsOf, source.completeAsOf);
       rest = Math.min(rest, source.rest);
       if (source.frontier < due - host.layout().settings().paced(FAR_BEHIND + source.rest)
           && (silent || source.current)) {
@@ -217,7 +219,15 @@ final class Merge {
       }
     }
     return new Mark(
-        flushedFrontier, 0, Micros.BEGINNING, removedBefore, current, stale, rest, laggards);
+        flushedFrontier,
+        completeAsOf,
+        0,
+        Micros.BEGINNING,
+        removedBefore,
+        current,
+        stale,
+        rest,
+        laggards);
   }
 
   /** One lane, from whichever of its holders. */
@@ -226,6 +236,7 @@ final class Merge {
     private Follower follower;
     private long position;
     private long frontier = Micros.BEGINNING;
+    private long completeAsOf = Micros.BEGINNING;
     private boolean current;
     private long rest;
 
@@ -271,6 +282,7 @@ final class Merge {
       boolean endsWindow = settings.endsWindow(frontier, mark.frontier());
       position = mark.position();
       frontier = Math.max(frontier, mark.frontier());
+      completeAsOf = Math.max(completeAsOf, mark.completeAsOf());
       current = mark.current();
       rest = mark.rest();
       reach = Math.max(reach, mark.reach());

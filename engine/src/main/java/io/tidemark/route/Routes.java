@@ -51,12 +51,12 @@ public final class Routes implements Feeds.Opener {
       Progress progress,
       Liveness liveness,
       ChangeLog changes) {
-    this.liveness = liveness;
     this.changes = changes;
 
     this.host = host;
     this.clock = clock;
     this.progress = progress;
+    this.liveness = liveness;
     this.relief = new Relief(host);
     this.streams = new Streams(host, this::serve);
     host.loop().every(SCAN_STEP_MICROS, this::scanForChanges);

@@ -31,6 +31,9 @@ final class RowFeeds implements Feeds {
   /** A feed this far behind what gossip says of its row has a bad relay. */
   private static final long BEHIND_GOSSIP = Micros.SECOND;
 
+  /** Once the network is whole, a lane that can be reached is heard from within this. */
+  private static final long LANES_ANSWER_MICROS = 2 * Micros.SECOND;
+
   private final Host host;
   private final Progress progress;
   private final Streams streams;
@@ -121,6 +124,15 @@ final class RowFeeds implements Feeds {
   }
 
   @Override
+  public long completeAsOf() {
+    long reached = rows.stream().mapToLong(Row::reached).min().orElseThrow();
+    // With a gap in the log of changes, there may be lanes that these feeds do not follow.
+    return changes.lanesKnownBeforeMicros() < reached
+        ? Micros.BEGINNING
+        : rows.stream().mapToLong(row -> row.completeAsOf).min().orElseThrow();
+  }
+
+  @Override
   public long newest() {
     return rows.stream()
         .mapToLong(Row::reached)
@@ -129,11 +141,16 @@ final class RowFeeds implements Feeds {
         .orElse(frontier);
   }
 
-  /** Most rows must have been sound, or a cut-off node would take its own few lanes for all. */
+  /**
+   * Every row must have sent all that it has. A cut-off node must not take its own few lanes for
+   * all, so either most rows were hearing from all their lanes, or this node was in touch with most
+   * of the cluster, and the silent lanes are then stalled for everybody.
+   */
   @Override
   public boolean caughtUp() {
     caughtUp =
         caughtUp
+            || rows.stream().allMatch(row -> row.wasCurrentInTouch)
             || rows.stream().allMatch(row -> row.wasCurrent)
                 && 2 * rows.stream().filter(row -> row.wasSound).count() >= rows.size();
     return caughtUp;
@@ -161,8 +178,10 @@ final class RowFeeds implements Feeds {
     private Row predecessor;
     private Follower follower;
     private long frontier = Micros.BEGINNING;
+    private long completeAsOf = Micros.BEGINNING;
     private boolean wasCurrent;
     private boolean wasSound;
+    private boolean wasCurrentInTouch;
 
     Row(int number, List<Integer> lanes, Row predecessor) {
       this.number = number;
@@ -176,6 +195,7 @@ final class RowFeeds implements Feeds {
               .orElse(Micros.NEVER);
       wasCurrent = lanes.isEmpty() || predecessor != null && predecessor.wasCurrent;
       wasSound = lanes.isEmpty() || predecessor != null && predecessor.wasSound;
+      wasCurrentInTouch = lanes.isEmpty() || predecessor != null && predecessor.wasCurrentInTouch;
       if (lanes.isEmpty()) {
         finish();
       } else {
@@ -207,6 +227,7 @@ final class RowFeeds implements Feeds {
     /** For a row whose lanes are all closed, and have nothing more to give. */
     private void finish() {
       frontier = Micros.NEVER;
+      completeAsOf = Micros.NEVER;
       host.loop().execute(this::close);
     }
 
@@ -249,7 +270,11 @@ final class RowFeeds implements Feeds {
           sink.events(events.partition(), events.array(), events.offset(), events.length());
         }
       }
+      completeAsOf = Math.max(completeAsOf, mark.completeAsOf());
       wasCurrent |= mark.current();
+      wasCurrentInTouch |=
+          mark.current()
+              && liveness.inTouchMicros() > host.layout().settings().paced(LANES_ANSWER_MICROS);
       wasSound |= mark.current() && !mark.stale();
       if (mark.frontier() == Micros.NEVER) {
         finish();

@@ -24,6 +24,7 @@ final class Tap implements Outlet.Filler {
   private final Outlet outlet;
   private long position = Follow.NOWHERE;
   private long frontier = Micros.BEGINNING;
+  private long completeAsOf = Micros.BEGINNING;
   private long reach = Micros.BEGINNING;
   private long removedBefore = Micros.BEGINNING;
   private boolean reading;
@@ -136,6 +137,7 @@ final class Tap implements Outlet.Filler {
     Entry last = entries.get(entries.size() - 1);
     position += entries.size();
     frontier = last.frontier();
+    completeAsOf = last.writtenAfter();
     reach = last.reach();
     outlet.send(mark(), out);
     pump();
@@ -144,6 +146,7 @@ final class Tap implements Outlet.Filler {
   private Mark mark() {
     return new Mark(
         frontier,
+        completeAsOf,
         position,
         reach,
         removedBefore,

@@ -74,7 +74,8 @@ public final class Samples {
         new Query.Pairs(partition, KEY, WINDOW, Grade.LIKELY, "a1", null, 3),
         new Query.FindEvent(partition, KEY, Kind.AUTHORIZATION, "a1", WINDOW),
         new Query.Events(partition, KEY, WINDOW, 5),
-        new Query.Busiest(partition, 5));
+        new Query.Busiest(partition, 5),
+        new Query.Digest(partition, WINDOW, Micros.NEVER));
   }
 
   public static List<Answer> answers() {
@@ -97,7 +98,9 @@ public final class Samples {
         new Answer.Events(List.of(STAMPED)),
         new Answer.Unavailable("Later."),
         new Answer.Removed(WINDOW),
-        new Answer.Invalid("No."));
+        new Answer.Invalid("No."),
+        new Answer.Digest(WINDOW, 7),
+        new Answer.BeforeStart(WINDOW));
   }
 
   public static Receipts receipts() {

@@ -24,9 +24,21 @@ public sealed interface Answer {
   /** The copy that counts. {@code pairs} is null for a signal. */
   record Found(Event event, boolean isFinal, PairCounts pairs) implements Answer {}
 
+  /** The owner has every event that was saved before it was asked, and this is not among them. */
   record NotFound() implements Answer {}
 
   record Events(List<Event> events) implements Answer {}
+
+  /** Covers the windows before {@code until}: none, if the first one asked for is not final yet. */
+  record Digest(long until, long checksum) implements Answer {}
+
+  /** The window ended over a horizon before {@code clusterStart}, so it can hold no event. */
+  record BeforeStart(long clusterStart) implements Answer {
+    public String detail() {
+      return "There is no such window: it ended over a horizon before the cluster first started, at %d. Times are in microseconds."
+          .formatted(clusterStart);
+    }
+  }
 
   /** This node can't say now, as when it is catching up. Another owner may. */
   record Unavailable(String detail) implements Answer {}

@@ -27,6 +27,8 @@ public final class AnswerCodec {
   private static final int UNAVAILABLE = 7;
   private static final int REMOVED = 8;
   private static final int INVALID = 9;
+  private static final int DIGEST = 10;
+  private static final int BEFORE_START = 11;
 
   private AnswerCodec() {}
 
@@ -73,6 +75,10 @@ public final class AnswerCodec {
       out.int8(UNAVAILABLE).string(unavailable.detail());
     } else if (answer instanceof Answer.Removed removed) {
       out.int8(REMOVED).int64(removed.oldestWindow());
+    } else if (answer instanceof Answer.Digest digest) {
+      out.int8(DIGEST).int64(digest.until()).int64(digest.checksum());
+    } else if (answer instanceof Answer.BeforeStart before) {
+      out.int8(BEFORE_START).int64(before.clusterStart());
     } else {
       out.int8(INVALID).string(((Answer.Invalid) answer).detail());
     }
@@ -93,6 +99,8 @@ public final class AnswerCodec {
       case UNAVAILABLE -> new Answer.Unavailable(in.string());
       case REMOVED -> new Answer.Removed(in.int64());
       case INVALID -> new Answer.Invalid(in.string());
+      case DIGEST -> new Answer.Digest(in.int64(), in.int64());
+      case BEFORE_START -> new Answer.BeforeStart(in.int64());
       default -> throw new MalformedException("There is no answer of type " + type + ".");
     };
   }

@@ -4,6 +4,7 @@ import io.tidemark.event.Kind;
 import io.tidemark.result.Grade;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
+import io.tidemark.time.Micros;
 
 /**
  * A question for one partition's owners. Every read is one of these, and a subscription is a chain
@@ -45,11 +46,20 @@ public sealed interface Query {
       implements Query {}
 
   /** Answered by {@link Answer.Found} or {@link Answer.NotFound}. {@code sent} may be null. */
-  record FindEvent(int partition, String key, Kind kind, String id, Long sent) implements Query {}
+  record FindEvent(int partition, String key, Kind kind, String id, Long sent) implements Query {
+    /** How long after the wait an owner may take to make sure that the event is absent. */
+    public static final long CONFIRMATION_MICROS = 2 * Micros.SECOND;
+  }
 
   /** A key's first counted events that are filed in a window. Answered by {@link Answer.Events}. */
   record Events(int partition, String key, long window, int limit) implements Query {}
 
   /** The keys with the most events in the newest final window, as {@link Answer.Blocks}. */
   record Busiest(int partition, int limit) implements Query {}
+
+  /**
+   * A checksum of the final results from window {@code from} up to {@code until}, by which owners
+   * compare them. Answered at once by {@link Answer.Digest}, which may cover fewer windows.
+   */
+  record Digest(int partition, long from, long until) implements Query {}
 }

@@ -111,6 +111,9 @@ final class Read implements Cancellable {
     }
     if (waitLeft() > 0) {
       leg.askAgainSoon();
+    } else if (answer instanceof Answer.NotFound) {
+      // Only an owner that is up to date says this, so it needs no second opinion.
+      settleForLess();
     } else if (!leg.done) {
       onLastWord(leg, !(answer instanceof Answer.Unavailable));
     }
@@ -219,7 +222,8 @@ final class Read implements Cancellable {
       }
       long wait = Math.min(waitLeft(), SLICE);
       askedAt = loop.now();
-      timer = loop.schedule(wait + reads.roundTrip(node) + SILENCE, this::onSilence);
+      long extra = query instanceof Query.FindEvent ? Query.FindEvent.CONFIRMATION_MICROS : 0;
+      timer = loop.schedule(wait + extra + reads.roundTrip(node) + SILENCE, this::onSilence);
       // An asker may reply before it returns, and nothing here expects that.
       open.add(reads.asker().ask(node, query, wait, answer -> loop.execute(() -> deliver(answer))));
     }

@@ -47,6 +47,7 @@ class CodecsTest {
           new Query.FindEvent(6, "m42", Kind.SIGNAL, "s1", WINDOW),
           new Query.FindEvent(6, "m42", Kind.SIGNAL, "s1", null),
           new Query.Events(7, "m42", WINDOW, 10),
+          new Query.Digest(8, WINDOW, WINDOW + 1),
           new Query.Busiest(300, 20));
 
   private static final List<Answer> ANSWERS =
@@ -59,6 +60,8 @@ class CodecsTest {
           new Answer.Found(EVENT, false, COUNTS),
           new Answer.Found(EVENT, true, null),
           new Answer.NotFound(),
+          new Answer.Digest(WINDOW, -1),
+          new Answer.BeforeStart(WINDOW),
           new Answer.Events(List.of(EVENT, Event.signal("s", "m42"))),
           new Answer.Unavailable("catching up"),
           new Answer.Removed(WINDOW),

@@ -16,7 +16,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "tail",
-    description = "Follows results as they become final. If its node fails, it goes on at another.",
+    description =
+        "Follows results as they become final. If its node fails or falls behind, it goes on at another.",
     footer = {
       "%nExamples:",
       "  tidemark tail --dir /tmp/six m42 m43 --provisional",
@@ -89,8 +90,13 @@ public final class TailCommand implements Callable<Integer> {
         String[] field = line.split(": ", 2);
         fields.put(field[0], field[field.length - 1]);
       } else if (fields.containsKey("event")) {
-        throw new IllegalArgumentException(
-            NodeHttp.JSON.readTree(fields.get("data")).path("detail").asText());
+        JsonNode problem = NodeHttp.JSON.readTree(fields.get("data"));
+        String detail = problem.path("detail").asText();
+        if (problem.path("retry").asBoolean()) {
+          options.err().println(detail);
+          throw new IOException(detail);
+        }
+        throw new IllegalArgumentException(detail);
       } else if (fields.containsKey("data")) {
         table.add(fields.get("data"));
         lastId = fields.getOrDefault("id", lastId);

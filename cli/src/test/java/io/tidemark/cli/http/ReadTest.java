@@ -67,6 +67,15 @@ class ReadTest {
   }
 
   @Test
+  void aWindowFromBeforeTheClusterIsNotFound() {
+    long secondsForMicros = Story.window() / Micros.SECOND / Micros.SECOND * Micros.SECOND;
+    for (String rest : List.of("", "/keys/m42", "/keys/m42/pairs", "/keys/m42/events")) {
+      assertThat(node.get("/v1/windows/" + secondsForMicros + rest).problem())
+          .isEqualTo("404 not-found");
+    }
+  }
+
+  @Test
   void pairsComeInPagesAndByGrade() {
     String path = Story.path("a/b") + "/pairs";
     List<String> signals = new ArrayList<>();

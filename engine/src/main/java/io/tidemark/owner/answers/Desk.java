@@ -91,6 +91,8 @@ public final class Desk {
       windows.window(question, window);
     } else if (query instanceof Query.Busiest busiest) {
       windows.busiest(question, busiest);
+    } else if (query instanceof Query.Digest digest) {
+      windows.digest(question, digest);
     } else if (query instanceof Query.KeyResult result) {
       keys.result(question, result);
     } else if (query instanceof Query.Pairs pairs) {

@@ -69,6 +69,8 @@ final class EventAnswers {
         event -> {
           if (event != null) {
             found(question, event, frontier);
+          } else if (sent != null && sent - settings.horizon() < oldest) {
+            question.answer(new Answer.Removed(oldest));
           } else if (searches && sent + settings.horizon() < frontier
               || !desk.putOff(
                   question,

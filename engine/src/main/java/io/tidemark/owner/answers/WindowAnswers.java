@@ -5,6 +5,7 @@ import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.Scope;
 import io.tidemark.owner.archive.Seal;
+import io.tidemark.owner.ledger.Digests;
 import io.tidemark.owner.ledger.Jobs;
 import io.tidemark.owner.ledger.Ledger;
 import io.tidemark.owner.ledger.Window;
@@ -30,10 +31,14 @@ final class WindowAnswers {
   private final Ledger ledger;
   private final int self;
 
+  /** Earlier windows were final at the start, so their digests must come from the archive. */
+  private final long computedFrom;
+
   WindowAnswers(Desk desk, Ledger ledger, int self) {
     this.desk = desk;
     this.ledger = ledger;
     this.self = self;
+    this.computedFrom = ledger.finalBefore();
   }
 
   void finals(Question question, Query.Finals query) {
@@ -97,6 +102,41 @@ final class WindowAnswers {
     if (block.bytes().length > 0) {
       blocks.add(block);
     }
+  }
+
+  void digest(Question question, Query.Digest query) {
+    long from =
+        ledger.reach.roundUp(Math.max(Micros.BEGINNING, Math.min(query.from(), Micros.NEVER)));
+    long until = Math.max(from, Math.min(query.until(), ledger.finalBefore()));
+    long inMemoryFrom = Math.max(computedFrom, ledger.expiredBefore());
+    if (from < ledger.oldest()) {
+      question.answer(new Answer.Removed(ledger.oldest()));
+    } else if (from < until && from < inMemoryFrom) {
+      long stored = Math.min(until, ledger.storedBefore());
+      desk.answerBy(question, archive -> digestOfStored(archive, from, stored));
+    } else {
+      long sum =
+          ledger.windows.subMap(from, until).values().stream().mapToLong(Window::digest).sum();
+      question.answer(new Answer.Digest(until, sum));
+    }
+  }
+
+  private Answer digestOfStored(Archive archive, long from, long until) throws DamagedException {
+    long sum = 0;
+    long next = from;
+    for (long bytes = 0, visited = 0;
+        next < until
+            && bytes < desk.size(Size.ANSWER_BYTES)
+            && visited < desk.size(Size.ANSWER_WINDOWS);
+        visited++) {
+      Seal seal = archive.covering(next);
+      if (archive.windowOf(seal) < until) {
+        sum += Digests.of(archive.finals(seal));
+        bytes += seal.finals().length();
+      }
+      next = seal.until();
+    }
+    return new Answer.Digest(Math.min(next, until), sum);
   }
 
   void window(Question question, Query.Window query) {

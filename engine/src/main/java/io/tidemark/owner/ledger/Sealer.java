@@ -22,17 +22,12 @@ public final class Sealer {
 
   private static final Logger LOG = LoggerFactory.getLogger(Sealer.class);
 
-  public interface Listener {
-    void counted(int partition, long window, long digest);
-  }
-
   private record Counted(ResultBlock finals, long digest) {}
 
   private final Ledger ledger;
   private final Jobs jobs;
   private final Loop loop;
   private final ArchiveWriter writer;
-  private final Listener listener;
   private final Runnable onProgress;
   private final WindowJoin join;
   private boolean counting;
@@ -41,18 +36,11 @@ public final class Sealer {
   private long retryAt = Long.MIN_VALUE;
   private long syncedBefore;
 
-  public Sealer(
-      Ledger ledger,
-      Jobs jobs,
-      Loop loop,
-      ArchiveWriter writer,
-      Listener listener,
-      Runnable onProgress) {
+  public Sealer(Ledger ledger, Jobs jobs, Loop loop, ArchiveWriter writer, Runnable onProgress) {
     this.ledger = ledger;
     this.jobs = jobs;
     this.loop = loop;
     this.writer = writer;
-    this.listener = listener;
     this.onProgress = onProgress;
     this.join = new WindowJoin(ledger.settings);
     this.syncedBefore = ledger.storedBefore;
@@ -92,7 +80,7 @@ public final class Sealer {
         counted -> {
           counting = false;
           ledger.finish(window, counted.finals());
-          listener.counted(ledger.partition, window.start, counted.digest());
+          window.digest = counted.digest();
           onProgress.run();
         });
   }

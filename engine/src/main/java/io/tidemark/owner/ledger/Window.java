@@ -21,6 +21,9 @@ public final class Window {
   /** Set once the window is final, and dropped again a little after it has been stored. */
   ResultBlock finals;
 
+  /** The checksum of the finals, if this process computed them. It outlasts them in memory. */
+  long digest;
+
   /** The page that is being filled, if any. */
   PageSlot filling;
 
@@ -39,6 +42,10 @@ public final class Window {
 
   public ResultBlock finals() {
     return finals;
+  }
+
+  public long digest() {
+    return digest;
   }
 
   public WindowTotals totals() {

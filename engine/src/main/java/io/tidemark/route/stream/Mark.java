@@ -9,6 +9,7 @@ import java.util.Arrays;
  * Where a stream stands, once a message's events have been taken.
  *
  * @param frontier all events before this have been sent
+ * @param completeAsOf all events that had been saved by this time have been sent
  * @param position from a lane: the last entry covered
  * @param reach from a lane: the highest {@code earliest} up to that entry
  * @param removedBefore events before this were asked for, but {@code keep} has removed some
@@ -19,6 +20,7 @@ import java.util.Arrays;
  */
 public record Mark(
     long frontier,
+    long completeAsOf,
     long position,
     long reach,
     long removedBefore,
@@ -30,7 +32,16 @@ public record Mark(
 
   /** Says only that the sender is there. */
   public static final Mark NOTHING_YET =
-      new Mark(Micros.BEGINNING, 0, Micros.BEGINNING, Micros.BEGINNING, false, false, 0, NOBODY);
+      new Mark(
+          Micros.BEGINNING,
+          Micros.BEGINNING,
+          0,
+          Micros.BEGINNING,
+          Micros.BEGINNING,
+          false,
+          false,
+          0,
+          NOBODY);
 
   private static final int CURRENT = 1;
   private static final int STALE = 2;
@@ -44,7 +55,8 @@ public record Mark(
                 | (stale ? STALE : 0)
                 | (position > 0 ? POSITIONED : 0)
                 | (removed ? REMOVED : 0))
-        .int64(frontier);
+        .int64(frontier)
+        .zigzag(completeAsOf - frontier);
     if (position > 0) {
       out.varint(position).zigzag(reach - frontier);
     }
@@ -60,6 +72,7 @@ public record Mark(
   static Mark read(Reader in, int lanes) {
     int flags = in.int8();
     long frontier = in.int64();
+    long completeAsOf = frontier + in.zigzag();
     long position = (flags & POSITIONED) != 0 ? in.varint() : 0;
     long reach = (flags & POSITIONED) != 0 ? frontier + in.zigzag() : Micros.BEGINNING;
     long removedBefore = (flags & REMOVED) != 0 ? in.int64() : Micros.BEGINNING;
@@ -68,6 +81,7 @@ public record Mark(
     Arrays.setAll(laggards, i -> in.below(lanes));
     return new Mark(
         frontier,
+        completeAsOf,
         position,
         reach,
         removedBefore,

@@ -46,8 +46,11 @@ public final class AnswerBook {
     this.ledger = ledger;
   }
 
-  public void heard(int owner, Query query, Answer answer) {
+  public void heard(int owner, Query query, long askedAt, Answer answer) {
     note(List.of(query, "from node", owner), () -> judge(query, answer));
+    if (answer instanceof Answer.NotFound) {
+      note(List.of(query, "from node", owner), () -> judgeDenial((Query.FindEvent) query, askedAt));
+    }
   }
 
   /** All the pages of one listing, each of which was final. */
@@ -197,6 +200,25 @@ public final class AnswerBook {
       requireClosed(event.stamp().latest() + layout.settings().within() + 1);
       PairCounts counts = Oracle.tally(oracle.pairsOf(event), found.pairs().digest());
       require(found.pairs().equals(counts), found, counts);
+    }
+  }
+
+  /** Without {@code sent}, a look-up goes back two horizons. */
+  private void judgeDenial(Query.FindEvent query, long askedAt) {
+    long horizon = layout.settings().horizon();
+    // The lane's clock may be ahead, and the owner's behind.
+    long error = 2 * ledger.clockErrorMicros();
+    for (Event copy : oracle.counted(new Oracle.Identity(query.key(), query.kind(), query.id()))) {
+      long earliest = copy.stamp().earliest();
+      boolean inScope =
+          query.sent() == null
+              ? earliest >= heardAt - 2 * horizon + error
+              : Math.abs(earliest - query.sent()) <= horizon;
+      Promise.NO_FALSE_DENIALS.require(
+          !inScope || ledger.savedAt(copy) + error >= askedAt,
+          "%s was not found, though it had been saved %d us before the look-up",
+          copy,
+          askedAt - ledger.savedAt(copy));
     }
   }
 

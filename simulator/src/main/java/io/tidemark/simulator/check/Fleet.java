@@ -146,7 +146,8 @@ public final class Fleet {
                   reply.accept(answer);
                 }
               });
-      Consumer<Answer> record = answer -> answers.heard(owner, query, answer);
+      long askedAt = world.now();
+      Consumer<Answer> record = answer -> answers.heard(owner, query, askedAt, answer);
       Host host = world.machine(via).host();
       call(
           via,

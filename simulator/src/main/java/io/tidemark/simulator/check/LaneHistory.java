@@ -8,7 +8,9 @@ import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** One lane's committed entries, as the first holder to commit each of them had it. */
 final class LaneHistory {
@@ -16,6 +18,7 @@ final class LaneHistory {
   private final List<Entry> entries = new ArrayList<>();
   private final LongArrayList committedAt = new LongArrayList();
   private final List<Event> events = new ArrayList<>();
+  private final Map<Event, Long> savedAt = new HashMap<>();
   private long frontier = Micros.BEGINNING;
   private long reach = Micros.BEGINNING;
 
@@ -30,6 +33,11 @@ final class LaneHistory {
 
   List<Event> events() {
     return events;
+  }
+
+  /** When a copy was first committed in this lane, or {@code NEVER}. */
+  long savedAt(Event copy) {
+    return savedAt.getOrDefault(copy, Micros.NEVER);
   }
 
   long frontier() {
@@ -81,6 +89,7 @@ final class LaneHistory {
             cursor.earliest() >= frontier, "lane %d saved %s behind %d", lane, event, frontier);
         reach = Math.max(reach, cursor.earliest());
         events.add(event);
+        savedAt.putIfAbsent(event, committedAt.getLong(entries.size() - 1));
       }
     }
     Promise.FRONTIER_KEPT.require(

@@ -105,6 +105,23 @@ public final class Ledger {
         time, unused -> histories.stream().mapToLong(h -> h.passedAt(time)).max().orElseThrow());
   }
 
+  /** When a copy was first committed in any lane. For the end of a run. */
+  long savedAt(Event copy) {
+    return histories.stream().mapToLong(history -> history.savedAt(copy)).min().orElseThrow();
+  }
+
+  /** How far the clocks that have lied may have moved a frontier or a reading from true time. */
+  long clockErrorMicros() {
+    // Nor can peers tell a lie from what their monotonic clocks may have drifted in a long silence.
+    long unseen = UNSEEN_LIE + world.skippedMicros() / 500;
+    return switch (excuses.liars()) {
+      case NONE -> 0;
+      case MINORITY -> unseen;
+      case MAJORITY ->
+          excuses.mayHaveLostTime() ? Micros.NEVER : unseen + world.layout().settings().horizon();
+    };
+  }
+
   private long removed(Lane lane) {
     return world.layout().settings().keep() == 0 ? 0 : lane.seek(Micros.BEGINNING).after();
   }
@@ -132,20 +149,12 @@ public final class Ledger {
   }
 
   private void requireTimely(int lane, Entry entry) {
-    // Nor can they tell it from what their monotonic clocks may have drifted in a long silence.
-    long unseen = UNSEEN_LIE + world.skippedMicros() / 500;
-    long allowed =
-        switch (excuses.liars()) {
-          case NONE -> 0;
-          case MINORITY -> unseen;
-          case MAJORITY ->
-              excuses.mayHaveLostTime()
-                  ? Micros.NEVER
-                  : unseen + world.layout().settings().horizon();
-        };
     long ahead = entry.frontier() - world.now();
     Promise.NOT_EARLY.require(
-        ahead <= allowed, "the frontier of lane %d is %d us ahead of true time", lane, ahead);
+        ahead <= clockErrorMicros(),
+        "the frontier of lane %d is %d us ahead of true time",
+        lane,
+        ahead);
   }
 
   /** Reads one holder's entries as it commits them. */

@@ -20,6 +20,8 @@ public enum Promise {
   NOT_EARLY,
   /** Every answer is the one that the logs give. */
   RIGHT_ANSWERS,
+  /** A look-up never denies an event that was saved before it was made, even a removed one. */
+  NO_FALSE_DENIALS,
   /** A subscriber misses no final and gets none twice. */
   GAPLESS_SUBSCRIPTIONS,
   /** No window is removed until its finals have existed for {@code keep} of true time. */

@@ -16,8 +16,6 @@ import io.tidemark.result.Result;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -125,17 +123,5 @@ class OwnerQueriesTest {
     rig.ask(
         new Query.Pairs(partition, KEY, ms(0), Grade.POSSIBLE, null, "not a cursor", 1),
         Answer.Invalid.class);
-  }
-
-  @Test
-  void anotherOwnersDigestRaisesTheAlarmIfItDiffers() {
-    rig.settle(ms(4000));
-    for (long emptyOrNot : new long[] {ms(3000), ms(0)}) {
-      Writer noResults =
-          new Writer().int8(1).varint(partition).int64(emptyOrNot).int64(ms(4000)).int64(0);
-      rig.owner.receive(0, new Reader(noResults.toBytes()));
-    }
-
-    assertThat(rig.machine.host().counters().get(Counter.DIGEST_MISMATCHES)).isEqualTo(1);
   }
 }

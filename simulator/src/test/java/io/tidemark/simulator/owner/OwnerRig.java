@@ -220,6 +220,11 @@ final class OwnerRig implements Clock {
     }
 
     @Override
+    public long completeAsOf() {
+      return frontier;
+    }
+
+    @Override
     public long newest() {
       return frontier;
     }

@@ -54,7 +54,7 @@ public final class Engine {
     return host.counters();
   }
 
-  Loop loop() {
+  public Loop loop() {
     return host.loop();
   }
 
@@ -82,6 +82,11 @@ public final class Engine {
   /** Only on the loop. */
   public Status status() {
     return node.service().status();
+  }
+
+  /** Only on the loop. See {@link Service#whyBehind}. */
+  public String whyBehind(long window, long waitedMicros) {
+    return node.service().whyBehind(window, waitedMicros);
   }
 
   public <T> CompletableFuture<T> call(Function<Service, T> task) {
@@ -139,6 +144,8 @@ public final class Engine {
           410,
           "removed",
           "The 'keep' setting has removed all windows before " + removed.oldestWindow() + ".");
+    } else if (answer instanceof Answer.BeforeStart before) {
+      return Problem.notFound(before.detail());
     }
     return answer instanceof Answer.Invalid invalid
         ? Problem.malformed(null, invalid.detail())

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 final class ResultQueue implements Cancellable {
   private static final int FULL_BYTES = 1 << 20;
   private static final int FULL_BLOCKS = 1_024;
+  private static final long WATCH_PERIOD_MICROS = 500 * Micros.MILLI;
 
   private final Engine engine;
   private final KeyFilter keys;
@@ -44,6 +45,10 @@ final class ResultQueue implements Cancellable {
   private long completeBefore;
   private CompletableFuture<List<Computed>> taker;
   private Problem failure;
+  private final Cancellable watchdog;
+
+  /** When finals last came, or the subscriber was last the one to hold them up. */
+  private long waitingSince;
 
   ResultQueue(Engine engine, Interest interest, long from) {
     this.engine = engine;
@@ -55,6 +60,8 @@ final class ResultQueue implements Cancellable {
       Interest totals = new Interest(Stage.TOTALS_FINAL, keys, false);
       subscriptions.add(new Subscription(engine.reads(), totals, start, new FinalTotals()));
     }
+    waitingSince = engine.loop().now();
+    watchdog = engine.loop().every(WATCH_PERIOD_MICROS, this::endIfBehind);
   }
 
   /** All that is ready, as soon as anything is. */
@@ -67,8 +74,22 @@ final class ResultQueue implements Cancellable {
 
   @Override
   public void cancel() {
+    watchdog.cancel();
     subscriptions.forEach(Subscription::cancel);
     countingPairs.values().forEach(Cancellable::cancel);
+  }
+
+  private void endIfBehind() {
+    long now = engine.loop().now();
+    if (taker == null) {
+      waitingSince = now;
+    }
+    String why = engine.whyBehind(completeBefore, now - waitingSince);
+    if (why != null && failure == null) {
+      failure = new Problem(503, "behind", why + " Resume on another node, with Last-Event-ID.");
+      cancel();
+      handOver();
+    }
   }
 
   private void handOver() {
@@ -124,6 +145,7 @@ final class ResultQueue implements Cancellable {
     @Override
     public void onCompleteBefore(long window) {
       completeBefore = window;
+      waitingSince = engine.loop().now();
       while (!incomplete.isEmpty() && incomplete.peek().block().window() < window) {
         add(incomplete.remove());
       }

@@ -1,0 +1,116 @@
+package io.tidemark.node;
+
+import io.tidemark.clock.Clock;
+import io.tidemark.host.Host;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.route.Feeds;
+import io.tidemark.time.Alarm;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/**
+ * Lets the owner deny an event only when it is up to date: when it has heard from every lane since
+ * the look-up arrived. Like Raft's read index, this makes "not found" linearizable. An owner that
+ * is cut off, or that waits for a stalled lane, says that it can't know.
+ */
+final class LookUps implements Queries.Local {
+  private static final long POLL_MICROS = 20 * Micros.MILLI;
+  private static final Answer CANNOT_KNOW =
+      new Answer.Unavailable(
+          "This owner has not heard from every lane lately, so it can't tell whether the event was saved. Ask another node, or again soon.");
+
+  private final Host host;
+  private final Clock clock;
+  private final Queries.Local owner;
+  private final IntFunction<Feeds> feedsOfPartition;
+  private final Set<LookUp> unconfirmed = new LinkedHashSet<>();
+  private final Alarm alarm;
+
+  LookUps(Host host, Clock clock, Queries.Local owner, IntFunction<Feeds> feedsOfPartition) {
+    this.host = host;
+    this.clock = clock;
+    this.owner = owner;
+    this.feedsOfPartition = feedsOfPartition;
+    this.alarm = new Alarm(host.loop(), () -> List.copyOf(unconfirmed).forEach(LookUp::confirm));
+  }
+
+  @Override
+  public Cancellable ask(Query query, long waitMicros, Consumer<Answer> reply) {
+    if (!(query instanceof Query.FindEvent find)) {
+      return owner.ask(query, waitMicros, reply);
+    }
+    LookUp lookUp = new LookUp(find, waitMicros, reply);
+    lookUp.search(waitMicros);
+    return lookUp;
+  }
+
+  private final class LookUp implements Cancellable {
+    private final Query.FindEvent query;
+    private final Consumer<Answer> reply;
+    private final long giveUpAt;
+
+    /** When the look-up arrived, or null if this node has no clock that it trusts. */
+    private final Stamp arrival = clock.trusted();
+
+    private Cancellable searching = Cancellable.NOTHING;
+
+    LookUp(Query.FindEvent query, long waitMicros, Consumer<Answer> reply) {
+      this.query = query;
+      this.reply = reply;
+      this.giveUpAt = host.loop().now() + waitMicros + Query.FindEvent.CONFIRMATION_MICROS;
+    }
+
+    void search(long waitMicros) {
+      boolean upToDate = isUpToDate();
+      searching =
+          owner.ask(
+              query,
+              waitMicros,
+              answer -> {
+                if (upToDate || !(answer instanceof Answer.NotFound)) {
+                  reply.accept(answer);
+                } else {
+                  unconfirmed.add(this);
+                  confirm();
+                }
+              });
+    }
+
+    /** Searches again once all that may be missing has arrived. */
+    void confirm() {
+      if (!unconfirmed.contains(this)) {
+        return;
+      }
+      if (isUpToDate()) {
+        unconfirmed.remove(this);
+        search(0);
+      } else if (arrival == null || host.loop().now() >= giveUpAt) {
+        unconfirmed.remove(this);
+        reply.accept(CANNOT_KNOW);
+      } else {
+        alarm.ringBy(host.loop().now() + POLL_MICROS);
+      }
+    }
+
+    /** No copy is saved later than a horizon after {@code sent}, so old ones need no news. */
+    private boolean isUpToDate() {
+      Feeds feeds = feedsOfPartition.apply(query.partition());
+      long horizon = host.layout().settings().horizon();
+      return arrival != null && feeds.completeAsOf() >= arrival.latest()
+          || query.sent() != null && query.sent() < feeds.frontier() - horizon;
+    }
+
+    @Override
+    public void cancel() {
+      unconfirmed.remove(this);
+      searching.cancel();
+    }
+  }
+}
