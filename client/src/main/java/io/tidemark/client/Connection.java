@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
 /** One connection to one node: the greeting, then calls and their replies. It is never reopened. */
@@ -45,6 +46,7 @@ final class Connection {
   private long heardAt;
   private boolean closed;
   private boolean saidGoodbye;
+  private IntConsumer onLayoutVersion = version -> {};
 
   /** {@code delay} is the simulated time that traffic takes each way. */
   Connection(
@@ -75,6 +77,11 @@ final class Connection {
   /** Completes when the node has greeted us, or can't be reached. */
   CompletableFuture<Welcome> welcome() {
     return welcome;
+  }
+
+  /** The listener hears the version of the node's layout, whenever that has changed. */
+  void onLayoutVersion(IntConsumer listener) {
+    onLayoutVersion = listener;
   }
 
   boolean isOpen() {
@@ -178,6 +185,8 @@ final class Connection {
       long id = frame.varint();
       if (type == Frame.GOODBYE) {
         saidGoodbye = true;
+      } else if (type == Frame.MEMBERS) {
+        onLayoutVersion.accept(frame.natural());
       } else if (id == Frame.CONNECTION) {
         onGreeting(type, frame);
       } else if (pending.containsKey(id)) {

@@ -49,23 +49,32 @@ final class Gate {
 
   private final Loop loop;
   private final Alarm alarm;
-  private final long[] limit;
-  private final long[] owed;
-  private final long[] cutAt;
+  private long[] limit = {};
+  private long[] owed = {};
+  private long[] cutAt = {};
+  private int[] targets;
   private final Queue<Place> line =
       new PriorityQueue<>(Comparator.comparingLong(Place::deadline).thenComparing(Place::order));
   private long joined;
   private long savedAt = Micros.BEGINNING;
   private Receipt.Refused lastRefusal = OVERLOADED;
 
-  Gate(int nodes, Loop loop) {
+  Gate(int[] targets, Loop loop) {
     this.loop = loop;
     alarm = new Alarm(loop, this::callNext);
-    limit = new long[nodes];
-    owed = new long[nodes];
-    cutAt = new long[nodes];
-    Arrays.fill(limit, MOST_BYTES);
-    Arrays.fill(cutAt, Micros.BEGINNING);
+    setTargets(targets);
+  }
+
+  /** Names the nodes that take events, in ascending order. */
+  void setTargets(int[] nodes) {
+    targets = nodes;
+    int known = limit.length;
+    int size = Math.max(known, nodes[nodes.length - 1] + 1);
+    limit = Arrays.copyOf(limit, size);
+    owed = Arrays.copyOf(owed, size);
+    cutAt = Arrays.copyOf(cutAt, size);
+    Arrays.fill(limit, known, size, MOST_BYTES);
+    Arrays.fill(cutAt, known, size, Micros.BEGINNING);
   }
 
   boolean hasRoom(int node) {
@@ -124,6 +133,6 @@ final class Gate {
   }
 
   private boolean anyHasRoom() {
-    return IntStream.range(0, limit.length).anyMatch(this::hasRoom);
+    return IntStream.of(targets).anyMatch(this::hasRoom);
   }
 }

@@ -5,16 +5,23 @@ import io.tidemark.binary.Frame;
 import io.tidemark.binary.Welcome;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Writer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The cluster as one client sees it. Each node gets two links, so that a receipt never queues
  * behind a large answer, nor an ask behind a batch.
+ *
+ * <p>Nodes announce changes to the members on every open connection, and the client then fetches
+ * the directory again. While no connection is open, it asks by itself now and then.
  */
 final class Nodes {
   private static final long REFRESH_PERIOD = 5 * Micros.SECOND;
@@ -25,20 +32,23 @@ final class Nodes {
   private final SelectorLoop loop;
   private final ClientConfig config;
   private final Introduction seed;
-  private final Layout layout;
   private final int region;
-  private final Link[] forSending;
-  private final Link[] forReading;
+  private final List<Link> forSending = new ArrayList<>();
+  private final List<Link> forReading = new ArrayList<>();
+  private final List<Runnable> listeners = new ArrayList<>();
+  private volatile Layout layout;
   private List<String> addresses;
   private long refreshedAt;
+  private int newestAnnounced;
+  private int nextToIntroduce;
 
   Nodes(SelectorLoop loop, ClientConfig config, Introduction seed) {
-    Cluster cluster = seed.directory().cluster();
     this.loop = loop;
     this.config = config;
     this.seed = seed;
-    this.layout = new Layout(cluster);
+    this.layout = seed.directory().layout();
     this.addresses = seed.directory().addresses();
+    Cluster cluster = layout.cluster();
     this.region =
         config.region == null
             ? cluster.region(seed.welcome().node())
@@ -48,8 +58,8 @@ final class Nodes {
           "There is no region '%s'; choose one of %s."
               .formatted(config.region, cluster.regions().names()));
     }
-    this.forSending = links();
-    this.forReading = links();
+    addLinks();
+    loop.execute(() -> loop.every(REFRESH_PERIOD, this::refreshIfOutOfTouch));
   }
 
   /** Asks the node at {@code address} about its cluster. Call it on the loop. */
@@ -62,8 +72,14 @@ final class Nodes {
         .whenComplete((introduction, failure) -> seed.close("Done"));
   }
 
+  /** The newest that this client knows. Any thread may call it. */
   Layout layout() {
     return layout;
+  }
+
+  /** The listener is called on the loop, after {@link #layout} has changed. */
+  void onChange(Runnable listener) {
+    listeners.add(listener);
   }
 
   int region() {
@@ -75,28 +91,33 @@ final class Nodes {
   }
 
   Link forSending(int node) {
-    return forSending[node];
+    return forSending.get(node);
   }
 
   Link forReading(int node) {
-    return forReading[node];
+    return forReading.get(node);
   }
 
-  /** All nodes, from the nearest region to the farthest. */
+  /** The active nodes, from the nearest region to the farthest. */
   IntStream byDistance() {
     return Arrays.stream(layout.cluster().regions().byDistanceFrom(region))
         .flatMap(each -> Arrays.stream(layout.nodesIn(each)));
   }
 
   void close(String why) {
-    Arrays.stream(forSending).forEach(link -> link.close(why));
-    Arrays.stream(forReading).forEach(link -> link.close(why));
+    links().forEach(link -> link.close(why));
   }
 
-  private Link[] links() {
-    return IntStream.range(0, addresses.size())
-        .mapToObj(node -> new Link(loop, () -> open(node)))
-        .toArray(Link[]::new);
+  private Stream<Link> links() {
+    return Stream.concat(forSending.stream(), forReading.stream());
+  }
+
+  private void addLinks() {
+    for (int next = forSending.size(); next < addresses.size(); next++) {
+      int node = next;
+      forSending.add(new Link(loop, () -> open(node)));
+      forReading.add(new Link(loop, () -> open(node)));
+    }
   }
 
   private Connection open(int node) {
@@ -110,11 +131,19 @@ final class Nodes {
             addressOf(node),
             delay,
             welcome -> welcome.node() == node && welcome.cluster() == seed.welcome().cluster());
+    connection.onLayoutVersion(
+        version -> {
+          if (version > Math.max(newestAnnounced, layout.version())) {
+            newestAnnounced = version;
+            describe(connection);
+          }
+        });
+    // A node that can't be reached may have been removed, or replaced at another address.
     connection
         .welcome()
         .exceptionally(
             failure -> {
-              refreshAddresses();
+              refresh();
               return null;
             });
     return connection;
@@ -122,24 +151,64 @@ final class Nodes {
 
   /** The seed's address is known to work, even through a tunnel, until that node moves. */
   private String addressOf(int node) {
-    boolean moved = !addresses.get(node).equals(seed.directory().addresses().get(node));
-    return node == seed.welcome().node() && !moved ? seed.address() : addresses.get(node);
+    boolean isSeed =
+        node == seed.welcome().node()
+            && addresses.get(node).equals(seed.directory().addresses().get(node));
+    return isSeed ? seed.address() : addresses.get(node);
   }
 
-  /** A node that can't be reached may have been replaced at another address. */
-  private void refreshAddresses() {
-    if (loop.now() < refreshedAt + REFRESH_PERIOD) {
+  private void refreshIfOutOfTouch() {
+    if (newestAnnounced > layout.version() || links().noneMatch(Link::isOpen)) {
+      refresh();
+    }
+  }
+
+  private void refresh() {
+    if (loop.now() < refreshedAt + REFRESH_PERIOD / 2) {
       return;
     }
     refreshedAt = loop.now();
-    byDistance()
-        .mapToObj(node -> forSending[node].isOpen() ? forSending[node] : forReading[node])
-        .filter(Link::isOpen)
-        .findFirst()
-        .ifPresent(
-            link ->
-                link.connection()
-                    .call(Frame.DESCRIBE, new Writer(), Directory::read)
-                    .thenAccept(directory -> addresses = directory.addresses()));
+    List<Link> open = links().filter(Link::isOpen).toList();
+    if (open.isEmpty()) {
+      reintroduce();
+    } else {
+      describe(open.get(ThreadLocalRandom.current().nextInt(open.size())).connection());
+    }
+  }
+
+  private void describe(Connection connection) {
+    connection.call(Frame.DESCRIBE, new Writer(), Directory::read).thenAccept(this::adopt);
+  }
+
+  /** The seeds are tried too: one may be a name that leads to whichever nodes there are now. */
+  private void reintroduce() {
+    List<String> known =
+        Stream.concat(config.seeds.stream(), byDistance().mapToObj(this::addressOf))
+            .distinct()
+            .toList();
+    introduce(loop, config, known.get(nextToIntroduce++ % known.size()))
+        .thenAccept(
+            other -> {
+              if (other.welcome().cluster() == seed.welcome().cluster()) {
+                adopt(other.directory());
+              }
+            });
+  }
+
+  private void adopt(Directory directory) {
+    if (directory.history().size() < layout.version()) {
+      return;
+    }
+    Layout newer = layout.upTo(directory.history());
+    addresses = directory.addresses();
+    if (newer.version() > layout.version()) {
+      addLinks();
+      layout = newer;
+      for (int node : newer.nodes(MemberState.REMOVED)) {
+        Stream.of(forSending(node), forReading(node))
+            .forEach(link -> link.close("The node has been removed"));
+      }
+      listeners.forEach(Runnable::run);
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.binary.Frame;
+import io.tidemark.cluster.MemberState;
 import java.util.concurrent.Semaphore;
 
 /** Starts each batch's {@link Delivery}, and bounds the bytes that have not settled. */
@@ -17,7 +18,8 @@ final class Producer {
   Producer(SelectorLoop loop, Nodes nodes, ClientConfig config) {
     this.loop = loop;
     this.nodes = nodes;
-    this.gate = new Gate(nodes.layout().cluster().size(), loop);
+    this.gate = new Gate(nodes.layout().nodes(MemberState.ACTIVE), loop);
+    nodes.onChange(() -> gate.setTargets(nodes.layout().nodes(MemberState.ACTIVE)));
     this.steering = new Steering(nodes, gate, loop);
     this.deadlineMicros = config.deadline.toNanos() / 1000;
     this.maxBytes = config.maxBytesInFlight;

@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
 import io.tidemark.query.Suspects;
 import io.tidemark.time.Loop;
 import java.util.Arrays;
@@ -20,27 +21,43 @@ final class Steering {
   private final Nodes nodes;
   private final Gate gate;
   private final Suspects suspects;
-  private final int[][] regions;
+  private int[][] regions;
+  private volatile int home;
 
   Steering(Nodes nodes, Gate gate, Loop loop) {
-    Layout layout = nodes.layout();
     this.nodes = nodes;
     this.gate = gate;
-    this.suspects = new Suspects(layout.cluster().size(), loop);
-    this.regions =
+    this.suspects = new Suspects(loop);
+    followLayout();
+    nodes.onChange(this::followLayout);
+  }
+
+  /** An active node of the nearest region. Any thread may call it. */
+  int home() {
+    return home;
+  }
+
+  /**
+   * The home is drawn again when its region changes, so that new nodes get their share of clients.
+   */
+  private void followLayout() {
+    Layout layout = nodes.layout();
+    int[] nearBefore = regions == null ? null : regions[0];
+    regions =
         Arrays.stream(layout.cluster().regions().byDistanceFrom(nodes.region()))
             .mapToObj(layout::nodesIn)
             .filter(members -> members.length > 0)
             .toArray(int[][]::new);
-  }
-
-  int anyNearNode() {
-    return regions[0][ThreadLocalRandom.current().nextInt(regions[0].length)];
+    if (!Arrays.equals(nearBefore, regions[0])) {
+      home = regions[0][ThreadLocalRandom.current().nextInt(regions[0].length)];
+    }
   }
 
   Optional<Choice> first(int wanted) {
     Choice choice = new Choice(wanted, -1);
-    return gate.hasRoom(wanted) && isFit(wanted)
+    return nodes.layout().state(wanted) == MemberState.ACTIVE
+            && gate.hasRoom(wanted)
+            && isFit(wanted)
         ? Optional.of(choice)
         : next(choice, node -> false);
   }

@@ -44,7 +44,7 @@ public final class TidemarkClient implements AutoCloseable {
   private final SelectorLoop loop;
   private final Nodes nodes;
   private final Producer producer;
-  private final int homeNode;
+
   private final long lingerMicros;
   private final Map<Integer, Batcher> batchers = new ConcurrentHashMap<>();
   private final Reads reads;
@@ -55,7 +55,7 @@ public final class TidemarkClient implements AutoCloseable {
     this.loop = loop;
     this.nodes = new Nodes(loop, config, seed);
     this.producer = new Producer(loop, nodes, config);
-    this.homeNode = producer.steering().anyNearNode();
+
     this.lingerMicros = config.linger.toNanos() / 1000;
     this.reads = new Reads(nodes.layout(), nodes.region(), new RemoteAsker(nodes), loop);
   }
@@ -87,13 +87,17 @@ public final class TidemarkClient implements AutoCloseable {
     throw new IOException("No Tidemark node let this client in. " + String.join(" ", failures));
   }
 
+  /** The newest layout that this client has heard of. It follows changes by itself. */
   public Layout layout() {
     return nodes.layout();
   }
 
-  /** The node in this client's region that {@link #send} tries first. */
+  /**
+   * The node in this client's region that {@link #send} tries first. It may change as nodes join
+   * and leave.
+   */
   public int homeNode() {
-    return homeNode;
+    return producer.steering().home();
   }
 
   /**
@@ -101,7 +105,7 @@ public final class TidemarkClient implements AutoCloseable {
    * out of time. It counts once however often it is sent. Blocks while too much is in flight.
    */
   public CompletableFuture<Receipt> send(Event event) {
-    return send(homeNode, event);
+    return send(homeNode(), event);
   }
 
   /** The same, starting at a chosen node, such as one that has a {@link #hold}. */

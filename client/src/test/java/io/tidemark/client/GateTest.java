@@ -20,7 +20,7 @@ class GateTest {
   private static final Receipt.Refused DOWN = new Receipt.Refused(Refusal.UNAVAILABLE, "Down.");
 
   private final ManualLoop loop = new ManualLoop();
-  private final Gate gate = new Gate(1, loop);
+  private final Gate gate = new Gate(new int[] {0}, loop);
   private final List<Refusal> givenUp = new ArrayList<>();
   private long savesEvery;
   private long savedAt;

@@ -4,10 +4,12 @@ import io.tidemark.client.Held;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Keys;
+import io.tidemark.cluster.MemberState;
 import io.tidemark.event.Event;
 import io.tidemark.time.Micros;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,10 +76,12 @@ final class MovingHold {
 
   private void onFailure(String why, long now) {
     failingSince = Math.min(failingSince, now);
-    if (now - failingSince >= CHANGE_NODE_AFTER) {
+    if (now - failingSince >= CHANGE_NODE_AFTER
+        || client.layout().state(node) != MemberState.ACTIVE) {
       Cluster cluster = client.layout().cluster();
+      int[] active = client.layout().nodes(MemberState.ACTIVE);
       LOG.warn("{} can't keep the hold, so it moves to another node: {}", cluster.name(node), why);
-      node = (node + 1) % cluster.size();
+      node = IntStream.of(active).filter(other -> other > node).findFirst().orElse(active[0]);
       from = Micros.NEVER;
       failingSince = Micros.NEVER;
     }

@@ -47,7 +47,7 @@ final class Codecs {
     return wire(
         QueryCodec::read,
         QueryCodec::write,
-        Samples.queries(new Layout(Samples.directory().cluster())));
+        Samples.queries(new Layout(Samples.directory().founding())));
   }
 
   static Target answer() {
@@ -70,7 +70,7 @@ final class Codecs {
   /** A client lays out whatever cluster it is told of. */
   static Target directory() {
     return wire(
-        in -> new Layout(Directory.read(in).cluster()),
+        in -> new Layout(Directory.read(in).founding()),
         (out, directory) -> directory.write(out),
         List.of(Samples.directory()));
   }

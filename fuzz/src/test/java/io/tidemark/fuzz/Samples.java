@@ -115,7 +115,8 @@ public final class Samples {
   }
 
   public static Directory directory() {
-    return new Directory(Cluster.standard(3, Settings.DEFAULTS), List.of("a:1", "b:2", "c:3"));
+    return new Directory(
+        Cluster.standard(3, Settings.DEFAULTS), List.of(), List.of("a:1", "b:2", "c:3"));
   }
 
   /** Appends a frame of the binary protocol. */

@@ -37,7 +37,7 @@ public final class Reads {
     this.self = self;
     this.asker = asker;
     this.loop = loop;
-    this.suspects = new Suspects(layout.cluster().size(), loop);
+    this.suspects = new Suspects(loop);
   }
 
   /** For a node, which asks itself first when it is an owner. */

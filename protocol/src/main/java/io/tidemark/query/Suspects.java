@@ -2,6 +2,8 @@ package io.tidemark.query;
 
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The nodes that have let a client down lately. A suspect is passed over, but tried again after a
@@ -17,31 +19,32 @@ public final class Suspects {
   private record Failure(long at, long rest) {}
 
   private final Loop loop;
-  private final Failure[] failures;
+  private final Map<Integer, Failure> failures = new HashMap<>();
 
-  public Suspects(int nodes, Loop loop) {
+  public Suspects(Loop loop) {
     this.loop = loop;
-    this.failures = new Failure[nodes];
   }
 
   public void failed(int node) {
     if (!contains(node)) {
-      failures[node] = new Failure(loop.now(), FIRST_REST);
+      failures.put(node, new Failure(loop.now(), FIRST_REST));
     } else if (!isResting(node)) {
-      failures[node] = new Failure(loop.now(), Math.min(2 * failures[node].rest(), LONGEST_REST));
+      failures.put(
+          node, new Failure(loop.now(), Math.min(2 * failures.get(node).rest(), LONGEST_REST)));
     }
   }
 
   public void succeeded(int node) {
-    failures[node] = null;
+    failures.remove(node);
   }
 
   public boolean contains(int node) {
-    return failures[node] != null && loop.now() < failures[node].at() + MEMORY;
+    return failures.containsKey(node) && loop.now() < failures.get(node).at() + MEMORY;
   }
 
   /** Whether it is a suspect that is not yet due to be tried again. */
   public boolean isResting(int node) {
-    return failures[node] != null && loop.now() < failures[node].at() + failures[node].rest();
+    return failures.containsKey(node)
+        && loop.now() < failures.get(node).at() + failures.get(node).rest();
   }
 }

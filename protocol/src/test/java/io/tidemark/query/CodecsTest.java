@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.binary.Directory;
 import io.tidemark.binary.ReceiptCodec;
+import io.tidemark.cluster.Change;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
@@ -80,7 +82,12 @@ class CodecsTest {
   private static final Directory DIRECTORY =
       new Directory(
           Cluster.standard(2, Settings.of(Map.of("grace", "3s"))),
-          List.of("http://a:1", "http://b:2"));
+          List.of(
+              new Proposal(
+                  7,
+                  8,
+                  new Change.Join(List.of(new Change.Joiner("c", 1, Map.of("peer", "c:4")))))),
+          List.of("http://a:1", "http://b:2", "http://c:3"));
 
   @Test
   void queries() {

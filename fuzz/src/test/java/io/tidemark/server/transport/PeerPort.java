@@ -5,12 +5,14 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.tidemark.cluster.Layout;
 import io.tidemark.fuzz.LoggedFailures;
 import io.tidemark.fuzz.Target;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Network;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.ClusterFiles;
+import io.tidemark.server.runtime.CurrentLayout;
 import io.tidemark.server.runtime.Halt;
 import io.tidemark.server.runtime.NettyLoop;
 import io.tidemark.server.runtime.SetupException;
@@ -61,10 +63,12 @@ public final class PeerPort implements Target {
     Halt halt =
         (reason, cause) -> LoggedFailures.note(cause instanceof SetupException ? null : cause);
     Loop loop = new NettyLoop(channel.eventLoop(), halt);
-    AddressBook addresses = new AddressBook(file, self, save -> {});
+    var layout = new CurrentLayout(new Layout(file.cluster()));
+    AddressBook addresses = new AddressBook(file, layout, self, save -> {});
     return new PeerNetwork(
         new PeerSetup(
             file,
+            layout,
             self,
             channel.eventLoop(),
             loop,

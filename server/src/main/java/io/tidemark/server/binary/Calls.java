@@ -4,6 +4,7 @@ import io.tidemark.binary.Directory;
 import io.tidemark.binary.Frame;
 import io.tidemark.binary.ReceiptCodec;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
 import io.tidemark.event.Receipt;
 import io.tidemark.query.Answer;
 import io.tidemark.query.AnswerCodec;
@@ -177,8 +178,11 @@ final class Calls {
   }
 
   private Directory directory() {
+    Layout layout = node.host().layout();
     return new Directory(
-        cluster(), IntStream.range(0, cluster().size()).mapToObj(node::clientAddress).toList());
+        layout.founding(),
+        layout.history(),
+        IntStream.range(0, layout.cluster().size()).mapToObj(node::clientAddress).toList());
   }
 
   private Cluster cluster() {

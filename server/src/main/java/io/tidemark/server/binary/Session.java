@@ -104,7 +104,7 @@ final class Session extends ByteToMessageDecoder {
     }
     timeout.cancel(false);
     calls = new Calls(node, client, caller);
-    long cluster = Directory.fingerprint(node.host().layout().cluster());
+    long cluster = Directory.fingerprint(node.host().layout().founding());
     var welcome =
         new Welcome(
             node.host().self(),
@@ -113,6 +113,14 @@ final class Session extends ByteToMessageDecoder {
             caller.may(Right.READ),
             caller.may(Right.HOLD));
     client.send(Frame.WELCOME, Frame.CONNECTION, welcome.write(new Writer()));
+    tellLayoutVersion();
+  }
+
+  private void tellLayoutVersion() {
+    int version = node.host().layout().version();
+    if (version > 0) {
+      client.send(Frame.MEMBERS, Frame.CONNECTION, new Writer().varint(version));
+    }
   }
 
   private void dismiss(Frame.Problem problem, String detail) {
@@ -132,6 +140,8 @@ final class Session extends ByteToMessageDecoder {
     } else if (event == Notice.SHUTTING_DOWN) {
       client.send(Frame.GOODBYE, Frame.CONNECTION, new Writer());
       node.host().loop().execute(calls::sendReadersAway);
+    } else if (event == Notice.MEMBERS_CHANGED && calls != null) {
+      tellLayoutVersion();
     }
     super.userEventTriggered(context, event);
   }

@@ -11,4 +11,4 @@ import io.tidemark.server.runtime.Threads;
  * @param insecure whether they may listen beyond loopback without credentials
  */
 record Neighbourhood(
-    ClusterFile file, Layout layout, Threads threads, int nodes, boolean insecure) {}
+    ClusterFile file, Layout founding, Threads threads, int nodes, boolean insecure) {}

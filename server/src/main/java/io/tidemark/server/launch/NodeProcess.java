@@ -1,6 +1,5 @@
 package io.tidemark.server.launch;
 
-import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.node.Shutdown;
 import io.tidemark.server.http.read.ReadCalls;
@@ -13,12 +12,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +31,7 @@ public final class NodeProcess {
   /** The exit code after a failure while running. A restart may help. */
   private static final int FAILED = 70;
 
-  /** The exit code of a refusal to start. A restart won't help. */
+  /** The exit code of a refusal to start, and of a node that was removed. A restart won't help. */
   private static final int REFUSED = 78;
 
   /** Once starting is over, and not on a machine that is crowded with processes. */
@@ -43,7 +41,7 @@ public final class NodeProcess {
 
   private final Path config;
   private final List<RunningNode> nodes = new CopyOnWriteArrayList<>();
-  private CutFile.Cut followed = CutFile.Cut.NONE;
+  private final AtomicInteger notRemoved = new AtomicInteger();
 
   private NodeProcess(Path config) {
     this.config = config.toAbsolutePath();
@@ -74,38 +72,55 @@ public final class NodeProcess {
     var shared =
         new Neighbourhood(
             file, new Layout(file.cluster()), new Threads(names.size()), names.size(), insecure);
+    notRemoved.set(names.size());
     for (String name : names) {
-      nodes.add(
-          new RunningNode(
-              shared, file.numberOf(name), (reason, cause) -> halt(name, reason, cause)));
+      // Side by side, since a node may have to wait for another of this process to tell it its
+      // place.
+      CompletableFuture.supplyAsync(() -> Identity.find(shared, name), shared.threads().blocking())
+          .thenCompose(identity -> start(shared, name, identity))
+          .exceptionally(
+              failure -> {
+                halt(
+                    name,
+                    "It could not start.",
+                    failure instanceof CompletionException ? failure.getCause() : failure);
+                return null;
+              });
     }
     if (file.simulated()) {
-      followCut(file.cluster());
       shared
           .threads()
           .chores()
-          .scheduleWithFixedDelay(() -> followCut(file.cluster()), 500, 500, TimeUnit.MILLISECONDS);
-    }
-    for (int i = 0; i < names.size(); i++) {
-      String name = names.get(i);
-      nodes
-          .get(i)
-          .start()
-          .whenComplete(
-              (started, failure) -> {
-                if (failure != null) {
-                  halt(
-                      name,
-                      "It could not start.",
-                      failure instanceof CompletionException ? failure.getCause() : failure);
-                }
-              });
+          .scheduleWithFixedDelay(() -> followCut(nodes), 500, 500, TimeUnit.MILLISECONDS);
     }
     if (Integer.getInteger("tidemark.processes", 1) <= MOST_REHEARSING) {
       CompletableFuture.runAsync(
           ReadCalls::rehearsePairs,
           CompletableFuture.delayedExecutor(
               REHEARSE_AFTER_SECONDS, TimeUnit.SECONDS, shared.threads().blocking()));
+    }
+  }
+
+  private CompletableFuture<?> start(Neighbourhood shared, String name, Identity identity) {
+    if (identity.isRemoved()) {
+      removed(name);
+      return CompletableFuture.completedFuture(null);
+    }
+    var node = new RunningNode(shared, identity, (reason, cause) -> halt(name, reason, cause));
+    node.removed().thenRun(() -> removed(name));
+    nodes.add(node);
+    if (shared.file().simulated()) {
+      followCut(List.of(node));
+    }
+    return node.start();
+  }
+
+  private void removed(String name) {
+    LOG.warn(
+        "{}: This node has been removed from the cluster, and stops for good. Its folder can be deleted. To use the machine again, add it under a new name.",
+        name);
+    if (notRemoved.decrementAndGet() == 0) {
+      Runtime.getRuntime().halt(REFUSED);
     }
   }
 
@@ -133,18 +148,10 @@ public final class NodeProcess {
     Runtime.getRuntime().halt(0);
   }
 
-  private void followCut(Cluster cluster) {
+  private void followCut(List<RunningNode> followers) {
     try {
       CutFile.Cut cut = new CutFile(config.getParent()).read();
-      if (!cut.equals(followed)) {
-        followed = cut;
-        Set<Integer> victims =
-            cut.victims().stream()
-                .map(cluster::numberOf)
-                .filter(node -> node >= 0)
-                .collect(Collectors.toSet());
-        nodes.forEach(node -> node.faults().cut(victims));
-      }
+      followers.forEach(node -> node.follow(cut));
     } catch (IOException e) {
       LOG.warn("Can't read which nodes are cut off: {}", e.toString());
     }

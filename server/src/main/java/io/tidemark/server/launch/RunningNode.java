@@ -17,6 +17,8 @@ import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.ChronyClock;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.CurrentLayout;
+import io.tidemark.server.runtime.CutFile;
 import io.tidemark.server.runtime.FaultControls;
 import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.server.runtime.Halt;
@@ -39,9 +41,12 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,21 +67,32 @@ final class RunningNode implements NodeContext {
   private final PeerNetwork network;
   private final Tokens tokens;
   private final FaultControls faults;
-  private final Host host;
+  private final ServerHost host;
+  private final NettyLoop loop;
+  private final NodeEntry entry;
+  private final CompletableFuture<Void> removed = new CompletableFuture<>();
 
-  /** Kept only because the lock would go with it. */
   private final Closeable folderLock;
 
   private volatile Node engine;
   private volatile Channel clientListener;
   private final ChannelGroup clients;
+  private String followedCut = "";
+  private Set<Integer> followedVictims = Set.of();
 
-  RunningNode(Neighbourhood shared, int self, Halt halt) {
+  RunningNode(Neighbourhood shared, Identity identity, Halt haltProcess) {
     this.shared = shared;
-    this.self = self;
+    self = identity.self();
     file = shared.file();
-    name = file.cluster().name(self);
-    NodeEntry entry = file.node(self);
+    name = identity.layout().cluster().name(self);
+    entry = identity.entry();
+    // What a removed node had under way may fail, since its folder may be deleted.
+    Halt halt =
+        (reason, cause) -> {
+          if (!removed.isDone()) {
+            haltProcess.halt(reason, cause);
+          }
+        };
     peerPort = bindAddress(entry.peer());
     clientPort = bindAddress(entry.client());
     Tls tls = Tls.of(file.security(), name);
@@ -85,18 +101,12 @@ final class RunningNode implements NodeContext {
     folderLock = lock(disk, entry.data());
     Threads threads = shared.threads();
     EventLoop thread = threads.nextNodeLoop();
-    var addresses = new AddressBook(file, self, threads.blocking());
+    var layout = new CurrentLayout(identity.layout());
+    loop = new NettyLoop(thread, halt);
+    var addresses = new AddressBook(file, layout, self, threads.blocking());
     setup =
         new PeerSetup(
-            file,
-            self,
-            thread,
-            new NettyLoop(thread, halt),
-            threads.blocking(),
-            tls,
-            addresses,
-            counters,
-            halt);
+            file, layout, self, thread, loop, threads.blocking(), tls, addresses, counters, halt);
     network = new PeerNetwork(setup);
     clients = new DefaultChannelGroup(thread);
     // Without credentials, bindAddress has insisted on loopback or on --insecure.
@@ -107,6 +117,7 @@ final class RunningNode implements NodeContext {
             ? new SimulatedFaults(name, simulated, network.impairments(), file.security())
             : null;
     host = new ServerHost(shared, setup, network, disk, clock);
+    layout.onChange(this::membersChanged);
   }
 
   /** Completes when the node listens for clients. It is ready some time later. */
@@ -121,14 +132,14 @@ final class RunningNode implements NodeContext {
                     "{}: Serving clients at {} and peers at {}. Its data is in {}.",
                     name,
                     clientAddress(self),
-                    file.node(self).peer(),
-                    file.node(self).data()));
+                    entry.peer(),
+                    entry.data()));
   }
 
   /** Sends the clients away and passes the work on. Completes when the process may end. */
   CompletableFuture<Void> shutDown() {
     var done = new CompletableFuture<Void>();
-    if (clientListener == null) {
+    if (clientListener == null || removed.isDone()) {
       done.complete(null);
     } else {
       LOG.info("{}: Handing its work over, to shut down.", name);
@@ -137,6 +148,47 @@ final class RunningNode implements NodeContext {
       host.loop().execute(() -> engine.shutDown(() -> done.complete(null)));
     }
     return done;
+  }
+
+  /** Completes when the node has learned that it was removed, and has stopped. */
+  CompletableFuture<Void> removed() {
+    return removed;
+  }
+
+  /** Applies a simulated cut if it is new, or names a node that has joined since. */
+  synchronized void follow(CutFile.Cut cut) {
+    Set<Integer> victims =
+        cut.victims().stream()
+            .map(host.layout().cluster()::numberOf)
+            .filter(node -> node >= 0)
+            .collect(Collectors.toSet());
+    if (!cut.id().equals(followedCut) || !victims.equals(followedVictims)) {
+      followedCut = cut.id();
+      followedVictims = victims;
+      faults.cut(victims);
+    }
+  }
+
+  private void membersChanged() {
+    tellClients(Notice.MEMBERS_CHANGED);
+    if (!host.layout().isMember(self)) {
+      loop.execute(this::stop);
+    }
+  }
+
+  /** Stops this node alone: a local cluster may have others in its process. */
+  private void stop() {
+    loop.stop();
+    host.stopOwnerLoops();
+    network.close();
+    Optional.ofNullable(clientListener).ifPresent(Channel::close);
+    clients.close();
+    removed.complete(null);
+    try {
+      folderLock.close();
+    } catch (IOException e) {
+      LOG.warn("{}: Can't unlock its folder: {}", name, e.toString());
+    }
   }
 
   private void tellClients(Notice notice) {
@@ -182,11 +234,11 @@ final class RunningNode implements NodeContext {
     try {
       Node node = Node.open(host);
       network.deliverTo(node::receive);
+      network.showLayoutsTo(node::learn);
       engine = node;
     } catch (IOException | DiskUnavailableException | UnusableFolderException e) {
       String reason = e instanceof IOException ? e.toString() : e.getMessage();
-      throw new SetupException(
-          "Refusing to start from " + file.node(self).data() + ". " + reason, e);
+      throw new SetupException("Refusing to start from " + entry.data() + ". " + reason, e);
     }
     long horizon = file.cluster().settings().horizon();
     var guard = new PauseGuard(host.loop()::now, horizon);
@@ -220,7 +272,7 @@ final class RunningNode implements NodeContext {
   }
 
   private InetSocketAddress bindAddress(Address advertised) {
-    String listen = file.node(self).listen();
+    String listen = entry.listen();
     InetSocketAddress address =
         (listen == null ? advertised : new Address(listen, advertised.port())).resolve();
     if (address.isUnresolved()) {

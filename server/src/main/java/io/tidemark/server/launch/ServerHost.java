@@ -8,14 +8,16 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Network;
 import io.tidemark.host.Tuning;
 import io.tidemark.host.Worker;
+import io.tidemark.server.runtime.CurrentLayout;
 import io.tidemark.server.runtime.Halt;
 import io.tidemark.server.runtime.NettyLoop;
 import io.tidemark.server.runtime.PoolWorker;
 import io.tidemark.server.transport.PeerSetup;
 import io.tidemark.time.Loop;
 import java.security.SecureRandom;
-import java.util.Arrays;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 
 /** The real world, as one node's engine sees it. */
@@ -23,7 +25,7 @@ final class ServerHost implements Host {
   private final Neighbourhood shared;
   private final int self;
   private final Loop loop;
-  private final Loop[] ownerLoops;
+  private final Map<Integer, NettyLoop> ownerLoops = new ConcurrentHashMap<>();
   private final Network network;
   private final Disk disk;
   private final ClockSource clock;
@@ -31,11 +33,11 @@ final class ServerHost implements Host {
   private final Halt halt;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
-  private volatile Layout layout;
+  private final CurrentLayout layout;
 
   ServerHost(Neighbourhood shared, PeerSetup setup, Network network, Disk disk, ClockSource clock) {
     this.shared = shared;
-    layout = shared.layout();
+    layout = setup.layout();
     this.network = network;
     this.disk = disk;
     this.clock = clock;
@@ -43,18 +45,16 @@ final class ServerHost implements Host {
     loop = setup.loop();
     counters = setup.counters();
     halt = setup.halt();
-    ownerLoops = new Loop[Math.max(1, shared.layout().ownedBy(self).size())];
-    Arrays.setAll(ownerLoops, index -> new NettyLoop(shared.threads().nextOwnerLoop(), halt));
   }
 
   @Override
   public Layout layout() {
-    return layout;
+    return layout.get();
   }
 
   @Override
   public void adopt(Layout newer) {
-    layout = newer;
+    layout.adopt(newer);
   }
 
   @Override
@@ -69,7 +69,12 @@ final class ServerHost implements Host {
 
   @Override
   public Loop ownerLoop(int index) {
-    return ownerLoops[index];
+    return ownerLoops.computeIfAbsent(
+        index, key -> new NettyLoop(shared.threads().nextOwnerLoop(), halt));
+  }
+
+  void stopOwnerLoops() {
+    ownerLoops.values().forEach(NettyLoop::stop);
   }
 
   @Override

@@ -6,14 +6,25 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The one file that describes a cluster, the same on every machine. {@code docs/deployment.md}
  * explains each key.
  *
  * @param id tells this cluster from another whose nodes have the same names
+ * @param cluster the founders and the settings. The founders stay in the file for ever
+ * @param joined nodes that were added later. The running cluster decides who is a member, so this
+ *     only says where they are, and may be out of date
+ * @param removed the names of nodes that have left; like {@code joined}, only a note
+ * @param nodes an entry for each founder, and then for each of {@code joined}
  * @param simulated whether nodes offer fault controls
  * @param wan whether nodes delay their traffic by the regions' round trips
  * @param clockBound the half-width that real clocks declare; 0 asks chrony
@@ -22,6 +33,8 @@ import java.util.stream.Collectors;
 public record ClusterFile(
     String id,
     Cluster cluster,
+    List<Member> joined,
+    Set<String> removed,
     List<NodeEntry> nodes,
     boolean simulated,
     boolean wan,
@@ -31,6 +44,18 @@ public record ClusterFile(
   public static final String NAME = "cluster.toml";
 
   static final int FORMAT = 1;
+
+  /** The file of a cluster whose members have not changed. */
+  public ClusterFile(
+      String id,
+      Cluster cluster,
+      List<NodeEntry> nodes,
+      boolean simulated,
+      boolean wan,
+      long clockBound,
+      Security security) {
+    this(id, cluster, List.of(), Set.of(), nodes, simulated, wan, clockBound, security);
+  }
 
   /** Paths in the file are relative to its folder. Fails by {@link SetupException}. */
   public static ClusterFile read(Path path) {
@@ -48,6 +73,55 @@ public record ClusterFile(
     AtomicFile.write(path, ClusterFileWriter.format(this, path.toAbsolutePath().getParent()));
   }
 
+  /**
+   * Every node in the file. A founder's place here is its number in the cluster; a later node's
+   * need not be.
+   */
+  public Cluster listed() {
+    return new Cluster(
+        Stream.concat(cluster.members().stream(), joined.stream()).toList(),
+        cluster.regions(),
+        cluster.settings());
+  }
+
+  /** The places in {@link #listed} of the nodes that have not been removed. */
+  public List<Integer> present() {
+    Cluster listed = listed();
+    return IntStream.range(0, listed.size())
+        .filter(node -> !removed.contains(listed.name(node)))
+        .boxed()
+        .toList();
+  }
+
+  public Optional<NodeEntry> entry(String name) {
+    int node = listed().numberOf(name);
+    return node < 0 ? Optional.empty() : Optional.of(node(node));
+  }
+
+  public ClusterFile withJoined(Member member, NodeEntry entry) {
+    return new ClusterFile(
+        id,
+        cluster,
+        Stream.concat(joined.stream(), Stream.of(member)).toList(),
+        removed,
+        Stream.concat(nodes.stream(), Stream.of(entry)).toList(),
+        simulated,
+        wan,
+        clockBound,
+        security);
+  }
+
+  public ClusterFile withRemoved(Collection<String> names) {
+    Set<String> all = new TreeSet<>(removed);
+    all.addAll(names);
+    return new ClusterFile(id, cluster, joined, all, nodes, simulated, wan, clockBound, security);
+  }
+
+  /** Where a node that the file does not list keeps its data: beside the first founder's. */
+  public Path dataFolderFor(String name) {
+    return entry(name).map(NodeEntry::data).orElse(node(0).data().resolveSibling(name));
+  }
+
   public NodeEntry node(int node) {
     return nodes.get(node);
   }
@@ -57,15 +131,20 @@ public record ClusterFile(
     return node(node).client().url(security != null);
   }
 
-  /** The node's number. Fails by {@link SetupException} if there is no such node. */
+  /**
+   * The node's place in {@link #listed}. Fails by {@link SetupException} if there is no such node.
+   */
   public int numberOf(String name) {
-    int node = cluster.numberOf(name);
-    if (node < 0) {
+    Cluster listed = listed();
+    int node = listed.numberOf(name);
+    if (removed.contains(name)) {
+      throw new SetupException(name + " has been removed from the cluster.");
+    } else if (node < 0) {
       String names =
-          cluster.members().stream().limit(12).map(Member::name).collect(Collectors.joining(", "));
+          present().stream().limit(12).map(listed::name).collect(Collectors.joining(", "));
       throw new SetupException(
           "There is no node named '%s'. The nodes are %s%s."
-              .formatted(name, names, cluster.size() > 12 ? " and more" : ""));
+              .formatted(name, names, present().size() > 12 ? " and more" : ""));
     }
     return node;
   }

@@ -16,9 +16,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** Turns TOML into a {@link ClusterFile}. Fails by {@link IllegalArgumentException}. */
 final class ClusterFileReader {
+  private static final String[] NODE_KEYS = {
+    "name", "region", "peer", "client", "listen", "data", "clock"
+  };
+
   private ClusterFileReader() {}
 
   static ClusterFile parse(String text, Path folder) {
@@ -34,7 +39,9 @@ final class ClusterFileReader {
             "settings",
             "regions",
             "security",
-            "node");
+            "node",
+            "joined",
+            "removed");
     if (top.number("format") != ClusterFile.FORMAT) {
       throw top.bad("format", "must be " + ClusterFile.FORMAT + " for this version of Tidemark");
     }
@@ -50,22 +57,35 @@ final class ClusterFileReader {
     }
     List<Member> members = new ArrayList<>();
     List<NodeEntry> nodes = new ArrayList<>();
-    for (TomlTable node :
-        top.tables("node", "name", "region", "peer", "client", "listen", "data", "clock")) {
+    List<Member> joined = new ArrayList<>();
+    for (TomlTable node : top.tables("node", NODE_KEYS)) {
       members.add(member(node, regions));
       nodes.add(entry(node, folder, simulated));
     }
-    requireDistinctAddresses(nodes);
-    return new ClusterFile(
-        top.text("id"),
-        new Cluster(List.copyOf(members), regions, settings),
-        List.copyOf(nodes),
-        simulated,
-        top.flag("wan"),
-        Micros.parse(top.text("clock_bound", "0")),
-        top.has("security")
-            ? security(top.table("security", "certificates", "token"), folder)
-            : null);
+    for (TomlTable node :
+        top.has("joined") ? top.tables("joined", NODE_KEYS) : List.<TomlTable>of()) {
+      joined.add(member(node, regions));
+      nodes.add(entry(node, folder, simulated));
+    }
+    Set<String> removed = new TreeSet<>();
+    if (top.has("removed")) {
+      top.list("removed").forEach(name -> removed.add(name.asText()));
+    }
+    var file =
+        new ClusterFile(
+            top.text("id"),
+            new Cluster(List.copyOf(members), regions, settings),
+            List.copyOf(joined),
+            removed,
+            List.copyOf(nodes),
+            simulated,
+            top.flag("wan"),
+            Micros.parse(top.text("clock_bound", "0")),
+            top.has("security")
+                ? security(top.table("security", "certificates", "token"), folder)
+                : null);
+    requireDistinctAddresses(file.present().stream().map(file::node).toList());
+    return file;
   }
 
   private static JsonNode tree(String text) {

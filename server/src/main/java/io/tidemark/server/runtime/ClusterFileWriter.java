@@ -28,8 +28,10 @@ final class ClusterFileWriter {
     if (file.security() != null) {
       out.security(file.security());
     }
-    for (int node = 0; node < file.cluster().size(); node++) {
-      out.node(file.cluster(), node, file.node(node));
+    Cluster listed = file.listed();
+    for (int node = 0; node < listed.size(); node++) {
+      out.section(node < file.cluster().size() ? "[[node]]" : "[[joined]]");
+      out.node(listed, node, file.node(node));
     }
     return out.text.toString();
   }
@@ -41,6 +43,9 @@ final class ClusterFileWriter {
     if (file.simulated()) {
       put("simulated", true);
       put("wan", file.wan());
+    }
+    if (!file.removed().isEmpty()) {
+      put("removed", List.copyOf(file.removed()));
     }
     if (file.clockBound() > 0) {
       put("clock_bound", Micros.format(file.clockBound()));
@@ -64,7 +69,6 @@ final class ClusterFileWriter {
   }
 
   private void node(Cluster cluster, int node, NodeEntry entry) {
-    section("[[node]]");
     put("name", cluster.name(node));
     put("region", cluster.regions().names().get(cluster.region(node)));
     put("peer", entry.peer());

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 public final class NettyLoop implements Loop {
   private final EventExecutor thread;
   private final Halt halt;
+  private volatile boolean stopped;
 
   public NettyLoop(EventExecutor thread, Halt halt) {
     this.thread = thread;
@@ -32,9 +33,16 @@ public final class NettyLoop implements Loop {
     return () -> timer.cancel(false);
   }
 
+  /** Drops every task from now on. The thread goes on, for other nodes of the process. */
+  public void stop() {
+    stopped = true;
+  }
+
   private void run(Runnable task) {
     try {
-      task.run();
+      if (!stopped) {
+        task.run();
+      }
     } catch (Throwable bug) {
       halt.halt("A task failed, so the node's state can't be believed.", bug);
     }

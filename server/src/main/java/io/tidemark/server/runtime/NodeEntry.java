@@ -11,4 +11,8 @@ import java.nio.file.Path;
  * @param simulatedClock null for the real clock
  */
 public record NodeEntry(
-    Address peer, Address client, String listen, Path data, ClockSpec simulatedClock) {}
+    Address peer, Address client, String listen, Path data, ClockSpec simulatedClock) {
+  public NodeAddresses addresses() {
+    return new NodeAddresses(peer, client);
+  }
+}

@@ -3,5 +3,8 @@ package io.tidemark.server.runtime;
 /** News that a node sends down the pipeline of each client connection, as a Netty user event. */
 public enum Notice {
   /** The node will stop in a moment, and its clients should move to another. */
-  SHUTTING_DOWN
+  SHUTTING_DOWN,
+
+  /** The node has a newer layout. */
+  MEMBERS_CHANGED
 }

@@ -3,6 +3,9 @@ package io.tidemark.server.transport;
 import io.tidemark.server.runtime.Address;
 import io.tidemark.server.runtime.AtomicFile;
 import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.CurrentLayout;
+import io.tidemark.server.runtime.NodeAddresses;
+import io.tidemark.server.runtime.NodeEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,26 +17,33 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Where each node is: as the cluster file says, unless it has moved since. A move is remembered in
- * the data folder until the cluster file's entry for that node changes. Any thread may call it.
+ * Where each node is: as the cluster file says, or else as the change that added it does, unless it
+ * has moved since. A move is remembered in the data folder until the cluster file's entry for that
+ * node changes. Any thread may call it.
  */
 public final class AddressBook {
   private static final Logger LOG = LoggerFactory.getLogger(AddressBook.class);
   private static final String HEADER = "tidemark addresses 1";
 
-  private record Place(Address peer, Address client) {}
+  /** A node that was listed at {@code listedPeer} is now at {@code now}. */
+  private record Move(Address listedPeer, NodeAddresses now) {}
 
   private final ClusterFile file;
+  private final CurrentLayout layout;
   private final int self;
   private final Path path;
   private final Executor blocking;
-  private final Map<Integer, Place> moved = new ConcurrentHashMap<>();
+  private final Map<Integer, NodeAddresses> listed = new ConcurrentHashMap<>();
 
-  public AddressBook(ClusterFile file, int self, Executor blocking) {
+  /** By name, since a move may be read from the disk before the layout has that node. */
+  private final Map<String, Move> moves = new ConcurrentHashMap<>();
+
+  public AddressBook(ClusterFile file, CurrentLayout layout, int self, Executor blocking) {
     this.file = file;
+    this.layout = layout;
     this.self = self;
     this.blocking = blocking;
-    path = file.node(self).data().resolve("addresses");
+    path = file.dataFolderFor(name(self)).resolve("addresses");
     try {
       List<String> lines = Files.exists(path) ? Files.readAllLines(path) : List.of(HEADER);
       if (lines.indexOf(HEADER) == 0) {
@@ -45,54 +55,63 @@ public final class AddressBook {
   }
 
   public Address peer(int node) {
-    return place(node).peer;
+    return place(node).peer();
   }
 
   public Address client(int node) {
-    return place(node).client;
+    return place(node).client();
   }
 
-  /** Returns whether this is news. A node's own address is always the cluster file's. */
+  /** Returns whether this is news. A node's own address is always the one that it started with. */
   public boolean move(int node, Address peer, Address client) {
-    var place = new Place(peer, client);
+    var place = new NodeAddresses(peer, client);
     if (node == self || place.equals(place(node))) {
       return false;
     }
-    LOG.info(
-        "{}: {} has moved from {} to {}.",
-        file.cluster().name(self),
-        file.cluster().name(node),
-        peer(node),
-        peer);
-    moved.put(node, place);
+    LOG.info("{}: {} has moved from {} to {}.", name(self), name(node), peer(node), peer);
+    moves.put(name(node), new Move(listed(node).peer(), place));
     blocking.execute(this::save);
     return true;
   }
 
-  private Place place(int node) {
-    Place place = moved.get(node);
-    return place != null ? place : new Place(file.node(node).peer(), file.node(node).client());
+  private NodeAddresses place(int node) {
+    Move move = moves.get(name(node));
+    return move != null && move.listedPeer.equals(listed(node).peer()) ? move.now : listed(node);
+  }
+
+  private NodeAddresses listed(int node) {
+    return listed.computeIfAbsent(
+        node,
+        key ->
+            file.entry(name(node))
+                .map(NodeEntry::addresses)
+                .orElseGet(() -> NodeAddresses.of(layout.get().details(node))));
+  }
+
+  private String name(int node) {
+    return layout.get().cluster().name(node);
   }
 
   private void recall(String line) {
     String[] words = line.split(" ");
-    int node = words.length == 4 ? file.cluster().numberOf(words[0]) : -1;
-    if (node >= 0 && node != self && file.node(node).peer().equals(Address.parse(words[1]))) {
-      moved.put(node, new Place(Address.parse(words[2]), Address.parse(words[3])));
+    if (words.length == 4 && !words[0].equals(name(self))) {
+      var move =
+          new Move(
+              Address.parse(words[1]),
+              new NodeAddresses(Address.parse(words[2]), Address.parse(words[3])));
+      if (file.entry(words[0]).map(entry -> entry.peer().equals(move.listedPeer)).orElse(true)) {
+        moves.put(words[0], move);
+      }
     }
   }
 
   private synchronized void save() {
     var text = new StringBuilder(HEADER + "\n");
-    moved.forEach(
-        (node, place) ->
+    moves.forEach(
+        (name, move) ->
             text.append(
                 "%s %s %s %s\n"
-                    .formatted(
-                        file.cluster().name(node),
-                        file.node(node).peer(),
-                        place.peer,
-                        place.client)));
+                    .formatted(name, move.listedPeer, move.now.peer(), move.now.client())));
     try {
       AtomicFile.write(path, text.toString());
     } catch (IOException e) {

@@ -1,15 +1,20 @@
 package io.tidemark.server.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import io.tidemark.host.Network;
 import io.tidemark.server.runtime.Sockets;
 
-/** One TCP connection to a peer: the dialer's hello, the other's hello, then messages both ways. */
+/**
+ * One TCP connection to a peer: the dialer's hello, the other's hello, the history of changes from
+ * whichever has the newer layout, and then messages both ways.
+ */
 final class Connection extends ChannelInboundHandlerAdapter {
   static final int UNKNOWN = -1;
 
@@ -24,6 +29,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Frames frames = new Frames(Hello.MAX_BYTES);
   private int peer;
   private Link link;
+  private Hello ours;
+
+  /** Set while the peer's newer history is awaited. */
+  private Hello theirs;
+
+  private boolean hangingUp;
   private int quietSeconds;
   private int secondsUnheard;
 
@@ -73,7 +84,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void channelActive(ChannelHandlerContext context) {
     network.opened(this);
     if (dialed) {
-      sayHello();
+      say(network.handshake().hello(peer));
     }
   }
 
@@ -81,11 +92,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object read) {
     ByteBuf bytes = (ByteBuf) read;
     try {
-      for (byte[] message; channel.isOpen() && (message = frames.read(bytes)) != null; ) {
-        if (link == null) {
+      for (byte[] message;
+          !hangingUp && channel.isOpen() && (message = frames.read(bytes)) != null; ) {
+        if (link != null) {
+          network.deliver(peer, message);
+        } else if (theirs == null) {
           greet(Hello.decode(message));
         } else {
-          network.deliver(peer, message);
+          network.learn(message);
+          admit(theirs);
         }
       }
       if (link != null && channel.isOpen()) {
@@ -115,24 +130,54 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void greet(Hello hello) {
     Handshake handshake = network.handshake();
-    int sender = handshake.identify(hello, channel, peer);
-    if (sender != UNKNOWN && !dialed) {
-      // Even a node that differs gets an answer, so that it can say what is wrong with it.
-      peer = sender;
-      sayHello();
-    }
-    if (sender == UNKNOWN || !handshake.accept(sender, hello)) {
+    if (!handshake.authenticate(hello, channel, peer)) {
       channel.close();
       return;
     }
+    if (!dialed) {
+      // Even a node that differs gets an answer, so that it can say what is wrong with it.
+      say(handshake.replyTo(hello));
+    }
+    if (!handshake.sharesTerms(hello)) {
+      hangUp();
+    } else if (hello.layoutVersion() > ours.layoutVersion() && !handshake.isRemoved(hello)) {
+      frames.raiseLimit(Hello.MAX_HISTORY_BYTES);
+      theirs = hello;
+    } else {
+      if (hello.layoutVersion() < ours.layoutVersion()) {
+        // This is also how a removed node is told so.
+        send(network.history());
+      }
+      admit(hello);
+    }
+  }
+
+  private void admit(Hello hello) {
+    int sender = network.handshake().admit(hello);
+    if (sender == UNKNOWN) {
+      hangUp();
+      return;
+    }
+    peer = sender;
     frames.raiseLimit(Network.MAX_MESSAGE_BYTES);
     link = network.link(peer);
     link.established(this);
   }
 
-  private void sayHello() {
+  /** Closes once all that was written has left. */
+  private void hangUp() {
+    hangingUp = true;
+    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private void say(Hello hello) {
+    ours = hello;
+    send(hello.encode());
+  }
+
+  private void send(byte[] message) {
     ByteBuf frame = channel.alloc().buffer();
-    Frames.write(network.handshake().hello(peer).encode(), frame);
+    Frames.write(message, frame);
     network.count(frame.readableBytes(), 0);
     write(frame);
     channel.flush();

@@ -2,7 +2,8 @@ package io.tidemark.server.transport;
 
 import io.netty.channel.Channel;
 import io.tidemark.cluster.Cluster;
-import io.tidemark.server.runtime.NodeEntry;
+import io.tidemark.cluster.Layout;
+import io.tidemark.server.runtime.Address;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import java.util.Arrays;
@@ -30,9 +31,9 @@ final class Handshake {
 
   private final PeerNetwork network;
   private final PeerSetup setup;
-  private final Cluster cluster;
+
   private final Map<String, String> terms;
-  private final int[] witnesses;
+
   private final BitSet met = new BitSet();
   private final CompletableFuture<Void> cleared = new CompletableFuture<>();
   private boolean settled;
@@ -41,12 +42,7 @@ final class Handshake {
   Handshake(PeerNetwork network, PeerSetup setup) {
     this.network = network;
     this.setup = setup;
-    cluster = setup.cluster();
-    terms = Hello.termsOf(cluster);
-    witnesses =
-        IntStream.range(1, Math.min(cluster.size(), WITNESSES + 1))
-            .map(step -> (setup.self() + step) % cluster.size())
-            .toArray();
+    terms = Hello.termsOf(setup.file().cluster());
   }
 
   /**
@@ -64,74 +60,107 @@ final class Handshake {
   }
 
   Hello hello(int to) {
-    NodeEntry own = setup.file().node(setup.self());
+    return hello(setup.cluster().name(to), setup.addresses().peer(to));
+  }
+
+  /** The answer to a caller, which may have joined after this node last heard of a change. */
+  Hello replyTo(Hello theirs) {
+    int sender = setup.cluster().numberOf(theirs.from());
+    return sender < 0 ? hello(theirs.from(), theirs.peer()) : hello(sender);
+  }
+
+  private Hello hello(String to, Address theirAddress) {
     return new Hello(
         setup.file().id(),
         setup.name(),
-        cluster.name(to),
+        to,
         terms,
         settled,
-        own.peer(),
-        own.client(),
-        setup.addresses().peer(to));
+        setup.layout().get().version(),
+        setup.addresses().peer(setup.self()),
+        setup.addresses().client(setup.self()),
+        theirAddress);
   }
 
-  /** The sender's number, or {@link Connection#UNKNOWN} if it is not to be answered. */
-  int identify(Hello hello, Channel channel, int expected) {
-    int sender = cluster.numberOf(hello.from());
-    String problem = null;
+  /** Whether the sender is who it says, in this cluster, and so is to be answered. */
+  boolean authenticate(Hello hello, Channel channel, int expected) {
+    int sender = setup.cluster().numberOf(hello.from());
     if (!hello.clusterId().equals(setup.file().id())) {
-      problem = "its cluster file has another id";
-    } else if (sender < 0 || sender == setup.self()) {
-      problem = "no peer has that name";
+      return turnAway(hello, "its cluster file has another id");
+    } else if (sender == setup.self()) {
+      return turnAway(hello, "that is this node's own name");
     } else if (!setup.tls().proves(channel, hello.from())) {
-      problem = "its certificate is in another name";
+      return turnAway(hello, "its certificate is in another name");
     } else if (!hello.to().equals(setup.name())
         || expected != Connection.UNKNOWN && sender != expected) {
-      problem = "an address in a cluster file leads to the wrong node";
-    } else if (!hello.peer().equals(setup.addresses().peer(sender))
+      return turnAway(hello, "an address in a cluster file leads to the wrong node");
+    } else if (sender >= 0
+        && hello.layoutVersion() != Hello.NO_LAYOUT
+        && !hello.peer().equals(setup.addresses().peer(sender))
         && network.link(sender).heardLately()) {
-      problem = "that node is still running at " + setup.addresses().peer(sender);
+      return turnAway(hello, "that node is still running at " + setup.addresses().peer(sender));
     }
-    if (problem != null) {
-      network.complain(
-          "Turned away '"
-              + hello.from().replaceAll("[^ -~]", "?")
-              + "' at "
-              + hello.peer()
-              + ": "
-              + problem
-              + ".");
-    }
-    return problem == null ? sender : Connection.UNKNOWN;
+    return true;
   }
 
-  /** Returns whether to talk to a peer that {@link #identify} has passed. */
-  boolean accept(int sender, Hello hello) {
+  /** Whether an authenticated sender has the same founders and settings. */
+  boolean sharesTerms(Hello hello) {
     String difference = hello.differenceFrom(terms);
     if (difference != null) {
-      differ(difference, hello.settled());
-      return false;
+      differ(
+          difference,
+          hello.settled() && setup.layout().get().isMember(setup.cluster().numberOf(hello.from())));
+    }
+    return difference == null;
+  }
+
+  /** Nothing that a removed node says is believed, not even a newer layout. */
+  boolean isRemoved(Hello hello) {
+    int sender = setup.cluster().numberOf(hello.from());
+    return sender >= 0 && !setup.layout().get().isMember(sender);
+  }
+
+  /**
+   * The last step, once both ends have the newer of their layouts. Returns the sender's number, or
+   * {@link Connection#UNKNOWN} if it is not a member.
+   */
+  int admit(Hello hello) {
+    int sender = setup.cluster().numberOf(hello.from());
+    if (hello.layoutVersion() == Hello.NO_LAYOUT) {
+      return Connection.UNKNOWN;
+    } else if (!setup.layout().get().isMember(sender)) {
+      turnAway(hello, sender < 0 ? "no peer has that name" : "it has been removed");
+      return Connection.UNKNOWN;
     }
     met.set(sender);
     settled |= hello.settled();
     if (setup.addresses().move(sender, hello.peer(), hello.client())) {
       network.link(sender).disconnect();
     }
-    if (!announcing && !hello.yourAddress().equals(setup.file().node(setup.self()).peer())) {
+    if (!announcing && !hello.yourAddress().equals(setup.addresses().peer(setup.self()))) {
       announcing = true;
       announce(0);
     }
-    return true;
+    return sender;
+  }
+
+  private boolean turnAway(Hello hello, String problem) {
+    network.complain(
+        "Turned away '%s' at %s: %s."
+            .formatted(hello.from().replaceAll("[^ -~]", "?"), hello.peer(), problem));
+    return false;
+  }
+
+  static SetupException refusal(String difference) {
+    return new SetupException(
+        "Refusing to start: "
+            + difference
+            + ". Give this node the same cluster file as the others.");
   }
 
   private void differ(String difference, boolean peerSettled) {
     if (peerSettled && !settled) {
-      var refusal =
-          new SetupException(
-              "Refusing to start: "
-                  + difference
-                  + ". Give this node the same cluster file as the others.");
+      SetupException refusal = refusal(difference);
       cleared.completeExceptionally(refusal);
       setup.halt().halt(refusal.getMessage(), refusal);
     } else {
@@ -140,6 +169,13 @@ final class Handshake {
   }
 
   private void askWitnesses() {
+    Layout layout = setup.layout().get();
+    int[] witnesses =
+        IntStream.range(1, layout.cluster().size())
+            .map(step -> (setup.self() + step) % layout.cluster().size())
+            .filter(layout::isMember)
+            .limit(WITNESSES)
+            .toArray();
     int[] silent = Arrays.stream(witnesses).filter(witness -> !met(witness)).toArray();
     settled |= 2 * silent.length <= witnesses.length;
     if (settled || Arrays.stream(silent).allMatch(witness -> network.link(witness).unreachable())) {
@@ -153,10 +189,11 @@ final class Handshake {
 
   /** Greets every peer once, however long that takes: a hello tells them the new address. */
   private void announce(int from) {
+    Cluster cluster = setup.cluster();
     int next = from;
     int dialed = 0;
     for (int step = 0; step < cluster.size() && dialed < TOLD_AT_ONCE; step++) {
-      if (next != setup.self() && !met(next)) {
+      if (next != setup.self() && !met(next) && setup.layout().get().isMember(next)) {
         network.link(next).connect();
         dialed++;
       }

@@ -2,6 +2,8 @@ package io.tidemark.server.transport;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Keys;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.server.runtime.Address;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
@@ -15,6 +17,8 @@ import java.util.Map;
  *
  * @param terms all that nodes must agree on
  * @param settled whether the sender has found that its peers share its terms
+ * @param layoutVersion that of the sender's layout, or {@link #NO_LAYOUT}. The end with the higher
+ *     one sends its history of changes next
  * @param yourAddress where the sender believed the receiver to be
  */
 public record Hello(
@@ -23,10 +27,15 @@ public record Hello(
     String to,
     Map<String, String> terms,
     boolean settled,
+    int layoutVersion,
     Address peer,
     Address client,
     Address yourAddress) {
   static final int MAX_BYTES = 8 << 10;
+  static final int MAX_HISTORY_BYTES = 16 << 20;
+
+  /** From a process that only asks for the layout, and then hangs up. */
+  static final int NO_LAYOUT = -1;
 
   /** "TMP1". The digit is the version of this greeting and of the frames. */
   private static final int MAGIC = 0x31504D54;
@@ -34,6 +43,16 @@ public record Hello(
   /** The version of the messages that follow. */
   private static final String FORMAT = "2";
 
+  static byte[] encodeHistory(Layout layout) {
+    return new Writer().list(layout.history(), (out, change) -> change.writeTo(out)).toBytes();
+  }
+
+  /** The layout with a peer's newer changes too. It keeps its own settings. */
+  static Layout withHistory(Layout layout, byte[] history) {
+    return layout.upTo(new Reader(history).list(Proposal::read));
+  }
+
+  /** They cover the founders only, so they stay the same as nodes come and go. */
   static Map<String, String> termsOf(Cluster cluster) {
     Map<String, String> terms = new LinkedHashMap<>();
     terms.put("wire format", FORMAT);
@@ -59,6 +78,7 @@ public record Hello(
         in.string(),
         readTerms(in),
         in.bool(),
+        in.int32(),
         address(in),
         address(in),
         address(in));
@@ -69,6 +89,7 @@ public record Hello(
         new Writer().int32(MAGIC).string(clusterId).string(from).string(to).varint(terms.size());
     terms.forEach((name, value) -> out.string(name).string(value));
     return out.bool(settled)
+        .int32(layoutVersion)
         .string(peer.toString())
         .string(client.toString())
         .string(yourAddress.toString())

@@ -1,12 +1,11 @@
 package io.tidemark.server.transport;
 
-import java.util.BitSet;
 import java.util.Set;
 
 /** A simulated cluster's distances and network faults, as one node feels them. For any thread. */
 public final class Impairments {
   private final PeerSetup setup;
-  private volatile BitSet beyondCut = new BitSet();
+  private volatile Set<Integer> victims = Set.of();
   private volatile long slowness;
 
   Impairments(PeerSetup setup) {
@@ -15,12 +14,7 @@ public final class Impairments {
 
   /** See {@link FaultControls#cut}. */
   public void cut(Set<Integer> victims) {
-    var beyond = new BitSet();
-    victims.forEach(beyond::set);
-    if (victims.contains(setup.self())) {
-      beyond.flip(0, setup.cluster().size());
-    }
-    beyondCut = beyond;
+    this.victims = Set.copyOf(victims);
   }
 
   public void slow(long micros) {
@@ -28,7 +22,8 @@ public final class Impairments {
   }
 
   boolean blocks(int peer) {
-    return beyondCut.get(peer);
+    Set<Integer> cutOff = victims;
+    return !cutOff.isEmpty() && cutOff.contains(peer) != cutOff.contains(setup.self());
   }
 
   long delayTo(int peer) {

@@ -2,6 +2,7 @@ package io.tidemark.server.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
 
 /** The way to one peer. It dials when there is something to send, and uses the peer's call too. */
 final class Link {
@@ -121,8 +122,18 @@ final class Link {
     }
   }
 
+  /** The peer has been removed, so it no longer counts among those that can't be reached. */
+  void retire() {
+    disconnect();
+    outbox.dropDue(Micros.NEVER);
+    if (unreachable) {
+      unreachable = false;
+      network.dialer().reachabilityChanged(peer, true, false);
+    }
+  }
+
   private void dial() {
-    if (current != null) {
+    if (current != null || !network.isMember(peer)) {
       dialing = false;
       return;
     }
@@ -130,7 +141,7 @@ final class Link {
   }
 
   private void setUnreachable(boolean now) {
-    if (now != unreachable) {
+    if (now != unreachable && network.isMember(peer)) {
       unreachable = now;
       network.dialer().reachabilityChanged(peer, !now, everReached);
     }

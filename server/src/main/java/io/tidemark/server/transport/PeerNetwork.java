@@ -2,6 +2,7 @@ package io.tidemark.server.transport;
 
 import io.netty.channel.Channel;
 import io.netty.handler.codec.DecoderException;
+import io.tidemark.cluster.Layout;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Network;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +37,7 @@ public final class PeerNetwork implements Network {
   private final PeerSetup setup;
   private final Loop loop;
   private final Counters counters;
-  private final Link[] links;
+  private final List<Link> links = new ArrayList<>();
   private final List<Link> unflushed = new ArrayList<>();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final Impairments impairments;
@@ -43,13 +45,16 @@ public final class PeerNetwork implements Network {
   private final Dialer dialer;
   private final Handshake handshake;
   private Receiver receiver = (from, message) -> {};
+  private Consumer<Layout> learner;
+  private Channel listener;
   private long nextComplaint = Long.MIN_VALUE;
 
   public PeerNetwork(PeerSetup setup) {
     this.setup = setup;
     loop = setup.loop();
     counters = setup.counters();
-    links = new Link[setup.cluster().size()];
+    learner = setup.layout()::adopt;
+    setup.layout().onChange(this::dropRemovedPeers);
     impairments = new Impairments(setup);
     delayLine = new DelayLine(loop);
     dialer = new Dialer(this, setup);
@@ -64,6 +69,7 @@ public final class PeerNetwork implements Network {
     return Sockets.listen(setup.thread(), address, this::accepted)
         .thenComposeAsync(
             listening -> {
+              listener = listening;
               loop.every(Micros.SECOND, () -> connections.forEach(Connection::age));
               return handshake.begin();
             },
@@ -73,6 +79,20 @@ public final class PeerNetwork implements Network {
   /** Until this is called, messages are dropped. */
   public void deliverTo(Receiver node) {
     receiver = node;
+  }
+
+  /** Who takes a newer layout that a peer shows. Until this is called, it is adopted directly. */
+  public void showLayoutsTo(Consumer<Layout> engine) {
+    learner = engine;
+  }
+
+  /** Closes the port and every connection, for a node that stops while its process goes on. */
+  public void close() {
+    receiver = (from, message) -> {};
+    if (listener != null) {
+      listener.close();
+    }
+    connections.forEach(connection -> connection.channel().close());
   }
 
   public Impairments impairments() {
@@ -99,7 +119,7 @@ public final class PeerNetwork implements Network {
     }
     if (to == setup.self()) {
       loop.execute(() -> deliver(to, message));
-    } else if (!impairments.blocks(to) && link(to).send(message)) {
+    } else if (talksTo(to) && link(to).send(message)) {
       count(Frames.HEADER_BYTES + message.length, payloadBytes);
     }
   }
@@ -117,10 +137,39 @@ public final class PeerNetwork implements Network {
   }
 
   Link link(int peer) {
-    if (links[peer] == null) {
-      links[peer] = new Link(this, loop, peer);
+    while (links.size() <= peer) {
+      links.add(null);
     }
-    return links[peer];
+    if (links.get(peer) == null) {
+      links.set(peer, new Link(this, loop, peer));
+    }
+    return links.get(peer);
+  }
+
+  boolean isMember(int peer) {
+    return setup.layout().get().isMember(peer);
+  }
+
+  byte[] history() {
+    return Hello.encodeHistory(setup.layout().get());
+  }
+
+  void learn(byte[] history) {
+    Layout newer = Hello.withHistory(setup.layout().get(), history);
+    try {
+      learner.accept(newer);
+    } catch (Throwable bug) {
+      setup.halt().halt("A change to the members broke the node.", bug);
+    }
+  }
+
+  private boolean talksTo(int peer) {
+    return isMember(peer) && !impairments.blocks(peer);
+  }
+
+  /** One that still runs dials again, and learns from the greeting that it has been removed. */
+  private void dropRemovedPeers() {
+    links.stream().filter(link -> link != null && !isMember(link.peer())).forEach(Link::retire);
   }
 
   void count(int frameBytes, int payloadBytes) {
@@ -138,7 +187,7 @@ public final class PeerNetwork implements Network {
   }
 
   void deliver(int from, byte[] message) {
-    if (impairments.blocks(from)) {
+    if (!talksTo(from)) {
       return;
     }
     try {

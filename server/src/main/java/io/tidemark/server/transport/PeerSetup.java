@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.host.Counters;
 import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.CurrentLayout;
 import io.tidemark.server.runtime.Halt;
 import io.tidemark.server.security.Tls;
 import io.tidemark.time.Loop;
@@ -17,6 +18,7 @@ import java.util.concurrent.Executor;
  */
 public record PeerSetup(
     ClusterFile file,
+    CurrentLayout layout,
     int self,
     EventLoop thread,
     Loop loop,
@@ -26,7 +28,7 @@ public record PeerSetup(
     Counters counters,
     Halt halt) {
   Cluster cluster() {
-    return file.cluster();
+    return layout.get().cluster();
   }
 
   String name() {

@@ -4,11 +4,16 @@ import static io.tidemark.server.transport.PeerRig.connect;
 import static io.tidemark.server.transport.PeerRig.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cluster.Change;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.NodeEntry;
+import io.tidemark.server.runtime.Threads;
+import io.tidemark.server.security.Tls;
 import io.tidemark.server.transport.PeerRig.Peer;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -146,9 +151,69 @@ class PeerNetworkTest {
     connect(b, 2, replacement);
     a.stop();
 
-    assertThat(new AddressBook(file, 0, Runnable::run).client(2)).isEqualTo(elsewhere.client());
+    assertThat(new AddressBook(file, a.layout, 0, Runnable::run).client(2))
+        .isEqualTo(elsewhere.client());
     NodeEntry edited = rig.entry("third-disk");
-    assertThat(new AddressBook(with(2, edited), 0, Runnable::run).peer(2)).isEqualTo(edited.peer());
+    assertThat(new AddressBook(with(2, edited), a.layout, 0, Runnable::run).peer(2))
+        .isEqualTo(edited.peer());
+  }
+
+  @Test
+  void aNodeThatMissedAChangeLearnsItFromTheNewNodeAlone() throws Exception {
+    Peer old = rig.start(file, 0);
+    Peer joined = rig.start(file, withNewNode(), 3);
+
+    connect(joined, 0, old);
+    connect(old, 3, joined);
+    assertThat(old.layout.get().cluster().name(3)).isEqualTo("new");
+  }
+
+  @Test
+  void aNodeWithNothingButTheFoundersFileIsToldItsPlace() throws Exception {
+    rig.start(file, withNewNode(), 0);
+
+    try (var threads = new Threads(1)) {
+      Layout told = LayoutRequest.ask(file, Tls.NONE, "new", 0, threads.nextNodeLoop()).get();
+      assertThat(told.cluster().numberOf("new")).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aRemovedNodeIsToldSoAndNeverHeard() throws Exception {
+    Layout before = withNewNode();
+    Layout after = before.after(new Proposal(2, 2, new Change.Leave(List.of(3))));
+    Peer member = rig.start(file, after, 0);
+    Peer removed = rig.start(file, before, 3);
+
+    until(
+        () -> {
+          removed.send(0, "hear me");
+          return !removed.layout.get().isMember(3);
+        });
+    removed.send(0, "hear me");
+    until(() -> member.network.connections() == 0);
+    member.send(0, "nothing came before this");
+    assertThat(member.next()).isEqualTo("0:nothing came before this");
+  }
+
+  @Test
+  void aRemovedNodeCannotPassOnChangesOfItsOwn() throws Exception {
+    Layout after = withNewNode().after(new Proposal(2, 2, new Change.Leave(List.of(3))));
+    var accomplice = new Change.Joiner("accomplice", 0, rig.entry("other").addresses().toDetails());
+    Peer member = rig.start(file, after, 0);
+
+    Peer removed =
+        rig.start(file, after.after(new Proposal(3, 3, new Change.Join(List.of(accomplice)))), 3);
+
+    until(() -> member.counters.get(Counter.MESSAGES_SENT) > 1);
+    removed.stop();
+    until(() -> member.network.connections() == 0);
+    assertThat(member.layout.get().version()).isEqualTo(2);
+  }
+
+  private Layout withNewNode() {
+    var joiner = new Change.Joiner("new", 0, rig.entry("new").addresses().toDetails());
+    return new Layout(file.cluster()).after(new Proposal(1, 1, new Change.Join(List.of(joiner))));
   }
 
   @Test

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoop;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counters;
 import io.tidemark.server.runtime.Address;
 import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.CurrentLayout;
 import io.tidemark.server.runtime.Halt;
 import io.tidemark.server.runtime.NettyLoop;
 import io.tidemark.server.runtime.NodeEntry;
@@ -38,25 +40,36 @@ final class PeerRig implements AutoCloseable {
     final BlockingQueue<String> received = new LinkedBlockingQueue<>();
     final CompletableFuture<String> halted = new CompletableFuture<>();
     final AddressBook addresses;
+    final CurrentLayout layout;
     final PeerNetwork network;
     final CompletableFuture<Void> started;
     private final Threads threads = new Threads(1);
     private final Loop loop;
 
-    private Peer(ClusterFile file, int self, Tls tls) throws IOException {
+    private Peer(ClusterFile file, Layout known, int self, Tls tls) throws IOException {
       Halt halt = (reason, cause) -> halted.complete(reason);
       EventLoop thread = threads.nextNodeLoop();
       loop = new NettyLoop(thread, halt);
-      Files.createDirectories(file.node(self).data());
-      addresses = new AddressBook(file, self, Runnable::run);
+      Files.createDirectories(file.dataFolderFor(known.cluster().name(self)));
+      layout = new CurrentLayout(known);
+      addresses = new AddressBook(file, layout, self, Runnable::run);
       network =
           new PeerNetwork(
               new PeerSetup(
-                  file, self, thread, loop, threads.blocking(), tls, addresses, counters, halt));
+                  file,
+                  layout,
+                  self,
+                  thread,
+                  loop,
+                  threads.blocking(),
+                  tls,
+                  addresses,
+                  counters,
+                  halt));
       network.deliverTo(
           (from, message) ->
               received.add(from + ":" + new String(message, StandardCharsets.UTF_8)));
-      started = network.start(file.node(self).peer().resolve());
+      started = network.start(addresses.peer(self).resolve());
     }
 
     /** Returns once the loop has taken the message. */
@@ -116,12 +129,12 @@ final class PeerRig implements AutoCloseable {
   }
 
   Peer start(ClusterFile file, int self) throws IOException {
-    return start(file, self, Tls.of(file.security(), file.cluster().name(self)));
+    return start(file, new Layout(file.cluster()), self);
   }
 
   /** Returns when the node has been cleared to start, or has refused to. */
-  Peer start(ClusterFile file, int self, Tls tls) throws IOException {
-    var peer = new Peer(file, self, tls);
+  Peer start(ClusterFile file, Layout known, int self) throws IOException {
+    var peer = new Peer(file, known, self, Tls.of(file.security(), known.cluster().name(self)));
     running.add(peer);
     peer.started.exceptionally(refusal -> null).join();
     return peer;

@@ -100,6 +100,7 @@ class StrangerTest {
             "virginia-0",
             Hello.termsOf(file.cluster()),
             true,
+            0,
             claimed.peer(),
             claimed.client(),
             file.node(0).peer());

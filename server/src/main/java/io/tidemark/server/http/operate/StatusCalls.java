@@ -3,6 +3,7 @@ package io.tidemark.server.http.operate;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
 import io.tidemark.event.Refusal;
 import io.tidemark.node.Service;
 import io.tidemark.node.Sighting;
@@ -16,19 +17,21 @@ import io.tidemark.server.http.call.Workers;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.time.Stamp;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** How this node and the cluster are. */
 public final class StatusCalls {
   private final NodeContext node;
   private final Engine engine;
-  private final Cluster cluster;
+
   private final TimeToFinal timeToFinal;
 
   public StatusCalls(NodeContext node, Engine engine, TimeToFinal timeToFinal) {
     this.node = node;
     this.engine = engine;
-    this.cluster = engine.layout().cluster();
+
     this.timeToFinal = timeToFinal;
   }
 
@@ -97,27 +100,30 @@ public final class StatusCalls {
     for (Refusal refusal : Refusal.values()) {
       refused.put(refusal.code(), engine.counters().get(refusal));
     }
-    return json.set("settings", Json.tree(cluster.settings().toMap()));
+    return json.set("settings", Json.tree(engine.settings().toMap()));
   }
 
   private ObjectNode toJson(List<Sighting> sightings, List<TimeToFinal.Sample> samples) {
-    ObjectNode json = Json.object().put("window", cluster.settings().window());
+    Layout layout = engine.layout();
+    ObjectNode json = Json.object().put("window", layout.settings().window());
     ArrayNode nodes = json.putArray("nodes");
-    for (int number = 0; number < cluster.size(); number++) {
-      nodes
-          .addObject()
-          .put("name", cluster.name(number))
-          .put("region", regionOf(number))
-          .put("http", node.clientAddress(number))
-          .put("answered", false);
-    }
-    for (Sighting sighting : sightings) {
-      ((ObjectNode) nodes.get(sighting.node()))
-          .put("answered", true)
-          .put("ready", sighting.ready())
-          .put("saved", sighting.saved())
-          .put("refused", sighting.refused())
-          .set("clock", toJson(sighting.clock(), sighting.clockTrusted()));
+    Map<Integer, Sighting> seen =
+        sightings.stream().collect(Collectors.toMap(Sighting::node, one -> one));
+    for (int number : layout.members()) {
+      Sighting sighting = seen.get(number);
+      ObjectNode row =
+          nodes
+              .addObject()
+              .put("name", engine.name(number))
+              .put("region", regionOf(number))
+              .put("http", node.clientAddress(number))
+              .put("answered", sighting != null);
+      if (sighting != null) {
+        row.put("ready", sighting.ready())
+            .put("saved", sighting.saved())
+            .put("refused", sighting.refused())
+            .set("clock", toJson(sighting.clock(), sighting.clockTrusted()));
+      }
     }
     return json.set("time_to_final", Json.tree(samples));
   }
@@ -130,6 +136,7 @@ public final class StatusCalls {
   }
 
   private String regionOf(int number) {
+    Cluster cluster = engine.layout().cluster();
     return cluster.regions().names().get(cluster.region(number));
   }
 

@@ -1,0 +1,135 @@
+package io.tidemark.server.launch;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.server.runtime.ClockSpec;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.NodeAddresses;
+import io.tidemark.server.runtime.NodeEntry;
+import io.tidemark.server.runtime.SetupException;
+import io.tidemark.server.security.Tls;
+import io.tidemark.server.transport.LayoutRequest;
+import io.tidemark.time.Micros;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Who a starting node is, and the layout that it starts from. A founder finds itself in the cluster
+ * file. A node that joined later finds itself in the layout on its disk or, if that is empty, in
+ * one that it gets from a peer.
+ */
+record Identity(Layout layout, int self, NodeEntry entry) {
+  private static final Logger LOG = LoggerFactory.getLogger("Node");
+  private static final int ASKED_AT_ONCE = 8;
+  private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(200);
+
+  /** A name that neither the file nor the cluster knows after this long is taken as a mistake. */
+  private static final Duration UNLISTED_PATIENCE = Duration.ofSeconds(20);
+
+  /** For a node that was added to a simulated cluster without an entry in its file. */
+  private static final ClockSpec EXACT_CLOCK = new ClockSpec(0, Micros.MILLI, 0, 0);
+
+  /** Blocks until the node is known to be a member. Fails by {@link SetupException}. */
+  static Identity find(Neighbourhood shared, String name) {
+    ClusterFile file = shared.file();
+    if (file.removed().contains(name)) {
+      throw new SetupException(
+          "The cluster file says that this node has been removed. To use the machine again, add it under a new name.");
+    }
+    boolean listed = file.entry(name).isPresent();
+    Layout layout = saved(shared, name);
+    if (layout.cluster().numberOf(name) < 0) {
+      LOG.info("{}: Asking its peers for its place in the cluster.", name);
+      layout = awaitMembership(shared, name, layout, listed);
+    } else if (layout.cluster().size() < file.nodes().size()) {
+      // The peers that this layout names may all have left, so those in the file are asked too.
+      layout = askPeers(shared, name, layout).orElse(layout);
+    }
+    int self = layout.cluster().numberOf(name);
+
+    return new Identity(
+        layout,
+        self,
+        listed ? file.entry(name).orElseThrow() : unlistedEntry(file, name, layout.details(self)));
+  }
+
+  boolean isRemoved() {
+    return !layout.isMember(self);
+  }
+
+  private static Layout saved(Neighbourhood shared, String name) {
+    return shared.founding();
+  }
+
+  private static Layout awaitMembership(
+      Neighbourhood shared, String name, Layout known, boolean listed) {
+    long deadline = System.nanoTime() + UNLISTED_PATIENCE.toNanos();
+    while (true) {
+      Optional<Layout> answer = askPeers(shared, name, known);
+      if (answer.isPresent() && answer.get().cluster().numberOf(name) >= 0) {
+        return answer.get();
+      } else if (!listed && (answer.isEmpty() || System.nanoTime() > deadline)) {
+        throw new SetupException(
+            "There is no node named '%s' in the cluster file, and %s. A new node is first added with `tidemark members add`."
+                .formatted(name, answer.isEmpty() ? "no peer answers" : "the cluster has none"));
+      }
+      LockSupport.parkNanos(BETWEEN_ROUNDS.toNanos());
+    }
+  }
+
+  /** The newest layout among the first few peers that answer; empty if none in the file does. */
+  private static Optional<Layout> askPeers(Neighbourhood shared, String name, Layout known) {
+    ClusterFile file = shared.file();
+    Tls tls = Tls.of(file.security(), name);
+    List<Integer> peers = new ArrayList<>(file.present());
+    peers.remove(Integer.valueOf(file.listed().numberOf(name)));
+    Collections.shuffle(peers);
+    for (int first = 0; first < peers.size(); first += ASKED_AT_ONCE) {
+      List<CompletableFuture<Layout>> answers =
+          peers.stream()
+              .skip(first)
+              .limit(ASKED_AT_ONCE)
+              .map(
+                  peer -> LayoutRequest.ask(file, tls, name, peer, shared.threads().nextHttpLoop()))
+              .toList();
+      Optional<Layout> newest =
+          answers.stream().flatMap(Identity::await).max(Comparator.comparingInt(Layout::version));
+      if (newest.isPresent()) {
+        return Optional.of(known.upTo(newest.get().history()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Stream<Layout> await(CompletableFuture<Layout> answer) {
+    try {
+      return Stream.of(answer.join());
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof SetupException refusal) {
+        throw refusal;
+      }
+      return Stream.empty();
+    }
+  }
+
+  private static NodeEntry unlistedEntry(
+      ClusterFile file, String name, Map<String, String> details) {
+    NodeAddresses addresses = NodeAddresses.of(details);
+    return new NodeEntry(
+        addresses.peer(),
+        addresses.client(),
+        null,
+        file.dataFolderFor(name),
+        file.simulated() ? EXACT_CLOCK : null);
+  }
+}

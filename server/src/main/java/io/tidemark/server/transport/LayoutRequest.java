@@ -1,0 +1,126 @@
+package io.tidemark.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.tidemark.cluster.Layout;
+import io.tidemark.server.runtime.Address;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.Sockets;
+import io.tidemark.server.security.Tls;
+import io.tidemark.wire.MalformedException;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Asks one peer for the layout, and hangs up. It is for a node that joined later and has nothing on
+ * its disk: it can't talk to its peers in the usual way, since it does not know its own number yet.
+ */
+public final class LayoutRequest extends ChannelInboundHandlerAdapter {
+  private static final int PATIENCE_MILLIS = 3_000;
+
+  private final ClusterFile file;
+  private final Tls tls;
+  private final Hello ours;
+  private final Frames frames = new Frames(Hello.MAX_BYTES);
+  private final CompletableFuture<Layout> answer = new CompletableFuture<>();
+  private boolean greeted;
+
+  private LayoutRequest(ClusterFile file, Tls tls, String self, int peer) {
+    this.file = file;
+    this.tls = tls;
+    Address theirs = file.node(peer).peer();
+    // The sender's own addresses mean nothing in a greeting without a layout.
+    ours =
+        new Hello(
+            file.id(),
+            self,
+            file.listed().name(peer),
+            Hello.termsOf(file.cluster()),
+            false,
+            Hello.NO_LAYOUT,
+            theirs,
+            theirs,
+            theirs);
+  }
+
+  /**
+   * Asks the node at that place in the file. It may block to look up a name. The answer fails by
+   * {@link SetupException} if the file differs from the cluster's, and otherwise if none comes.
+   */
+  public static CompletableFuture<Layout> ask(
+      ClusterFile file, Tls tls, String self, int peer, EventLoop thread) {
+    var request = new LayoutRequest(file, tls, self, peer);
+    ChannelFuture connecting =
+        Sockets.dialer(thread)
+            .disableResolver()
+            .handler(
+                Sockets.initializer(
+                    channel -> {
+                      tls.dialPeer(channel);
+                      channel.pipeline().addLast(request);
+                    }))
+            .connect(file.node(peer).peer().resolve());
+    connecting.addListener(
+        attempt -> {
+          if (!attempt.isSuccess()) {
+            request.answer.completeExceptionally(attempt.cause());
+          }
+        });
+    return request
+        .answer
+        .orTimeout(PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+        .whenComplete((layout, failure) -> connecting.channel().close());
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    ByteBuf frame = context.alloc().buffer();
+    Frames.write(ours.encode(), frame);
+    context.writeAndFlush(frame);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object read) {
+    ByteBuf bytes = (ByteBuf) read;
+    try {
+      for (byte[] message; !answer.isDone() && (message = frames.read(bytes)) != null; ) {
+        if (greeted) {
+          answer.complete(Hello.withHistory(new Layout(file.cluster()), message));
+        } else {
+          check(Hello.decode(message), context.channel());
+        }
+      }
+    } finally {
+      bytes.release();
+    }
+  }
+
+  private void check(Hello theirs, Channel channel) {
+    if (!theirs.clusterId().equals(file.id())
+        || !theirs.from().equals(ours.to())
+        || !tls.proves(channel, theirs.from())) {
+      throw new MalformedException("Another node is at the address of " + ours.to() + ".");
+    }
+    String difference = theirs.differenceFrom(ours.terms());
+    if (difference != null && theirs.settled()) {
+      throw Handshake.refusal(difference);
+    }
+    greeted = true;
+    frames.raiseLimit(Hello.MAX_HISTORY_BYTES);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    answer.completeExceptionally(new IOException(ours.to() + " hung up."));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    answer.completeExceptionally(cause);
+  }
+}
