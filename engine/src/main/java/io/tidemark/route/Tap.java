@@ -18,6 +18,9 @@ import java.util.function.Consumer;
  */
 final class Tap implements Outlet.Filler {
 
+  /** When the disk takes longer than this to give an entry, the relay should ask another holder. */
+  private static final long SLOW_READ_MICROS = 300 * Micros.MILLI;
+
   private final Taps taps;
   private final Lane lane;
   private final Follow request;
@@ -29,7 +32,13 @@ final class Tap implements Outlet.Filler {
   private long removedBefore = Micros.BEGINNING;
   private boolean reading;
   private boolean pumping;
-  private boolean unreadable;
+
+  /** Whether the latest read gave nothing. It is not tried again until the next pump. */
+  private boolean refused;
+
+  /** When this tap first asked for the entry that it still lacks, or {@code NEVER}. */
+  private long readingSince = Micros.NEVER;
+
   private boolean closed;
 
   Tap(Taps taps, Lane lane, Follow request, Outlet outlet) {
@@ -49,14 +58,15 @@ final class Tap implements Outlet.Filler {
       start();
     }
     pumping = true;
-    unreadable = false;
+    refused = false;
     while (!reading
-        && !unreadable
+        && !refused
         && !closed
         && position < lane.committed()
         && outlet.hasCredit()
         && frontier < outlet.credit().limit()) {
       reading = true;
+      readingSince = Math.min(readingSince, taps.now());
       lane.read(position, taps.readBytes(), this::send);
     }
     pumping = false;
@@ -120,10 +130,12 @@ final class Tap implements Outlet.Filler {
       } else if (isAtGap()) {
         end();
       } else {
-        unreadable = true;
+        refused = true;
       }
       return;
     }
+    refused = false;
+    readingSince = Micros.NEVER;
     Writer out = taps.scratch();
     Consumer<Proposal> passOn = proposal -> Sections.write(out, proposal);
     for (Entry entry : entries) {
@@ -151,7 +163,7 @@ final class Tap implements Outlet.Filler {
         reach,
         removedBefore,
         position >= lane.committed(),
-        unreadable || taps.isStale(),
+        refused || taps.now() - readingSince > SLOW_READ_MICROS || taps.isStale(),
         taps.rest(),
         Mark.NOBODY);
   }

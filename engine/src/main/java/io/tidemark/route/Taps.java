@@ -90,6 +90,10 @@ final class Taps {
     return host.loop().now() - committedAt > 3 * Lane.IDLE_PERIOD / 2 || lane.lags();
   }
 
+  long now() {
+    return host.loop().now();
+  }
+
   int readBytes() {
     return host.tuning().get(Size.LANE_READ_BYTES);
   }

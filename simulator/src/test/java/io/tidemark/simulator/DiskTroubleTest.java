@@ -47,6 +47,17 @@ class DiskTroubleTest {
   }
 
   @Test
+  void relaysLeaveAHolderThatCannotReadTheEntriesThatItHasCommitted() {
+    world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
+    world.machine(0).setTuning(size -> size == Size.JOURNAL_CACHE_BYTES ? 1 : size.usual());
+    start();
+    world.runFor(3 * Micros.SECOND);
+    disk(0).failReads(1);
+    world.runFor(4 * Micros.SECOND);
+    assertThat(nodes[1].status().frontier()).isGreaterThan(world.now() - Micros.SECOND);
+  }
+
+  @Test
   void eventsAreRefusedOnceTooManyWaitForTheNodesOwnDisk() {
     world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
     world.machine(0).setTuning(size -> size == Size.UNWRITTEN_BYTES ? 32 << 10 : size.usual());
