@@ -7,6 +7,9 @@ info:
     Any node answers any call, and retrying is always safe. Times are integer microseconds since
     the Unix epoch, and money is integer cents. A call that fails as a whole answers with an
     RFC 9457 problem. On a cluster with tokens, `x-right` names what a call's token must allow.
+    Nothing is ignored: an unknown query parameter is a 400, and so is an unknown member of a
+    body, except that in a batch it makes only its own event `malformed`. A window that ended
+    over a horizon before the cluster first started is a 404, and one that `keep` removed a 410.
     docs/CONTRACT.md says what the results mean.
 servers: [{url: /}]
 security: [{}, {token: []}]
@@ -69,6 +72,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/window"
         - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/local"
       responses:
         "200": {$ref: "#/components/responses/Results"}
         default: {$ref: "#/components/responses/Problem"}
@@ -133,6 +137,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/window"
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/local"
         - $ref: "#/components/parameters/limit"
       responses:
         "200":
@@ -149,7 +155,11 @@ paths:
     get:
       operationId: getEvent
       x-right: read
-      summary: The copy that counts and, for an authorization, its own pairs. 404 if there is none.
+      summary: The copy that counts and, for an authorization, its own pairs.
+      description: >-
+        404 means that no copy had been saved when the call began: within a horizon of `sent`, or
+        without `sent` in the last two horizons. 503 if no owner can know, and 410 if `keep` has
+        removed the time around `sent`.
       parameters:
         - $ref: "#/components/parameters/key"
         - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
@@ -182,7 +192,8 @@ paths:
         Each key and window is sent once, with an `id`, when its totals and pairs are both final.
         The order is the same on every node, so any node resumes from that `id` with nothing missed
         or repeated. Comments keep a quiet stream alive. If `keep` has removed what is asked for,
-        the stream ends with an event of type `problem`.
+        the stream ends with an event of type `problem`. So it does if this node has fallen behind
+        the rest of the cluster; the code is then `behind`, and the reader should resume elsewhere.
       parameters:
         - {name: from, in: query, description: "A time in the first window; by default, the oldest window that is still open.", schema: {$ref: "#/components/schemas/Time"}}
         - {name: key, in: query, description: "Only these keys; repeat it for several.", schema: {type: array, items: {$ref: "#/components/schemas/Name"}}}
@@ -377,6 +388,7 @@ components:
     Event:
       type: object
       required: [id, key, kind]
+      additionalProperties: false
       dependentRequired: {earliest: [latest], latest: [earliest]}
       properties:
         id: {$ref: "#/components/schemas/Name"}

@@ -8,6 +8,8 @@ import io.tidemark.event.Refusal;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
@@ -21,11 +23,8 @@ final class EventRecords {
   private EventRecords() {}
 
   /** Throws a {@link DataException} for the dead-letter topic if the record is no event. */
-  static Event toEvent(SinkRecord record, Settings settings) {
-    Object value = record.value();
-    if (!(value instanceof Map || value instanceof Struct)) {
-      throw malformed("The value must be an object. Use a converter such as JsonConverter.");
-    }
+  static Event toEvent(SinkRecord record, Settings settings, List<String> ignored) {
+    Map<Object, Object> value = members(record.value(), ignored);
     Kind kind = kind(text(value, "kind"), settings);
     Long amount = number(value, "amount");
     if ((amount == null) != (kind == Kind.SIGNAL)) {
@@ -40,8 +39,28 @@ final class EventRecords {
         kind,
         amount == null ? 0 : amount,
         text(value, "device"),
-        sent(record, stamp),
+        sent(record, number(value, "sent"), stamp),
         stamp);
+  }
+
+  private static Map<Object, Object> members(Object value, List<String> ignored) {
+    Map<Object, Object> members = new HashMap<>();
+    if (value instanceof Struct struct) {
+      struct.schema().fields().forEach(field -> members.put(field.name(), struct.get(field)));
+    } else if (value instanceof Map<?, ?> map) {
+      members.putAll(map);
+    } else {
+      throw malformed("The value must be an object. Use a converter such as JsonConverter.");
+    }
+    ignored.forEach(members::remove);
+    for (Object name : members.keySet()) {
+      if (!Event.MEMBERS.contains(String.valueOf(name))) {
+        throw malformed(
+            "An event has no member '%s'. To leave it out, list it in %s."
+                .formatted(name, Options.IGNORE));
+      }
+    }
+    return members;
   }
 
   private static String idFromPlace(SinkRecord record) {
@@ -52,8 +71,7 @@ final class EventRecords {
         + record.originalKafkaOffset();
   }
 
-  private static long sent(SinkRecord record, Stamp stamp) {
-    Long sent = number(record.value(), "sent");
+  private static long sent(SinkRecord record, Long sent, Stamp stamp) {
     if (sent != null) {
       return sent;
     }
@@ -90,16 +108,16 @@ final class EventRecords {
     return new Stamp(earliest, latest);
   }
 
-  private static String text(Object value, String name) {
-    Object field = field(value, name);
+  private static String text(Map<Object, Object> value, String name) {
+    Object field = value.get(name);
     if (field != null && !(field instanceof String)) {
       throw malformed("'" + name + "' must be a string.");
     }
     return (String) field;
   }
 
-  private static Long number(Object value, String name) {
-    Object field = field(value, name);
+  private static Long number(Map<Object, Object> value, String name) {
+    Object field = value.get(name);
     if (field instanceof Long
         || field instanceof Integer
         || field instanceof Short
@@ -110,13 +128,6 @@ final class EventRecords {
       throw malformed("'" + name + "' must be a whole number.");
     }
     return null;
-  }
-
-  private static Object field(Object value, String name) {
-    if (value instanceof Struct struct) {
-      return struct.schema().field(name) == null ? null : struct.get(name);
-    }
-    return ((Map<?, ?>) value).get(name);
   }
 
   private static DataException malformed(String detail) {

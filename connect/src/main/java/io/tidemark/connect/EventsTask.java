@@ -34,6 +34,7 @@ public final class EventsTask extends SinkTask {
   private record DeadLetter(SinkRecord record, DataException why) {}
 
   private TidemarkClient client;
+  private List<String> ignored;
   private StreamProgress<TopicPartition> progress;
 
   /** Null unless records bring their own stamps. */
@@ -43,6 +44,7 @@ public final class EventsTask extends SinkTask {
   public void start(Map<String, String> values) {
     Options options = new Options(Options.SINK, values);
     long slack = options.getLong(Options.HOLD_MS) * Micros.MILLI;
+    ignored = options.getList(Options.IGNORE);
     client = options.connect();
     if (slack > 0 && !client.mayHold()) {
       client.close();
@@ -78,7 +80,7 @@ public final class EventsTask extends SinkTask {
     List<DeadLetter> dead = new ArrayList<>();
     for (SinkRecord record : records) {
       try {
-        Event event = EventRecords.toEvent(record, client.layout().settings());
+        Event event = EventRecords.toEvent(record, client.layout().settings(), ignored);
         items.add(new Item(record, event, send(event)));
       } catch (DataException e) {
         dead.add(new DeadLetter(record, e));

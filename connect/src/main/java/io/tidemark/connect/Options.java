@@ -23,6 +23,7 @@ final class Options extends AbstractConfig {
   static final String TOKEN = "tidemark.token";
   static final String AUTHORITY = "tidemark.authority";
   static final String HOLD_MS = "tidemark.hold.ms";
+  static final String IGNORE = "tidemark.ignore";
   static final String TOPIC = "topic";
   static final String FROM = "tidemark.from";
   static final String FINAL = "tidemark.final";
@@ -38,7 +39,13 @@ final class Options extends AbstractConfig {
               0,
               Range.atLeast(0),
               Importance.MEDIUM,
-              "For records with their own stamps: how late, or out of order, they may be. Every final waits this long. 0 places no hold.");
+              "For records with their own stamps: how late, or out of order, they may be. Every final waits this long. 0 places no hold.")
+          .define(
+              IGNORE,
+              Type.LIST,
+              "",
+              Importance.MEDIUM,
+              "Fields to leave out. Any other that an event does not have makes the record malformed.");
 
   static final ConfigDef SOURCE =
       common()

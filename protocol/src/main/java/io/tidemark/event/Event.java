@@ -1,6 +1,7 @@
 package io.tidemark.event;
 
 import io.tidemark.time.Stamp;
+import java.util.List;
 
 /**
  * One copy of an event. {@code device}, {@code sent} and {@code stamp} may be null; a saved copy
@@ -8,6 +9,10 @@ import io.tidemark.time.Stamp;
  */
 public record Event(
     String id, String key, Kind kind, long amount, String device, Long sent, Stamp stamp) {
+  /** What an event may have, by the names that JSON, CSV and Kafka records use. */
+  public static final List<String> MEMBERS =
+      List.of("id", "key", "kind", "amount", "device", "sent", "earliest", "latest");
+
   public static final int MAX_NAME_LENGTH = 64;
 
   /** Amounts are below this in size. */

@@ -25,10 +25,12 @@ final class EventLines {
   private static final int BYTE_ORDER_MARK = 0xFEFF;
 
   private final Settings settings;
+  private final Set<String> ignored;
   private final Consumer<Line> taker;
 
-  EventLines(Settings settings, Consumer<Line> taker) {
+  EventLines(Settings settings, Set<String> ignored, Consumer<Line> taker) {
     this.settings = settings;
+    this.ignored = ignored;
     this.taker = taker;
   }
 
@@ -70,6 +72,7 @@ final class EventLines {
           "The input is neither JSON objects, one to a line, nor CSV whose first line names the"
               + " columns id, key and kind. Nothing was sent.");
     }
+    refuseUnknownColumns(header);
     for (number += 2; rows.hasNextValue(); number++) {
       String[] cells = rows.nextValue();
       if (cells.length > header.size()) {
@@ -78,6 +81,22 @@ final class EventLines {
       } else if (!String.join("", cells).isBlank()) {
         taker.accept(judge(number, toJson(header, cells).traverse()));
       }
+    }
+  }
+
+  private void refuseUnknownColumns(List<String> header) {
+    List<String> used = header.stream().filter(column -> !ignored.contains(column)).toList();
+    List<String> unknown = used.stream().filter(column -> !Event.MEMBERS.contains(column)).toList();
+    if (!unknown.isEmpty()) {
+      throw new IllegalArgumentException(
+          "Events have no %s; their members are %s. Nothing was sent. To send the rows without, add --ignore '%s'."
+              .formatted(
+                  "'" + String.join("' or '", unknown) + "'",
+                  String.join(", ", Event.MEMBERS),
+                  String.join("' --ignore '", unknown)));
+    }
+    if (Set.copyOf(used).size() < used.size()) {
+      throw new IllegalArgumentException("The header names a column twice. Nothing was sent.");
     }
   }
 
@@ -96,7 +115,7 @@ final class EventLines {
   private Line judge(long number, JsonParser json) throws IOException {
     try (json) {
       json.nextToken();
-      EventFields fields = EventFields.read(json, settings);
+      EventFields fields = EventFields.read(json, settings, ignored);
       String fault = json.nextToken() == null ? fields.fault() : "Put one event on each line.";
       return new Line(number, fields.id(), fault == null ? fields.toEvent() : null, fault);
     } catch (JsonProcessingException e) {

@@ -13,6 +13,7 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -21,6 +22,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -28,7 +30,8 @@ import picocli.CommandLine.Parameters;
     description = {
       "Sends events, and resends them to other nodes until each is saved or refused.",
       "The input is JSON objects, one to a line, or CSV with a header. The fields are id, key,"
-          + " kind and amount (in cents), and if you like device, sent, earliest and latest."
+          + " kind and amount (in cents), and if you like device, sent, earliest and latest.",
+      "Any other is an error, unless --ignore names it."
     },
     footer = {
       "%nExamples:",
@@ -43,6 +46,12 @@ public final class SendCommand implements Callable<Integer> {
 
   @Parameters(arity = "0..1", paramLabel = "FILE", description = "Default: standard input.")
   private Path file = Path.of("-");
+
+  @Option(
+      names = "--ignore",
+      paramLabel = "COLUMN",
+      description = "Leaves out this column or member. Repeat it for several.")
+  private Set<String> ignored = Set.of();
 
   private final Semaphore room = new Semaphore(MOST_UNREPORTED);
 
@@ -61,7 +70,7 @@ public final class SendCommand implements Callable<Integer> {
           };
       boolean allSaved;
       try {
-        new EventLines(client.layout().settings(), send).read(in);
+        new EventLines(client.layout().settings(), ignored, send).read(in);
       } finally {
         room.acquireUninterruptibly(MOST_UNREPORTED);
         allSaved = report.finish();

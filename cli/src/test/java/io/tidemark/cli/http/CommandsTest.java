@@ -33,6 +33,24 @@ class CommandsTest {
   }
 
   @Test
+  void sendStopsAtAnUnknownColumnUnlessItIsIgnored(@TempDir Path folder) throws IOException {
+    String csv = "id,key,kind,timestamp\ns1,columns,signal,2020-01-01T00:00:00Z\n";
+    String file = Files.writeString(folder.resolve("rows.csv"), csv).toString();
+    String json = "{\"id\": \"s2\", \"key\": \"columns\", \"kind\": \"signal\", \"till\": 4}";
+    String lines = Files.writeString(folder.resolve("lines"), json).toString();
+
+    Run stopped = run("send", file);
+
+    assertThat(stopped.exit()).isNotZero();
+    assertThat(stopped.err()).contains("Nothing was sent", "--ignore 'timestamp'");
+    assertThat(Clusters.node(0).get("/v1/keys/columns/events/s1?kind=signal").status())
+        .isNotEqualTo(200);
+    assertThat(run("send", file, "--ignore", "timestamp").out()).contains("Saved 1 of 1");
+    assertThat(run("send", lines).err()).contains("Line 1: malformed", "'till'");
+    assertThat(run("send", lines, "--ignore", "till").exit()).isZero();
+  }
+
+  @Test
   void sendNamesBadLinesAndSavesTheRest(@TempDir Path folder) throws IOException {
     String lines =
         """

@@ -32,6 +32,9 @@ class IngestTest {
                 "'kind':'authorization','amount':" + "9".repeat(5_000),
                 "'kind':'signal','amount':0",
                 "'kind':'refund'",
+                "'kind':'authorization','amount':5,'currency':'JPY'",
+                "'kind':'authorization','amount':5,'amount':6",
+                "'kind':'signal','extra':{'id':[null]}",
                 "'kind':'signal','device':''",
                 "'kind':'signal','device':'caf\u00e9'",
                 "'kind':'signal','device':'\\ud800'",
@@ -111,6 +114,8 @@ class IngestTest {
     assertThat(node.call("PUT", "/v1/holds/late", "{\"from\": " + Story.window() + "}").status())
         .isEqualTo(409);
     assertThat(node.call("PUT", "/v1/holds/late", "{\"from\": \"now\"}").problem())
+        .isEqualTo("400 malformed");
+    assertThat(node.call("PUT", "/v1/holds/late", "{\"from\": 0, \"until\": 9}").problem())
         .isEqualTo("400 malformed");
     assertThat(node.call("DELETE", "/v1/holds/late", "").status()).isEqualTo(204);
   }

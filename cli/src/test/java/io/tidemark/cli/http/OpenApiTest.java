@@ -22,7 +22,8 @@ class OpenApiTest {
         description.check(
             operation, 200, node.call("HEAD", path, "").header("Content-Type"), List.of(result));
       } else {
-        var response = callUntilAvailable(operation, path + "?sent=" + Story.window());
+        String query = operation.id().equals("getEvent") ? "?sent=" + Story.window() : "";
+        var response = callUntilAvailable(operation, path + query);
         assertThat(response.status()).as("%s: %s", path, response.body()).isLessThan(300);
       }
     }
@@ -36,6 +37,30 @@ class OpenApiTest {
         assertThat(response.problem()).as(operation.id()).isEqualTo("400 malformed");
         check(operation, response);
       }
+    }
+  }
+
+  @Test
+  void everyCallRefusesAnUnknownParameterAndNamesThoseThatAreDescribed() {
+    for (Description.Operation operation : description.operations()) {
+      List<String> described = new ArrayList<>();
+      for (JsonNode parameter : operation.spec().path("parameters")) {
+        String shared = parameter.path("$ref").asText().replaceAll(".*/", "");
+        if (List.of("wait", "local", "limit").contains(shared)) {
+          described.add(shared);
+        } else if (parameter.path("in").asText().equals("query")) {
+          described.add(parameter.get("name").asText());
+        }
+      }
+
+      var response = node.call(operation.method(), fill(operation.path()) + "?min_sum=9", "");
+
+      assertThat(response.problem()).as(operation.id()).isEqualTo("400 malformed");
+      assertThat(response.json().get("field").asText()).isEqualTo("min_sum");
+      assertThat(
+              response.json().get("detail").asText().replaceAll(".* takes |\\.$", "").split(", "))
+          .as(operation.id())
+          .containsExactlyInAnyOrderElementsOf(described.isEmpty() ? List.of("none") : described);
     }
   }
 

@@ -118,6 +118,7 @@ class ReadTest {
             "/v1/windows/9223372036854000000/keys/m42",
             Story.path("k".repeat(65)),
             result + "?wait=5",
+            result + "?wait=1s&wait=2s",
             result + "?local=perhaps",
             result + "/pairs?grade=sure",
             result + "/pairs?limit=0",

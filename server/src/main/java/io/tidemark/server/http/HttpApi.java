@@ -29,7 +29,10 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
 
-/** Every HTTP call, and the right that it needs. {@code openapi.yaml} describes them. */
+/**
+ * Every HTTP call, its query parameters, and the right that it needs. {@code openapi.yaml}
+ * describes them.
+ */
 public final class HttpApi {
   private static final AttributeKey<Router> ROUTER = AttributeKey.valueOf(HttpApi.class, "router");
   private static final int LONGEST_HEAD = 64 << 10;
@@ -75,13 +78,17 @@ public final class HttpApi {
         Route.of("POST /v1/events", SEND, ingest::events).withLargeBody(),
         Route.of("PUT /v1/holds/{name}", HOLD, ingest::placeHold),
         Route.of("DELETE /v1/holds/{name}", HOLD, ingest::liftHold),
-        Route.of("GET /v1/windows/{window}", READ, read::window),
-        Route.of("GET /v1/windows/{window}/keys/{key}", READ, read::result),
-        Route.of("GET /v1/windows/{window}/keys/{key}/pairs", READ, read::pairs),
-        Route.of("GET /v1/windows/{window}/keys/{key}/events", READ, read::events),
-        Route.of("GET /v1/keys/{key}/events/{id}", READ, read::event),
-        Route.of("GET /v1/busiest", READ, read::busiest),
-        Route.of("GET /v1/results", READ, call -> ResultStream.open(engine, call)),
+        Route.of("GET /v1/windows/{window}?wait&local", READ, read::window),
+        Route.of("GET /v1/windows/{window}/keys/{key}?wait&local", READ, read::result),
+        Route.of(
+            "GET /v1/windows/{window}/keys/{key}/pairs?wait&local&limit&grade&cursor&authorization",
+            READ,
+            read::pairs),
+        Route.of("GET /v1/windows/{window}/keys/{key}/events?wait&local&limit", READ, read::events),
+        Route.of("GET /v1/keys/{key}/events/{id}?wait&local&kind&sent", READ, read::event),
+        Route.of("GET /v1/busiest?limit", READ, read::busiest),
+        Route.of(
+            "GET /v1/results?from&key&provisional", READ, call -> ResultStream.open(engine, call)),
         Route.of("GET /v1/status", READ, status::status),
         Route.of("GET /v1/cluster", READ, status::cluster),
         Route.of("GET /metrics", READ, new Metrics(node, engine, timeToFinal)::scrape),

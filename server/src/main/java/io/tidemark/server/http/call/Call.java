@@ -5,6 +5,8 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.tidemark.cluster.Settings;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.time.Micros;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -78,7 +80,11 @@ public final class Call {
   }
 
   public Optional<String> text(String parameter) {
-    return all(parameter).stream().findFirst();
+    List<String> values = all(parameter);
+    if (values.size() > 1) {
+      throw Problem.malformed(parameter, "'" + parameter + "' is given more than once.");
+    }
+    return values.stream().findFirst();
   }
 
   public Optional<Long> time(String parameter) {
@@ -115,11 +121,26 @@ public final class Call {
     return wait;
   }
 
-  /** The body, which must be a JSON object like {@code example}. */
-  public JsonNode object(String example) {
+  /**
+   * The body, which must be a JSON object with no members but those of {@code example} and {@code
+   * others}.
+   */
+  public JsonNode object(String example, String... others) {
     JsonNode json = Json.parse(body.array(), body.length());
     if (!json.isObject()) {
       throw Problem.malformed(null, "The body must be a JSON object, such as " + example + ".");
+    }
+    byte[] usual = example.getBytes(StandardCharsets.UTF_8);
+    List<String> known = new ArrayList<>(List.of(others));
+    Json.parse(usual, usual.length).fieldNames().forEachRemaining(known::add);
+    for (Map.Entry<String, JsonNode> member : json.properties()) {
+      if (!known.contains(member.getKey())) {
+        String name = Names.shortened(member.getKey());
+        throw Problem.malformed(
+            name,
+            "There is no member '%s' here. The body takes %s."
+                .formatted(name, String.join(", ", known)));
+      }
     }
     return json;
   }

@@ -28,4 +28,11 @@ public final class Names {
     }
     return name;
   }
+
+  /** Enough of a name from a client to recognize it in an error. */
+  public static String shortened(String name) {
+    return name.length() <= Event.MAX_NAME_LENGTH
+        ? name
+        : name.substring(0, Event.MAX_NAME_LENGTH) + "...";
+  }
 }

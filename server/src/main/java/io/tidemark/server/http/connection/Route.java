@@ -1,6 +1,8 @@
 package io.tidemark.server.http.connection;
 
 import io.tidemark.server.http.call.Call;
+import io.tidemark.server.http.call.Names;
+import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.http.call.Reply;
 import io.tidemark.server.http.call.Upload;
 import io.tidemark.server.runtime.Right;
@@ -8,16 +10,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * A method and a path, and what serves them.
  *
+ * @param parameters all that the query may have
  * @param right what the caller's token must allow; empty only for a route made by {@link #open}
  */
 public record Route(
     String method,
     List<String> pattern,
+    List<String> parameters,
     Optional<Right> right,
     int maxBodyBytes,
     Endpoint endpoint) {
@@ -28,7 +33,7 @@ public record Route(
     CompletableFuture<Reply> serve(Call call);
   }
 
-  /** {@code line} is like {@code PUT /v1/holds/{name}}. */
+  /** {@code line} is like {@code GET /v1/windows/{window}?wait&local}. */
   public static Route of(String line, Right right, Endpoint endpoint) {
     return parse(line, Optional.of(right), endpoint);
   }
@@ -39,12 +44,33 @@ public record Route(
   }
 
   private static Route parse(String line, Optional<Right> right, Endpoint endpoint) {
-    String[] parts = line.split(" /", -1);
-    return new Route(parts[0], List.of(parts[1].split("/", -1)), right, SMALL_BODY, endpoint);
+    List<String> words = List.of(line.split("[?&]"));
+    String[] parts = words.get(0).split(" /", -1);
+    return new Route(
+        parts[0],
+        List.of(parts[1].split("/", -1)),
+        words.subList(1, words.size()),
+        right,
+        SMALL_BODY,
+        endpoint);
   }
 
   public Route withLargeBody() {
-    return new Route(method, pattern, right, Upload.MAX_BYTES, endpoint);
+    return new Route(method, pattern, parameters, right, Upload.MAX_BYTES, endpoint);
+  }
+
+  /** A parameter that was passed over would let the caller believe that it had been heeded. */
+  void refuseUnknown(Set<String> given) {
+    for (String name : given) {
+      if (!parameters.contains(name)) {
+        throw Problem.malformed(
+            Names.shortened(name),
+            "There is no parameter '%s' here. This call takes %s."
+                .formatted(
+                    Names.shortened(name),
+                    parameters.isEmpty() ? "none" : String.join(", ", parameters)));
+      }
+    }
   }
 
   /** The path's named segments, or null if it is another path. */

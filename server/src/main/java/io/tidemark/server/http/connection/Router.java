@@ -33,6 +33,7 @@ public final class Router {
       if (named != null && route.method().equals(method)) {
         Caller caller = guard.callerOf(request.headers());
         route.right().ifPresent(right -> Guard.require(right, caller));
+        route.refuseUnknown(target.query().keySet());
         Upload body = new Upload(route.maxBodyBytes(), HttpUtil.getContentLength(request, 0L));
         return new Admitted(
             route.endpoint(), new Call(caller, named, target.query(), request.headers(), body));

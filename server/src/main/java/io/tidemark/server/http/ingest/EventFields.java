@@ -8,8 +8,11 @@ import io.tidemark.event.Kind;
 import io.tidemark.server.http.call.Names;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
+import java.util.Set;
 
-/** One element of a batch, as it was written. Fields that we don't know are passed over. */
+/**
+ * One element of a batch, as it was written. A member that is unknown, or comes twice, is a fault.
+ */
 public final class EventFields {
   private static final int LONGEST_NUMBER = String.valueOf(Long.MIN_VALUE).length();
 
@@ -24,12 +27,21 @@ public final class EventFields {
   private Long latest;
   private String fault;
 
+  /** A bit for each of {@link Event#MEMBERS} that has been read. */
+  private int seen;
+
   private EventFields(Settings settings) {
     this.settings = settings;
   }
 
   /** Reads the value that the parser is at, to its end, whatever it is. */
   public static EventFields read(JsonParser in, Settings settings) throws IOException {
+    return read(in, settings, Set.of());
+  }
+
+  /** The same, but passes over the members that the user has asked to ignore. */
+  public static EventFields read(JsonParser in, Settings settings, Set<String> ignored)
+      throws IOException {
     EventFields fields = new EventFields(settings);
     if (in.currentToken() != JsonToken.START_OBJECT) {
       fields.fault = "An event must be a JSON object with 'id', 'key' and 'kind'.";
@@ -38,7 +50,9 @@ public final class EventFields {
     }
     for (String field; (field = in.nextFieldName()) != null; in.skipChildren()) {
       in.nextToken();
-      fields.readField(in, field);
+      if (!ignored.contains(field)) {
+        fields.readField(in, field);
+      }
     }
     return fields;
   }
@@ -85,6 +99,16 @@ public final class EventFields {
   }
 
   private void readField(JsonParser in, String field) throws IOException {
+    int index = Event.MEMBERS.indexOf(field);
+    if (index < 0) {
+      note(
+          "An event has no member '%s'. Leave it out; the members are %s."
+              .formatted(Names.shortened(field), String.join(", ", Event.MEMBERS)));
+      return;
+    } else if ((seen & 1 << index) != 0) {
+      note("'" + field + "' is given more than once.");
+    }
+    seen |= 1 << index;
     switch (field) {
       case "id" -> id = name(in, field);
       case "key" -> key = name(in, field);
@@ -94,7 +118,7 @@ public final class EventFields {
       case "sent" -> sent = number(in, field, "microseconds");
       case "earliest" -> earliest = number(in, field, "microseconds");
       case "latest" -> latest = number(in, field, "microseconds");
-      default -> {}
+      default -> throw new IllegalStateException("No reader for the member " + field + ".");
     }
   }
 

@@ -56,7 +56,7 @@ public final class AdminCalls {
 
   public CompletableFuture<Reply> clock(Call call) {
     FaultControls faults = faults();
-    JsonNode body = call.object("{\"jump_ms\": 5000}");
+    JsonNode body = call.object("{\"jump_ms\": 5000}", "drift_ppm", "widen_ms", "freeze", "reset");
     List<Runnable> steps = new ArrayList<>();
     if (body.path("reset").booleanValue()) {
       steps.add(faults::resetClock);

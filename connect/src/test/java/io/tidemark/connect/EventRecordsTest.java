@@ -1,0 +1,39 @@
+package io.tidemark.connect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.junit.jupiter.api.Test;
+
+class EventRecordsTest {
+  private static final Map<String, Object> IN_YEN =
+      Map.of("id", "a1", "kind", "authorization", "amount", 5L, "sent", 9L, "currency", "JPY");
+
+  @Test
+  void anUnknownFieldIsMalformedUnlessItIsIgnored() {
+    SchemaBuilder schema = SchemaBuilder.struct();
+    IN_YEN.forEach(
+        (name, value) ->
+            schema.field(name, value instanceof Long ? Schema.INT64_SCHEMA : Schema.STRING_SCHEMA));
+    Struct struct = new Struct(schema.build());
+    IN_YEN.forEach(struct::put);
+
+    for (Object value : List.of(IN_YEN, struct)) {
+      SinkRecord record = new SinkRecord("events", 0, null, "shop", null, value, 0);
+      assertThatThrownBy(() -> EventRecords.toEvent(record, Settings.DEFAULTS, List.of()))
+          .isInstanceOf(DataException.class)
+          .hasMessageContainingAll("malformed", "currency", "tidemark.ignore");
+      assertThat(EventRecords.toEvent(record, Settings.DEFAULTS, List.of("currency")))
+          .isEqualTo(Event.authorization("a1", "shop", 5).withSent(9));
+    }
+  }
+}
