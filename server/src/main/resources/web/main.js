@@ -4,10 +4,11 @@ import { showClocks } from "./clocks.js";
 import { byId, say } from "./dom.js";
 import { offerFaults } from "./faults.js";
 import { setTimes, showBusiest } from "./merchants.js";
-import { showStatus } from "./progress.js";
+import { showNoStatus, showStatus } from "./progress.js";
 import { showRates } from "./rates.js";
 
 let status = null;
+let nodes = null;
 
 // Each part has its own turn, so that a slow answer holds up no other. A hidden tab asks nothing.
 async function repeat(periodMs, refresh, report) {
@@ -18,13 +19,14 @@ async function repeat(periodMs, refresh, report) {
 async function refreshStatus() {
   status = await get("/v1/status");
   byId("trouble").hidden = true;
-  showStatus(status);
+  showStatus(status, nodes);
 }
 
 async function refreshCluster() {
   const cluster = await get("/v1/cluster");
+  nodes = cluster.nodes;
   showClocks(cluster.nodes);
-  showRates(cluster);
+  showRates(cluster, status);
   setTimes(cluster.window, status?.frontier);
   if (status?.simulated) offerFaults(cluster.nodes);
 }
@@ -34,6 +36,7 @@ async function refreshBusiest() {
 }
 
 function showTrouble(error) {
+  showNoStatus();
   say("trouble", error.message);
   byId("trouble").hidden = false;
   if (error.status === 401 || error.status === 403) byId("token-form").hidden = false;

@@ -1,13 +1,12 @@
 // The first answer: final up to when, how far behind, and waiting for whom.
 import { byId, count, duration, say, some, timeOfDay } from "./dom.js";
 
-const STALLED_MICROS = 2_000_000;
+export const STALLED_MICROS = 2_000_000;
 
-export function showStatus(status) {
+// `nodes` is the last survey of the cluster, or null before the first.
+export function showStatus(status, nodes) {
   document.title = `Tidemark – ${status.node}`;
   say("node", `as seen from ${status.node}`);
-  say("ready", status.ready ? "ready" : `not ready: ${status.not_ready.join(" ")}`);
-  byId("ready").className = `tag ${status.ready ? "good" : "wary"}`;
 
   const known = status.frontier !== null;
   const lag = known && status.now !== null ? Math.max(0, status.now - status.frontier) : null;
@@ -16,18 +15,65 @@ export function showStatus(status) {
   say("frontier-note", "Totals of windows that ended by then will never change.");
   say("lag", lag === null ? "unknown" : duration(lag));
   say("lag-note", stalled ? "Finals are waiting. Provisional results go on." : "Finals are flowing.");
-  say("waiting", some(status.held_back_by, 2) || "nobody");
-  say("waiting-note", waitingNote(status.held_back_by, stalled));
   byId("lag").className = `big ${stalled ? "bad" : "good"}`;
-  byId("waiting").className = stalled ? "big bad" : "big";
+
+  const down = (nodes ?? []).filter((node) => !node.answered);
+  showTag(...verdict(status, nodes, down, stalled));
+  const [whom, tone, note] = waitingFor(status.held_back_by, nodes, down, stalled);
+  say("waiting", whom);
+  say("waiting-note", note);
+  byId("waiting").className = `big ${tone}`;
 
   const refusals = Object.entries(status.refused).filter(([, number]) => number > 0);
   const byCode = refusals.map(([code, number]) => `${count(number)} ${code}`).join(", ");
   say("refused-note", `At ${status.node} so far: ${byCode || "none"}.`);
 }
 
-function waitingNote(names, stalled) {
-  if (names.length === 0) return "No node is holding finals back.";
-  if (!stalled) return "Its frontier is a little behind the others.";
-  return `Look for a hold, or a lane without a quorum, at ${some(names, 12)}.`;
+// The last answer says nothing about the present once the node has stopped answering.
+export function showNoStatus() {
+  showTag("no status", "bad");
+  for (const id of ["lag", "waiting"]) {
+    say(id, "unknown");
+    say(`${id}-note`, "");
+    byId(id).className = "big";
+  }
+}
+
+function showTag(text, tone) {
+  say("ready", text);
+  byId("ready").className = `tag ${tone}`;
+}
+
+// The header speaks for the whole cluster, not only for the node that serves the page.
+function verdict(status, nodes, down, stalled) {
+  const unready = (nodes ?? []).filter((node) => node.answered && !node.ready);
+  const troubles = [
+    stalled && "finals are waiting",
+    down.length > 0 && `no answer from ${describe(down, nodes)}`,
+    !status.ready && `this node is not ready: ${status.not_ready.join(" ")}`,
+    status.ready && unready.length > 0 && `not ready: ${describe(unready, nodes)}`,
+  ].filter(Boolean);
+  if (troubles.length > 0) return [troubles.join("; "), stalled ? "bad" : "wary"];
+  if (nodes === null) return ["asking the other nodes", ""];
+  return [nodes.length === 1 ? "ready" : `all ${nodes.length} nodes ready`, "good"];
+}
+
+function waitingFor(names, nodes, down, stalled) {
+  if (names.length > 0) {
+    const note = stalled
+      ? `Look for a hold, or a lane without a quorum, at ${some(names, 12)}.`
+      : "Its frontier is a little behind the others.";
+    return [some(names, 2), stalled ? "bad" : "", note];
+  }
+  if (stalled) return ["no one node", "bad", "Look for a grace setting, or owners that are busy."];
+  if (down.length === 0) return ["nobody", "", "No node is holding finals back."];
+  const note = `Others stand in for ${describe(down, nodes)}, so finals go on.`;
+  return [`doing without ${down.length} of ${nodes.length}`, "wary", note];
+}
+
+// Names a whole region in place of its nodes.
+function describe(chosen, nodes) {
+  const isWhole = (region) => nodes.every((node) => node.region !== region || chosen.includes(node));
+  const names = chosen.map((node) => (isWhole(node.region) ? `region ${node.region}` : node.name));
+  return some([...new Set(names)], 3);
 }

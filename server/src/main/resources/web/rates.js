@@ -1,11 +1,13 @@
 // Rates over the whole cluster, from the growth of each node's counts, and time to final.
 import { byId, count, duration, say, svg } from "./dom.js";
+import { STALLED_MICROS } from "./progress.js";
 
 const BARS = 60;
+const OVERDUE_MICROS = 500_000;
 const rates = { saved: [], refused: [] };
 const lastSeen = new Map();
 
-export function showRates(cluster) {
+export function showRates(cluster, status) {
   const now = performance.now() / 1000;
   const answering = cluster.nodes.filter((node) => node.answered);
   const known = answering.filter((node) => lastSeen.has(node.name));
@@ -17,13 +19,22 @@ export function showRates(cluster) {
   }
   answering.forEach((node) => lastSeen.set(node.name, { ...node, at: now }));
   say("saved-note", `By the ${answering.length} of ${cluster.nodes.length} nodes that answered.`);
+  showTimeToFinal(cluster, status);
+}
 
-  const times = cluster.time_to_final.slice(-BARS).map((sample) => sample.micros);
-  if (times.length > 0) {
-    say("to-final", duration(times.at(-1)));
-    say("to-final-note", `Slowest of the last ${times.length}: ${duration(Math.max(...times))}.`);
-    drawBars("to-final-chart", times, duration);
-  }
+// A window is timed only once it is final, so in a stall the one that waits is shown instead.
+function showTimeToFinal({ time_to_final: samples, window }, status) {
+  const times = samples.map((sample) => sample.micros);
+  const known = status && status.frontier !== null && status.now !== null;
+  const waited = known ? status.now - (status.frontier - (status.frontier % window) + window) : 0;
+  const overdue = waited > (times.at(-1) ?? 0) + OVERDUE_MICROS || waited > STALLED_MICROS;
+  const shown = (overdue ? [...times, waited] : times).slice(-BARS);
+  if (shown.length === 0) return;
+  say("to-final", (overdue ? "over " : "") + duration(shown.at(-1)));
+  byId("to-final").className = overdue ? "figure bad" : "figure";
+  const slowest = `Slowest of the last ${shown.length}: ${duration(Math.max(...shown))}.`;
+  say("to-final-note", overdue ? "The oldest open window is still waiting." : slowest);
+  drawBars("to-final-chart", shown, duration);
 }
 
 // A count that has fallen belongs to a node that has started again.

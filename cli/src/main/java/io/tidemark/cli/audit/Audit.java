@@ -41,6 +41,7 @@ public final class Audit {
   private Path recordsFile;
   private Path resultsFile;
   private Path scratchParent = Path.of(System.getProperty("java.io.tmpdir"));
+  private Consumer<Event> onCounted = copy -> {};
   private Consumer<String> progress = line -> {};
 
   /** Each audit is run once. */
@@ -63,6 +64,12 @@ public final class Audit {
   /** Where to export the replayed results; null for nowhere. */
   public Audit results(Path file) {
     resultsFile = file;
+    return this;
+  }
+
+  /** Gets each copy that counts in the replay, on any of the audit's threads. */
+  public Audit onCounted(Consumer<Event> listener) {
+    onCounted = listener;
     return this;
   }
 
@@ -182,6 +189,11 @@ public final class Audit {
               @Override
               public void copy(Event copy) {
                 comparison.expect(copy);
+              }
+
+              @Override
+              public void counted(Event copy) {
+                onCounted.accept(copy);
               }
 
               @Override

@@ -21,6 +21,9 @@ final class Replay {
     /** Each distinct copy comes once, counted or not, in the window of its {@code earliest}. */
     default void copy(Event copy) {}
 
+    /** Each copy that counts comes once, before all else, whatever its window. */
+    default void counted(Event copy) {}
+
     void result(Result result) throws IOException;
   }
 
@@ -55,12 +58,12 @@ final class Replay {
 
   /** Returns how many of the copies count. */
   long run(Sink sink) throws IOException {
-    long counted = dropRepeats();
+    long counted = dropRepeats(sink);
     recount(sink);
     return counted;
   }
 
-  private long dropRepeats() throws IOException {
+  private long dropRepeats(Sink sink) throws IOException {
     long counted = 0;
     Event before = null;
     Sorter.Source rows = byIdentity.sorted();
@@ -68,6 +71,7 @@ final class Replay {
       Event copy = read(new Row.Fields(row));
       if (before == null || !repeats(copy, before)) {
         counted++;
+        sink.counted(copy);
         file(copy);
       }
       long window = settings.windowOf(copy.stamp().earliest());

@@ -36,14 +36,16 @@ final class Demo {
   /** Returns whether the audit matches. {@code seconds} is 0 for as long as the user likes. */
   boolean run(int rate, int seconds) throws IOException, InterruptedException {
     var takings = new Takings();
+    Load load;
     Load.Ledger ledger;
+    long last;
     try (var client = TidemarkClient.connect(new ClientConfig(local.addresses()))) {
       Settings settings = client.layout().settings();
       long now = System.currentTimeMillis() * Micros.MILLI;
       Position start = Position.at(settings.windowOf(now - settings.horizon()));
       introduce(rate, settings.windowOf(now) + 2 * settings.window());
       client.subscribe(Interest.ALL_FINALS, start, takings);
-      var load = new Load(client, rate);
+      load = new Load(client, rate);
       try (ResultStream view = watch(client, start)) {
         load.start();
         keyboard.listen(seconds, line -> out.println(">>> " + mischief.obey(line)), out::println);
@@ -51,14 +53,14 @@ final class Demo {
       out.println("\nStopping the load, and waiting for the last finals.");
       mischief.heal();
       ledger = load.stop();
-      long last = Math.max(ledger.lastWindow(), System.currentTimeMillis() * Micros.MILLI);
+      last = Math.max(ledger.lastWindow(), System.currentTimeMillis() * Micros.MILLI);
       if (!takings.awaitFinal(last, LONGEST_CATCH_UP)) {
         throw new SetupException("The last windows did not become final.");
       }
     }
     local.stop();
     out.println("Auditing the nodes' disks.\n");
-    return Verdict.announce(ledger, takings, local.dir(), out);
+    return Verdict.announce(ledger, load::hasMade, takings, last, local, out);
   }
 
   /**

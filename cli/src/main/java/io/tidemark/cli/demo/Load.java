@@ -33,6 +33,10 @@ final class Load {
   private final int eventsPerSecond;
   private final SplittableRandom random = new SplittableRandom();
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+
+  /** Tells these events from any that the user sends, whatever their keys. */
+  private final String idPrefix = "demo-%04x-".formatted(random.nextInt(1 << 16));
+
   private long ticks;
   private long made;
   private Ledger ledger = new Ledger(0, 0, 0, 0, Micros.BEGINNING);
@@ -41,6 +45,10 @@ final class Load {
   Load(TidemarkClient client, int eventsPerSecond) {
     this.client = client;
     this.eventsPerSecond = eventsPerSecond;
+  }
+
+  boolean hasMade(Event event) {
+    return event.id().startsWith(idPrefix);
   }
 
   void start() {
@@ -83,8 +91,8 @@ final class Load {
     String key = rank < NAMED.size() ? NAMED.get(rank) : "shop-" + rank;
     made++;
     return random.nextBoolean()
-        ? Event.authorization("a" + made, key, random.nextLong(100, 20_000))
-        : Event.signal("s" + made, key);
+        ? Event.authorization(idPrefix + made, key, random.nextLong(100, 20_000))
+        : Event.signal(idPrefix + made, key);
   }
 
   private synchronized void settle(List<Event> events, Receipts receipts) {

@@ -6,19 +6,19 @@ import io.tidemark.result.ResultBlock;
 import io.tidemark.result.ResultCursor;
 import io.tidemark.time.Micros;
 import java.time.Duration;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /** Adds up every final total that a subscriber receives. */
 final class Takings implements Subscription.Listener {
-  private long count;
-  private long cents;
+  private final NavigableMap<Long, Tally> byWindow = new TreeMap<>();
   private long completeBefore = Micros.BEGINNING;
 
   @Override
   public synchronized void onFinal(ResultBlock block, int owner) {
     for (ResultCursor result = block.cursor(); result.next(); ) {
-      count += result.count();
-      cents += result.sum();
+      byWindow.merge(block.window(), new Tally(result.count(), result.sum()), Tally::plus);
     }
   }
 
@@ -41,11 +41,7 @@ final class Takings implements Subscription.Listener {
     return completeBefore > window;
   }
 
-  synchronized long count() {
-    return count;
-  }
-
-  synchronized long cents() {
-    return cents;
+  synchronized Tally upTo(long lastWindow) {
+    return byWindow.headMap(lastWindow, true).values().stream().reduce(Tally.NONE, Tally::plus);
   }
 }

@@ -7,6 +7,9 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,12 +40,27 @@ class DemoTest {
       assertThat(new String(result.readAllBytes(), StandardCharsets.UTF_8)).contains("\"totals\"");
     }
 
+    String paid =
+        "[{'id': 'a1', 'key': 'corner-cafe', 'kind': 'authorization', 'amount': 4200}]"
+            .replace('\'', '"');
+    var send =
+        HttpRequest.newBuilder(URI.create(curl.split("'")[1]).resolve("/v1/events"))
+            .POST(HttpRequest.BodyPublishers.ofString(paid))
+            .build();
+    for (int saved = 0; saved < 2; ) {
+      saved +=
+          HttpClient.newHttpClient().send(send, BodyHandlers.discarding()).statusCode() == 200
+              ? 1
+              : 0;
+    }
+
     type("kill");
     readUntil("Killed london-0");
     readUntil("provisional");
     readUntil("FINAL");
     demo.toHandle().destroy();
 
+    assertThat(readUntil("what you sent")).containsPattern(" 1 authorizations for +42.00");
     readUntil("The audit matches to the cent.");
     assertThat(demo.waitFor()).isZero();
     assertThat(temporary).isEmptyDirectory();

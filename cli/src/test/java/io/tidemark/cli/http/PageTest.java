@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -108,6 +110,26 @@ class PageTest {
 
     browser.findElement(By.xpath("//button[.='Heal everything']")).click();
     Clusters.await(() -> count(".clock.good") == Clusters.NODES);
+  }
+
+  @Test
+  @Tag("slow")
+  void theHeaderTellsOfARegionThatIsDownAndTimeToFinalOfAStall() {
+    var cluster = Clusters.plain();
+    browser.get(cluster.address(0));
+    awaitText("#ready", "all 4 nodes ready");
+    try {
+      cluster.faults().cut(Set.of(3));
+      awaitText("#ready", "no answer from region frankfurt");
+      awaitText("#waiting", "doing without 1 of 4");
+
+      cluster.faults().cut(Set.of(2, 3));
+      awaitText("#ready", "finals are waiting");
+      Clusters.await(() -> text("#to-final").matches("over [\\d.]+ s"));
+    } finally {
+      cluster.faults().heal();
+      cluster.awaitReady();
+    }
   }
 
   @Test

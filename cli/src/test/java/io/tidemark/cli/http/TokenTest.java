@@ -22,7 +22,8 @@ class TokenTest {
   @Test
   void everyCallNeedsTheRightThatItsDescriptionNames() {
     for (Description.Operation operation : Description.of(node).operations()) {
-      String path = operation.path().replaceAll("\\{\\w+}", "x") + "?from=x";
+      String endsAtOnce = operation.id().equals("streamResults") ? "?from=x" : "";
+      String path = operation.path().replaceAll("\\{\\w+}", "x") + endsAtOnce;
       String needed = operation.spec().path("x-right").asText();
       assertThat(node.call(operation.method(), path, "", "Authorization", "Bearer guess").status())
           .as(path)
