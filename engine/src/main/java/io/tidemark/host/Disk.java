@@ -22,6 +22,9 @@ public interface Disk {
   /** The names in a folder, sorted; none if there is no such folder. */
   List<String> list(String folder) throws IOException;
 
+  /** Unlike {@link #list}, this takes no longer in a large folder. */
+  boolean exists(String path) throws IOException;
+
   void delete(String path) throws IOException;
 
   /** Replaces {@code to} atomically and durably. */

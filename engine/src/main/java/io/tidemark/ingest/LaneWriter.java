@@ -38,6 +38,11 @@ final class LaneWriter {
   /** Producers resend after 500 ms, so a longer queue would only be filled with repeats. */
   private static final long LONGEST_QUEUE = 300 * Micros.MILLI;
 
+  /** A lane without events for this long rounds its times down to whole steps within a window. */
+  private static final long IDLE_AFTER_MICROS = 5 * Micros.SECOND;
+
+  private static final long IDLE_STEP_MICROS = 20 * Micros.MILLI;
+
   private record Unconfirmed(long appendedAt, int bytes) {}
 
   private final Host host;
@@ -51,6 +56,7 @@ final class LaneWriter {
   private final Deque<Unconfirmed> unconfirmed = new ArrayDeque<>();
   private long appendedAt = Micros.BEGINNING;
   private long unconfirmedBytes;
+  private long eventsAt;
   private long commitTook;
   private int lastCompany;
   private int unconfirmedSubmissions;
@@ -63,6 +69,7 @@ final class LaneWriter {
     this.settings = host.layout().settings();
     this.wantedFrontier = wantedFrontier;
 
+    this.eventsAt = host.loop().now();
     this.alarm = new Alarm(host.loop(), this::run);
     lane.onLead(() -> alarm.ringBy(host.loop().now()));
     alarm.ringBy(host.loop().now());
@@ -111,15 +118,29 @@ final class LaneWriter {
     }
     long wanted = wantedFrontier.getAsLong();
     boolean moving = wanted > lane.promised();
-    append(Math.max(lane.promised(), wanted));
+    eventsAt = draft.isEmpty() ? eventsAt : now;
+    if (now - eventsAt > IDLE_AFTER_MICROS) {
+      long rounded = roundDown(wanted);
+      append(
+          Math.max(lane.promised(), rounded > lane.promised() ? rounded : wanted),
+          roundDown(clock.passed()));
+    } else {
+      append(Math.max(lane.promised(), wanted), clock.passed());
+    }
     appendedAt = now;
     long untilWindowEnd = settings.windowOf(wanted) + settings.window() - wanted;
     alarm.ringBy(
         now + Math.min(moving ? untilWindowEnd : Micros.NEVER, settings.paced(Lane.IDLE_PERIOD)));
   }
 
-  private void append(long frontier) {
-    Entry entry = draft.toEntry(frontier, lane.reach(), clock.passed());
+  /** Times that are evenly spaced take almost no room once the journal has packed them. */
+  private long roundDown(long time) {
+    boolean ordinary = time > 0 && time < Micros.NEVER;
+    return ordinary ? time - (time - settings.windowOf(time)) % IDLE_STEP_MICROS : time;
+  }
+
+  private void append(long frontier, long writtenAfter) {
+    Entry entry = draft.toEntry(frontier, lane.reach(), writtenAfter);
     List<Draft.Waiting> waiting = draft.clear();
     lastCompany = waiting.size();
     unconfirmedSubmissions += waiting.size();

@@ -18,13 +18,16 @@ import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Whole nodes on disks that hang or are full. A node that halts fails the test. */
 class DiskTroubleTest {
   private final Node[] nodes = new Node[3];
   private World world;
+  private long segmentBytes = 32 << 10;
   private int sent;
   private int saved;
 
@@ -65,6 +68,43 @@ class DiskTroubleTest {
     disk(0).hang(SimulatedDisk.Hang.INSIDE_JOBS);
     send(0, 500, 4 * Micros.SECOND);
     assertThat(saved).as("of %d, each over 8 bytes", sent).isBetween(500, (32 << 10) / 8);
+  }
+
+  @Test
+  @Tag("slow")
+  void idleNodesOnFullDisksDoNotEatTheirReserve() {
+    world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
+    segmentBytes = 64 << 20;
+    start();
+    disk(0).fill(200 << 20);
+    runUntilSegmentCloses();
+    long before = allocatedBytes();
+    long since = world.now();
+    runUntilSegmentCloses();
+    long perDay = (allocatedBytes() - before) * 86_400 / ((world.now() - since) / Micros.SECOND);
+    assertThat(perDay).isLessThan(2 << 20);
+    assertThat(nodes[0].status().frontier()).isGreaterThan(world.now() - Micros.SECOND);
+  }
+
+  private void runUntilSegmentCloses() {
+    String newest = newestSegment();
+    for (int i = 0; i < 1_000 && newestSegment().equals(newest); i++) {
+      world.runFor(Micros.SECOND);
+    }
+  }
+
+  private String newestSegment() {
+    return disk(0).paths().stream().filter(path -> path.endsWith(".log")).reduce("", (a, b) -> b);
+  }
+
+  /** In whole blocks, as a file system counts, and without the segments that are still open. */
+  private long allocatedBytes() {
+    List<String> logs = disk(0).paths().stream().filter(path -> path.endsWith(".log")).toList();
+    return disk(0).paths().stream()
+        .filter(path -> path.startsWith("lanes/"))
+        .filter(path -> !logs.subList(logs.size() - 2, logs.size()).contains(path))
+        .mapToLong(path -> (disk(0).size(path) + 4095) / 4096 * 4096)
+        .sum();
   }
 
   @Test
@@ -112,7 +152,7 @@ class DiskTroubleTest {
   }
 
   private Program.Receiver open(Host host) throws IOException {
-    nodes[host.self()] = Node.open(host, 32 << 10);
+    nodes[host.self()] = Node.open(host, segmentBytes);
     return nodes[host.self()]::receive;
   }
 

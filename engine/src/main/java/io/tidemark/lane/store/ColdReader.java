@@ -24,6 +24,8 @@ final class ColdReader {
   private final Disk disk;
   private final Map<Long, List<Header>> indexes = new LinkedHashMap<>();
 
+  private IdleSegment lastIdle;
+
   ColdReader(Disk disk) {
     this.disk = disk;
   }
@@ -80,19 +82,50 @@ final class ColdReader {
 
   /** The headers must all be of one segment. */
   Found read(List<Header> headers) throws IOException {
-    List<Entry> entries = new ArrayList<>();
-    if (!headers.isEmpty()) {
-      try (Segment segment = new Segment(disk, headers.get(0).segment())) {
-        for (Header header : headers) {
-          byte[] body = segment.read(header);
-          if (body == null) {
-            return new Found(entries, header);
-          }
-          entries.add(new Entry(body));
+    if (headers.isEmpty()) {
+      return new Found(List.of(), null);
+    }
+    long number = headers.get(0).segment();
+    if (!isIdle(number)) {
+      try (Segment segment = new Segment(disk, number)) {
+        Found found = read(headers, segment::read);
+        // Beside a running node, the segment may have been packed meanwhile.
+        if (found.damaged() == null || !isIdle(number)) {
+          return found;
         }
       }
     }
+    IdleSegment packed = idle(number);
+    return packed == null ? new Found(List.of(), null) : read(headers, packed::read);
+  }
+
+  private interface Bodies {
+    /** Null if it is damaged. */
+    byte[] of(Header header) throws IOException;
+  }
+
+  private static Found read(List<Header> headers, Bodies bodies) throws IOException {
+    List<Entry> entries = new ArrayList<>();
+    for (Header header : headers) {
+      byte[] body = bodies.of(header);
+      if (body == null) {
+        return new Found(entries, header);
+      }
+      entries.add(new Entry(body));
+    }
     return new Found(entries, null);
+  }
+
+  private boolean isIdle(long number) throws IOException {
+    return disk.exists(IdleSegment.path(number));
+  }
+
+  /** Null if it is damaged. */
+  private IdleSegment idle(long number) throws IOException {
+    if (lastIdle == null || lastIdle.number() != number) {
+      lastIdle = IdleSegment.read(disk, number);
+    }
+    return lastIdle;
   }
 
   private List<Header> index(long number) throws IOException {
@@ -100,8 +133,15 @@ final class ColdReader {
     if (index == null) {
       index = Summary.index(disk, number);
     }
+    if (index == null && !isIdle(number)) {
+      index = Summary.mendedIndex(disk, number);
+      if (index != null || !isIdle(number)) {
+        return Objects.requireNonNullElse(index, List.of());
+      }
+    }
     if (index == null) {
-      return Objects.requireNonNullElse(Summary.mendedIndex(disk, number), List.of());
+      IdleSegment packed = idle(number);
+      return packed == null ? List.of() : packed.index();
     }
     indexes.put(number, index);
     if (indexes.size() > INDEXES_KEPT) {

@@ -15,6 +15,8 @@ final class Folder {
   static final String SEGMENT = ".log";
   static final String SUMMARY = ".sum";
 
+  static final String IDLE = ".idle";
+
   /** An empty file whose name says that the segments before it were removed on purpose. */
   static final String FIRST = ".first";
 
@@ -61,7 +63,7 @@ final class Folder {
   static void removeBefore(Disk disk, long first) throws IOException {
     disk.open(path(first, FIRST)).close();
     List<String> names = disk.list(NAME);
-    for (String suffix : List.of(SEGMENT, SUMMARY, FIRST)) {
+    for (String suffix : List.of(SEGMENT, SUMMARY, IDLE, FIRST)) {
       for (long number : numbers(names, suffix).headSet(first)) {
         disk.delete(path(number, suffix));
       }

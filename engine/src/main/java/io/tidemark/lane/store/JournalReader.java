@@ -27,6 +27,7 @@ public final class JournalReader {
   private final ColdReader cold;
   private final List<String> damage = new ArrayList<>();
   private final List<Long> missing;
+  private final boolean current;
 
   /**
    * @throws UnusableFolderException if the folder does not say whose it is
@@ -41,7 +42,7 @@ public final class JournalReader {
     JournalReader reader;
     do {
       reader = new JournalReader(disk, saved);
-    } while (reader.isRemoved(reader.firstSegment));
+    } while (reader.isRemoved(reader.firstSegment) || !reader.current);
     return reader;
   }
 
@@ -75,6 +76,8 @@ public final class JournalReader {
               + " is damaged or missing from byte "
               + replay.tailScan().end());
     }
+    replay.halfDamaged().forEach(number -> note(IdleSegment.path(number) + " is damaged"));
+    current = replay.isCurrent();
   }
 
   public Cluster cluster() {

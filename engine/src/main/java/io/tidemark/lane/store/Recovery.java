@@ -69,6 +69,9 @@ final class Recovery {
     for (long number : Folder.numbers(names, Folder.SUMMARY).tailSet(replay.tail(), true)) {
       disk.delete(Folder.path(number, Folder.SUMMARY));
     }
+    for (long number : Folder.numbers(names, Folder.IDLE).tailSet(replay.tail(), true)) {
+      disk.rename(IdleSegment.path(number), IdleSegment.path(number) + SET_ASIDE);
+    }
     for (long number : Folder.numbers(names, Folder.SEGMENT).tailSet(replay.tail(), false)) {
       disk.rename(Folder.segment(number), Folder.segment(number) + SET_ASIDE);
     }

@@ -13,10 +13,12 @@ final class Replay {
   private final Disk disk;
   private final TreeSet<Long> segments;
   private final TreeSet<Long> summaries;
+  private final TreeSet<Long> idle;
   private final long first;
   private final Map<Integer, LaneIndex> lanes = new TreeMap<>();
   private final List<Long> unsummarized = new ArrayList<>();
   private final List<Long> missing = new ArrayList<>();
+  private final List<Long> halfDamaged = new ArrayList<>();
   private long tail;
   private Segment.Scan tailScan = new Segment.Scan(List.of(), false);
 
@@ -25,6 +27,7 @@ final class Replay {
     List<String> names = disk.list(Folder.NAME);
     segments = Folder.numbers(names, Folder.SEGMENT);
     summaries = Folder.numbers(names, Folder.SUMMARY);
+    idle = Folder.numbers(names, Folder.IDLE);
     first = Folder.first(names);
     long newest = newestWritten();
     tail = first;
@@ -60,8 +63,19 @@ final class Replay {
     return missing;
   }
 
+  /** Idle segments of which one copy is damaged. */
+  List<Long> halfDamaged() {
+    return halfDamaged;
+  }
+
+  /** Whether no segment has been packed since the folder was listed, as a running node may do. */
+  boolean isCurrent() throws IOException {
+    return idle.containsAll(Folder.numbers(disk.list(Folder.NAME), Folder.IDLE));
+  }
+
   private long newestWritten() throws IOException {
-    long summarized = summaries.isEmpty() ? 0 : summaries.last();
+    long summarized =
+        Math.max(summaries.isEmpty() ? 0 : summaries.last(), idle.isEmpty() ? 0 : idle.last());
     for (long number : segments.tailSet(summarized, false).descendingSet()) {
       try (Segment segment = new Segment(disk, number)) {
         if (segment.file().size() > 0) {
@@ -74,6 +88,9 @@ final class Replay {
 
   /** Returns whether the segment was whole and closed. */
   private boolean replay(long number, long newest) throws IOException {
+    if (idle.contains(number)) {
+      return replayIdle(number);
+    }
     List<Header> headers = null;
     if (summaries.contains(number)) {
       boolean inFull = number >= newest - 1 || !segments.contains(number);
@@ -93,6 +110,19 @@ final class Replay {
     }
     apply(headers);
     lanes.values().forEach(lane -> lane.thinBefore(newest - 1));
+    return true;
+  }
+
+  private boolean replayIdle(long number) throws IOException {
+    IdleSegment segment = IdleSegment.read(disk, number);
+    if (segment == null) {
+      tailScan = new Segment.Scan(List.of(), true);
+      return false;
+    }
+    if (!segment.isWhole()) {
+      halfDamaged.add(number);
+    }
+    apply(segment.outline());
     return true;
   }
 

@@ -71,7 +71,7 @@ final class Scrub {
     if (number >= firstSegment.getAsLong()) {
       upkeep.attempt(
           () -> headersOf(number),
-          headers -> check(headers, 0),
+          headers -> host.loop().schedule(headers.isEmpty() ? pause : 0, () -> check(headers, 0)),
           error -> afterError(this::nextSegment));
     } else {
       pause = SLOW_PAUSE;
@@ -110,6 +110,9 @@ final class Scrub {
   /** Mends the headers at once, and returns the records whose bodies are damaged. */
   private List<Header> damagedAmong(List<Header> headers) throws IOException {
     List<Header> damaged = new ArrayList<>();
+    if (host.disk().exists(IdleSegment.path(headers.get(0).segment()))) {
+      return damaged;
+    }
     try (Segment segment = new Segment(host.disk(), headers.get(0).segment())) {
       boolean mended = false;
       for (Header header : headers) {
@@ -130,9 +133,16 @@ final class Scrub {
     return damaged;
   }
 
-  /** A closed segment's headers. If its summary is damaged, that is written anew. */
+  /**
+   * A closed segment's headers. If its summary is damaged, that is written anew. An idle segment is
+   * checked at once, and has none.
+   */
   private List<Header> headersOf(long number) throws IOException {
     Disk disk = host.disk();
+    if (disk.exists(IdleSegment.path(number))) {
+      mendIdle(number);
+      return List.of();
+    }
     List<Header> headers = Summary.index(disk, number);
     if (headers != null && Summary.outline(disk, number) != null) {
       return headers;
@@ -148,5 +158,15 @@ final class Scrub {
     }
     Summary.write(disk, number, headers);
     return headers;
+  }
+
+  private void mendIdle(long number) throws IOException {
+    IdleSegment packed = IdleSegment.read(host.disk(), number);
+    if (packed == null) {
+      throw new BeyondRepairException(
+          IdleSegment.path(number)
+              + " is damaged in both of its copies. Start this node again, and it fetches what it lacks.");
+    }
+    packed.save(host.disk());
   }
 }

@@ -24,18 +24,31 @@ final class Summary {
 
   private Summary() {}
 
+  /** Writes the summary, or else replaces the segment with an {@link IdleSegment}. */
   static void write(Disk disk, long segment, List<Header> headers) throws IOException {
-    List<Header> outline = outlineOf(headers);
-    Writer out = new Writer((headers.size() + 2 * outline.size()) * Header.BYTES);
-    out.int32(outline.size() * (8 + Header.BYTES));
-    outline.forEach(header -> header.writeTo(out.int64(header.offset())));
+    if (IdleSegment.pack(disk, segment, headers)) {
+      return;
+    }
+    byte[] outline = outlineBytes(headers);
+    Writer out = new Writer(4 + outline.length + headers.size() * Header.BYTES);
+    out.int32(outline.length).raw(outline);
     headers.forEach(header -> header.writeTo(out));
     Folder.replace(disk, Folder.path(segment, Folder.SUMMARY), out);
   }
 
   /** Null if it is damaged. */
   static List<Header> outline(Disk disk, long segment) throws IOException {
-    Reader in = part(disk, segment, true);
+    return parseOutline(part(disk, segment, true), segment);
+  }
+
+  static byte[] outlineBytes(List<Header> headers) {
+    Writer out = new Writer();
+    outlineOf(headers).forEach(header -> header.writeTo(out.int64(header.offset())));
+    return out.toBytes();
+  }
+
+  /** Null if it is damaged. */
+  static List<Header> parseOutline(Reader in, long segment) {
     List<Header> headers = new ArrayList<>();
     while (in.remaining() >= 8 + Header.BYTES) {
       long offset = in.int64();
@@ -80,6 +93,9 @@ final class Summary {
 
   /** The outline's bytes or the index's; none if the file makes no sense. */
   private static Reader part(Disk disk, long segment, boolean outline) throws IOException {
+    if (!disk.exists(Folder.path(segment, Folder.SUMMARY))) {
+      return new Reader(new byte[0]);
+    }
     try (Disk.File file = disk.open(Folder.path(segment, Folder.SUMMARY))) {
       long size = file.size();
       byte[] prefix = new byte[4];

@@ -104,6 +104,20 @@ public final class FolderDisk implements Disk {
   }
 
   @Override
+  public boolean exists(String path) throws IOException {
+    // Files.exists would take an error for an absence.
+    return calls.get(
+        () -> {
+          try {
+            Files.size(root.resolve(path));
+            return true;
+          } catch (NoSuchFileException e) {
+            return false;
+          }
+        });
+  }
+
+  @Override
   public void delete(String path) throws IOException {
     Path file = root.resolve(path);
     if (!Files.notExists(file)) {

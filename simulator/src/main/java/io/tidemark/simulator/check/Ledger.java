@@ -5,12 +5,18 @@ import io.tidemark.host.Host;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
+import io.tidemark.lane.store.JournalReader;
+import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Watches every holder of every lane, and keeps the one history that they must all agree on. */
@@ -75,10 +81,41 @@ public final class Ledger {
 
   /** Requires these bytes to be synced on most of the lane's holders. */
   void requireSynced(int lane, byte[] bytes, Object what) {
+    requireSynced(lane, disk -> disk.hasSynced(bytes), what);
+  }
+
+  /**
+   * An entry without events may have been packed by now, and is then read back from a copy of the
+   * synced files.
+   */
+  private void requireSynced(int lane, long number, Entry entry) {
+    requireSynced(
+        lane,
+        disk -> disk.hasSynced(entry.bytes()) || hasPacked(disk, lane, number, entry),
+        "entry " + number);
+  }
+
+  private static boolean hasPacked(SimulatedDisk disk, int lane, long number, Entry entry) {
+    if (entry.bytes().length > Entry.HEADER_BYTES
+        || disk.paths().stream().noneMatch(path -> path.endsWith(".idle"))) {
+      return false;
+    }
+    try {
+      JournalReader.Cursor cursor = JournalReader.open(disk.snapshot()).entries(lane, number - 1);
+      return cursor.next()
+          && cursor.number() == number
+          && cursor.entry() != null
+          && Arrays.equals(cursor.entry().bytes(), entry.bytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void requireSynced(int lane, Predicate<SimulatedDisk> hasIt, Object what) {
     int[] holders = world.layout().holders(lane);
     int missing = holders.length / 2 + 1;
     for (int i = 0; i < holders.length && missing > 0; i++) {
-      if (excuses.isDamaged(holders[i]) || world.machine(holders[i]).disk().hasSynced(bytes)) {
+      if (excuses.isDamaged(holders[i]) || hasIt.test(world.machine(holders[i]).disk())) {
         missing--;
       }
     }
@@ -140,7 +177,7 @@ public final class Ledger {
           long number = after;
           for (Entry entry : entries) {
             if (history.read(host.self(), ++number, entry)) {
-              requireSynced(lane.id(), entry.bytes(), "entry " + number);
+              requireSynced(lane.id(), number, entry);
               requireTimely(lane.id(), entry);
             }
           }

@@ -81,6 +81,12 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public boolean exists(String path) {
+    beforeRead();
+    return files.containsKey(path);
+  }
+
+  @Override
   public void delete(String path) {
     beforeChange();
     files.remove(path);

@@ -33,6 +33,8 @@ class JournalTest {
   private static final String SECOND_SEGMENT = "lanes/0000000002.log";
   private static final String SECOND_SUMMARY = "lanes/0000000002.sum";
 
+  private static final String SECOND_IDLE = "lanes/0000000002.idle";
+
   private final Journal[] journals = new Journal[3];
   private World world = boot(1, Settings.DEFAULTS, 3);
 
@@ -181,6 +183,53 @@ class JournalTest {
     world.machine(0).kill();
     disk().rollBackTo(world.machine(1).disk());
     assertThatThrownBy(this::restart).cause().hasMessageContainingAll("virginia-0", "us-west-0");
+  }
+
+  @Test
+  void segmentsWithoutEventsArePackedAndStillGiveEveryEntry() throws IOException {
+    fillIdle(1_000);
+    assertThat(disk().paths()).contains(SECOND_IDLE).doesNotContain(SECOND_SEGMENT, SECOND_SUMMARY);
+    assertThat(readAll()).isEqualTo(LongStream.rangeClosed(1, 1_000).boxed().toList());
+    restart();
+    assertThat(readAll()).isEqualTo(LongStream.rangeClosed(1, 1_000).boxed().toList());
+    assertThat(log().termAt(149)).isEqualTo(2);
+    JournalReader.Cursor cursor = JournalReader.open(disk()).entries(0, 0);
+    while (cursor.next()) {
+      assertThat(cursor.entry().bytes()).isEqualTo(idleEntry(cursor.number()).bytes());
+    }
+  }
+
+  @Test
+  void thePackedCopiesMendEachOtherAndWithoutBothTheDiskIsAnOldOne() throws IOException {
+    fillIdle(1_000);
+    long size = disk().size(SECOND_IDLE);
+    for (long position : new long[] {5, size - 5}) {
+      disk().corrupt(SECOND_IDLE, position);
+      assertThat(damage()).containsExactly(SECOND_IDLE + " is damaged");
+      restart();
+      assertThat(readAll()).hasSize(1_000);
+      world.runFor(2 * SECOND);
+      assertThat(damage()).isEmpty();
+    }
+    disk().corrupt(SECOND_IDLE, 20);
+    disk().corrupt(SECOND_IDLE, size - 5);
+    restart();
+    assertThat(readAll()).hasSize((int) log().last()).hasSizeBetween(50, 150);
+    assertThat(disk().paths()).noneMatch(path -> path.endsWith("3.idle"));
+  }
+
+  private void fillIdle(int count) {
+    for (long number = 1; number <= count; number++) {
+      log().append(number / 50, idleEntry(number));
+      log().committed(number);
+      journals[0].sync(() -> {});
+      world.runFor(5 * MILLI);
+    }
+    world.runFor(2 * SECOND);
+  }
+
+  private static Entry idleEntry(long name) {
+    return new Entry(Entry.header(name, 0, name * name, 0).toBytes());
   }
 
   @Test
