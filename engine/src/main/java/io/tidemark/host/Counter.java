@@ -14,6 +14,7 @@ public enum Counter {
   ENTRIES_REPAIRED("Damaged lane entries that were fetched again from a replica."),
   DISK_ERRORS("Calls to the disk that failed, and were put off or repeated."),
   ARCHIVE_REBUILDS("Times that stored finals were found damaged, and were computed again."),
+  HISTORY_BYTES_COPIED("Bytes of lane entries that this node lacked, and copied from others."),
   FEED_DETOURS("Times that a feed was late, and a stand-in was asked."),
   MESSAGES_SENT("Messages to other nodes."),
   GOSSIP_BYTES_SENT("Bytes to other nodes, apart from events and results."),

@@ -18,7 +18,16 @@ public enum Size {
   JOURNAL_CACHE_BYTES(32 << 20, 1),
   JOURNAL_WRITE_BYTES(1 << 20, 1),
   JOURNAL_SEGMENT_RECORDS(1 << 14, 16),
-  REPAIR_REPLY_BYTES(4 << 20, 256),
+  /** How much of a lane's history is sent at a time to a node that lacks it. */
+  HISTORY_REPLY_BYTES(1 << 20, 4 << 10),
+  /**
+   * Entries count as recent, and are copied at once, for this long after owners could need them.
+   */
+  RECENT_HISTORY_MARGIN_SECONDS(30, 1),
+  /**
+   * A follower that lacks more entries than this goes on from the present, and copies them later.
+   */
+  CATCH_UP_ENTRIES(1 << 10, 4),
   /** How much of a lane is read at a time for a relay. */
   LANE_READ_BYTES(1 << 20, 1),
   /** The most credit that the reader of a stream gives its sender. */

@@ -68,6 +68,8 @@ public interface Lane {
    * @param frontier the frontier of that entry
    * @param reach the reach of that entry. It is {@code time} or more only if {@code keep} has
    *     removed entries that were asked for
+   * @param unbroken whether this copy has all later entries. If not, the time may lie in a gap, and
+   *     another copy may know a much later start
    */
-  record Start(long after, long frontier, long reach) {}
+  record Start(long after, long frontier, long reach, boolean unbroken) {}
 }

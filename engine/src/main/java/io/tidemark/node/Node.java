@@ -89,6 +89,7 @@ public final class Node implements Service {
     clock = new CheckedClock(host, seats);
     gossip = new Gossip(host, seats, clock, progress, changes);
     lanes = new FencedLanes(PacedHost.of(host), store, this::knowsTheTime, longAbsence);
+    store.takeHints(progress::storedBefore, gossip.liveness()::isAway);
     routes = new Routes(PacedHost.of(host), clock, lanes, progress, gossip.liveness(), changes);
 
     ingest = new Ingest(host, clock, lanes, routes::ownersStrained);
@@ -295,6 +296,7 @@ public final class Node implements Service {
         reasons.add("It does not yet hold " + name(lane) + "'s lane.");
       }
     }
+    reasons.addAll(lanes.missingHistory());
     return reasons;
   }
 

@@ -84,15 +84,8 @@ final class Retention {
     }
     long oldestKept = Math.min(clock.passed() - settings.keep(), ages.olderThan(settings.keep()));
     oldestKept = Math.min(oldestKept, progress.storedBefore());
-    // To compute a window again takes its neighbours, and all ids of two horizons before those.
-    long needed =
-        2
-            * (settings.horizon()
-                + settings.maxUncertainty()
-                + settings.within()
-                + settings.window());
     if (oldestKept > 0) {
-      removeBefore.accept(oldestKept - needed);
+      removeBefore.accept(oldestKept - settings.recomputeMicros());
     }
   }
 

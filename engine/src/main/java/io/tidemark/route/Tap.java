@@ -85,7 +85,7 @@ final class Tap implements Outlet.Filler {
     Lane.Start start =
         byTime
             ? lane.seek(request.from())
-            : new Lane.Start(request.after(), Micros.BEGINNING, Micros.BEGINNING);
+            : new Lane.Start(request.after(), Micros.BEGINNING, Micros.BEGINNING, true);
     // One entry more than is needed, so that even a stuck lane tells its frontier.
     boolean stepsBack = lane.has(start.after()) || start.after() > lane.committed();
     position = Math.max(oldest.after(), start.after() - (stepsBack ? 1 : 0));
@@ -94,8 +94,7 @@ final class Tap implements Outlet.Filler {
     if (start.after() < oldest.after() || reach >= request.from() && reach != Micros.BEGINNING) {
       skipTo(oldest);
     }
-    // In a gap, a time can't be looked up, and the start would be far earlier than it need be.
-    if (isAtGap()) {
+    if (isAtGap() || !start.unbroken()) {
       end();
     } else {
       outlet.send(mark());

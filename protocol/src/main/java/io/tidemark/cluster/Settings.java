@@ -145,6 +145,11 @@ public record Settings(
     return micros * pace;
   }
 
+  /** How far back computing a window reads: its neighbours, and two horizons of ids before them. */
+  public long recomputeMicros() {
+    return 2 * (horizon + maxUncertainty + within + window);
+  }
+
   /** The start of the window that holds {@code time}. */
   public long windowOf(long time) {
     return Math.floorDiv(time, window) * window;

@@ -12,14 +12,15 @@ import java.util.List;
  *
  * @param synced how much of its log the leader has on its own disk
  * @param after the entry before the first
- * @param expired if the leader has removed all up to {@code after}, that entry's header; else null
+ * @param skipTo if a follower that lacks {@code after} should go on from there, that entry's
+ *     header; else null
  */
 record Append(
     long term,
     long committed,
     long synced,
     Position after,
-    Entry expired,
+    Entry skipTo,
     long[] terms,
     List<Entry> entries) {
   static Append read(Reader in) {
@@ -27,21 +28,21 @@ record Append(
     long committed = Position.natural(in);
     long synced = Position.natural(in);
     Position after = Position.read(in);
-    Entry expired = in.bool() ? entry(in) : null;
+    Entry skipTo = in.bool() ? entry(in) : null;
     long[] terms = new long[in.count()];
     List<Entry> entries = new ArrayList<>();
     for (int i = 0; i < terms.length; i++) {
       terms[i] = Position.natural(in);
       entries.add(entry(in));
     }
-    return new Append(term, committed, synced, after, expired, terms, entries);
+    return new Append(term, committed, synced, after, skipTo, terms, entries);
   }
 
   Writer writeTo(Writer out) {
     after.writeTo(out.varint(term).varint(committed).varint(synced));
-    out.bool(expired != null);
-    if (expired != null) {
-      out.bytes(expired.bytes());
+    out.bool(skipTo != null);
+    if (skipTo != null) {
+      out.bytes(skipTo.bytes());
     }
     out.varint(terms.length);
     for (int i = 0; i < terms.length; i++) {

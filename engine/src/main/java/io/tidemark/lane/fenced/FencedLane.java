@@ -69,6 +69,7 @@ final class FencedLane implements Lane {
     pledge = new Pledge(holders, replica, clock, longAbsence);
     admission = new Admission(holders, replica, pledge, salvageAt);
     log = replica.log;
+    log.heldBy(host.layout().holders(id));
     settleSoon();
   }
 

@@ -31,6 +31,8 @@ final class Pipe {
   private final Deque<Sent> inFlight = new ArrayDeque<>();
   private long inFlightBytes;
   private long sent;
+  private long skipNumber = -1;
+  private Entry skipHeader;
   private long sentAt;
   private long rewoundAt;
   private boolean reading;
@@ -78,6 +80,12 @@ final class Pipe {
     if (report.term() == term && report.is(Report.GAP) && peer.echoed() > rewoundAt) {
       rewoundAt = clock.stamp();
       sent = Math.min(report.received(), log.last());
+      // It votes sooner if it goes on from the present, and its store copies the rest.
+      if (log.committed() - sent > (sent == 0 ? 0 : tuning.get(Size.CATCH_UP_ENTRIES))) {
+        sent = skipNumber = log.committed();
+        skipHeader = headerOf(sent);
+        probe();
+      }
       inFlight.clear();
       inFlightBytes = 0;
     }
@@ -113,7 +121,7 @@ final class Pipe {
   }
 
   private void read() {
-    long after = Math.max(sent, log.removed());
+    long after = Math.max(sent, log.base());
     sent = after;
     reading = true;
     log.read(
@@ -123,28 +131,32 @@ final class Pipe {
         entries -> {
           reading = false;
           // If there are none the first is damaged, and is being repaired.
-          if (log.term() == term && sent == after && after >= log.removed() && !entries.isEmpty()) {
+          if (log.term() == term && sent == after && after >= log.base() && !entries.isEmpty()) {
             send(entries);
             pump();
           }
         });
   }
 
+  private Entry headerOf(long number) {
+    return new Entry(Entry.header(log.frontierAt(number), log.reachAt(number), 0).toBytes());
+  }
+
   private void send(List<Entry> entries) {
-    long after = Math.max(sent, log.removed());
+    long after = Math.max(sent, log.base());
     long[] terms = new long[entries.size()];
     Arrays.setAll(terms, i -> log.termAt(after + 1 + i));
-    Entry expired =
-        after > 0 && after == log.removed()
-            ? new Entry(Entry.header(log.frontierAt(after), log.reachAt(after), 0).toBytes())
-            : null;
+    Entry skipTo =
+        after == skipNumber
+            ? skipHeader
+            : after > 0 && after == log.base() ? headerOf(after) : null;
     Append append =
         new Append(
             term,
             log.committed(),
             replica.saved().matched(),
             new Position(log.termAt(after), after),
-            expired,
+            skipTo,
             terms,
             entries);
     sent = after + entries.size();

@@ -90,9 +90,8 @@ final class Replica {
   void accept(Append append) {
     Position after = append.after();
     boolean fits = after.number() <= matched || has(after.number(), after.term());
-    if (!fits && append.expired() != null) {
-      log.restartAfter(
-          after.number(), after.term(), append.expired().frontier(), append.expired().reach());
+    if (!fits && append.skipTo() != null) {
+      log.skipTo(after.number(), after.term(), append.skipTo().frontier(), append.skipTo().reach());
       fits = true;
     }
     gap = !fits;

@@ -36,8 +36,8 @@ record Header(
     ENTRY,
     /** Entries after {@code number} are void. */
     TRUNCATE,
-    /** All entries are void, and the lane goes on after {@code number}. */
-    RESTART,
+    /** The lane goes on after the committed entry {@code number}, and has a gap up to there. */
+    SKIP,
     /** Entries up to {@code number} have expired. */
     REMOVE,
     /** In {@code term}, this node voted for node {@code number}. */
@@ -46,8 +46,6 @@ record Header(
     MARK,
     /** Closes a segment. */
     END,
-    /** The lane goes on after the committed entry {@code number}, and has a gap up to there. */
-    SKIP,
     /** A piece of the lane's {@link SavedState}. */
     STATE
   }

@@ -1,5 +1,6 @@
 package io.tidemark.lane.store;
 
+import io.tidemark.cluster.Layout;
 import io.tidemark.host.CopyThrottle;
 import io.tidemark.host.Host;
 import io.tidemark.host.Size;
@@ -8,19 +9,28 @@ import io.tidemark.lane.Entry;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A node's lanes in one append-only row of segment files, so that one write and one sync serve them
- * all. After a crash or damage it may be older than it was, but never wrong.
+ * all. After a crash or damage it may be older than it was, but never wrong. Entries that a lane
+ * has skipped are fetched by {@link Backfill}, and kept beside it in {@link HistoryFile}s.
  */
 public final class Journal implements LaneStore {
   private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
   private static final long SEGMENT_BYTES = 64 << 20;
+
+  /** A copied file is gathered in memory, so it is this many times smaller than a segment. */
+  private static final int FILES_PER_SEGMENT = 4;
+
   private static final long FULL_BELOW_BYTES = 256 << 20;
   private static final long ROOMY_ABOVE_BYTES = 320 << 20;
   private static final long LOOK_AFTER_BYTES = 8 << 20;
@@ -30,9 +40,10 @@ public final class Journal implements LaneStore {
   private final Worker upkeep;
   private final Appender appender;
   private final EntryCache cache;
-  private final Repair repair;
+  private final CopyPolicy policy;
+  private final Backfill backfill;
   private final StallDetector stalls;
-  private final Map<Integer, LaneIndex> indexes;
+  private final TreeMap<Integer, LaneCopy> copies;
   private final Map<Integer, JournalLog> logs = new TreeMap<>();
   private final JournalLog.Shared shared;
   private final CopyThrottle copyThrottle;
@@ -66,7 +77,8 @@ public final class Journal implements LaneStore {
 
   private Journal(Host host, Replay replay, Appender.Limits limits) throws IOException {
     this.host = host;
-    indexes = replay.lanes();
+    List<HistoryFile> redundant = new ArrayList<>();
+    copies = LaneCopy.load(host.disk(), replay.lanes(), redundant::add);
     firstSegment = replay.first();
     removalSavedBefore = firstSegment;
     stalls = new StallDetector(host);
@@ -76,18 +88,29 @@ public final class Journal implements LaneStore {
         new EntryCache(
             Math.min(host.tuning().get(Size.JOURNAL_CACHE_BYTES), host.memoryBudget() / 8));
     copyThrottle = new CopyThrottle(host.loop(), host.layout().settings().copyBytesPerSecond());
-    repair = new Repair(host, upkeep, this::log, indexes);
-    Scrub scrub = new Scrub(host, upkeep, appender, repair, () -> firstSegment, replay.missing());
+    policy = new CopyPolicy(host);
+    HistoryFiles files = new HistoryFiles(host, copies, upkeep);
+    redundant.forEach(files::delete);
+    long fileBytes = limits.bytes() / FILES_PER_SEGMENT;
+    backfill =
+        new Backfill(
+            new Backfill.Shared(host, files, policy, copyThrottle, fileBytes, this::diskFull),
+            logs);
+    Scrub scrub =
+        new Scrub(
+            host, upkeep, appender, backfill::wantAgain, () -> firstSegment, replay.missing());
     shared =
         new JournalLog.Shared(
+            host,
+            files,
             appender,
             cache,
             upkeep,
             new ColdReader(host.disk()),
-            repair::want,
+            backfill::wantAgain,
             scrub::checkSummary,
             stalls::isStalled);
-    for (int lane : lanes()) {
+    for (int lane : List.copyOf(copies.keySet())) {
       dropWhatCannotBeRepaired(lane);
     }
     noteFreeBytes(host.disk().freeBytes());
@@ -100,23 +123,31 @@ public final class Journal implements LaneStore {
     return logs.computeIfAbsent(
         lane,
         first ->
-            new JournalLog(lane, indexes.computeIfAbsent(lane, none -> new LaneIndex()), shared));
+            new JournalLog(
+                lane, copies.computeIfAbsent(lane, none -> new LaneCopy(new LaneIndex())), shared));
   }
 
   @Override
   public int[] lanes() {
-    return indexes.keySet().stream()
-        .filter(lane -> indexes.get(lane).isWritten())
+    return copies.keySet().stream()
+        .filter(lane -> copies.get(lane).index.isWritten())
         .mapToInt(lane -> lane)
         .toArray();
   }
 
   @Override
   public List<String> missingHistory() {
+    Layout layout = host.layout();
+    IntStream.of(layout.lanesHeldBy(host.self())).forEach(this::log);
     return logs.keySet().stream()
-        .filter(lane -> log(lane).base() > log(lane).removed())
-        .map(lane -> "Its copy of " + host.layout().cluster().name(lane) + "'s lane has a gap.")
+        .filter(lane -> lane < layout.cluster().size())
+        .flatMap(lane -> backfill.missing(lane).stream())
         .toList();
+  }
+
+  @Override
+  public void takeHints(LongSupplier storedBefore, IntPredicate isAway) {
+    policy.takeHints(storedBefore, isAway);
   }
 
   @Override
@@ -131,7 +162,7 @@ public final class Journal implements LaneStore {
 
   @Override
   public void receive(int from, Reader message) {
-    repair.receive(from, message);
+    backfill.receive(from, message);
   }
 
   @Override
@@ -151,6 +182,8 @@ public final class Journal implements LaneStore {
 
   @Override
   public void removeBefore(long time) {
+    policy.expire(time);
+    logs.values().forEach(log -> log.expire(time));
     long needed =
         logs.values().stream().mapToLong(log -> log.neededFrom(time)).min().orElse(firstSegment);
     long first = Math.min(needed, appender.segment());
@@ -195,7 +228,7 @@ public final class Journal implements LaneStore {
    * An entry that may not be committed may exist nowhere else, so nobody must wait for its repair.
    */
   private void dropWhatCannotBeRepaired(int lane) throws IOException {
-    LaneIndex index = indexes.get(lane);
+    LaneIndex index = copies.get(lane).index;
     LaneLog log = log(lane);
     if (!index.hasItsStart()) {
       log.truncateAfter(log.removed());
@@ -229,7 +262,7 @@ public final class Journal implements LaneStore {
     if (diskFull && isStalled() && firstSegment > Math.max(removalSavedBefore, freedBefore)) {
       makeRoomToRecordRemoval();
     }
-    indexes.values().forEach(index -> index.thinBefore(appender.segment() - 1));
+    copies.values().forEach(copy -> copy.index.thinBefore(appender.segment() - 1));
     if (appender.added() == addedAtLastTend) {
       logs.values().forEach(JournalLog::saveMark);
     }

@@ -1,17 +1,23 @@
 package io.tidemark.lane.store;
 
+import io.tidemark.cluster.Layout;
+import io.tidemark.host.Host;
 import io.tidemark.host.Worker;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /** One lane's view of the journal. Every change is a record, applied just as a replay would. */
 final class JournalLog implements LaneLog {
   /** What all of a journal's lanes have in common. */
   record Shared(
+      Host host,
+      HistoryFiles files,
       Appender appender,
       EntryCache cache,
       Worker reading,
@@ -21,14 +27,16 @@ final class JournalLog implements LaneLog {
       BooleanSupplier stalled) {}
 
   private final int lane;
+  private final LaneCopy copy;
   private final LaneIndex index;
   private final Shared shared;
   private long savedMark;
   private int[] holders;
 
-  JournalLog(int lane, LaneIndex index, Shared shared) {
+  JournalLog(int lane, LaneCopy copy, Shared shared) {
     this.lane = lane;
-    this.index = index;
+    this.copy = copy;
+    index = copy.index;
     this.shared = shared;
     savedMark = index.committed();
   }
@@ -45,7 +53,7 @@ final class JournalLog implements LaneLog {
 
   @Override
   public boolean has(long number) {
-    return index.has(number);
+    return copy.has(number);
   }
 
   @Override
@@ -80,11 +88,6 @@ final class JournalLog implements LaneLog {
     if (number < last()) {
       recordAt(Header.Type.TRUNCATE, number);
     }
-  }
-
-  @Override
-  public void restartAfter(long number, long term, long frontier, long reach) {
-    record(Header.Type.RESTART, number, term, frontier, reach, Appender.NO_BODY);
   }
 
   @Override
@@ -143,6 +146,39 @@ final class JournalLog implements LaneLog {
 
   @Override
   public void read(long after, long upTo, int maxBytes, Consumer<List<Entry>> done) {
+    if (index.has(after + 1)) {
+      readFromJournal(after, upTo, maxBytes, done);
+    } else {
+      readStored(
+          after,
+          upTo,
+          maxBytes,
+          entries -> done.accept(entries.stream().map(StoredEntry::entry).toList()));
+    }
+  }
+
+  /** As {@link #read}, with each entry's term. */
+  void readStored(long after, long upTo, int maxBytes, Consumer<List<StoredEntry>> done) {
+    if (index.has(after + 1)) {
+      readFromJournal(after, upTo, maxBytes, entries -> done.accept(withTerms(after, entries)));
+    } else if (after < upTo && copy.has(after + 1) && !shared.stalled().getAsBoolean()) {
+      shared
+          .files()
+          .read(copy.fileWith(after + 1), after, Math.min(upTo, committed()), maxBytes, done);
+    } else {
+      done.accept(List.of());
+    }
+  }
+
+  /** The log may have changed while they were read. */
+  private List<StoredEntry> withTerms(long after, List<Entry> entries) {
+    return IntStream.range(0, entries.size())
+        .takeWhile(i -> index.has(after + 1 + i))
+        .mapToObj(i -> new StoredEntry(termAt(after + 1 + i), entries.get(i)))
+        .toList();
+  }
+
+  private void readFromJournal(long after, long upTo, int maxBytes, Consumer<List<Entry>> done) {
     long end = Math.min(upTo, index.unbrokenUpTo(after));
     if (after >= end) {
       done.accept(List.of());
@@ -159,7 +195,63 @@ final class JournalLog implements LaneLog {
 
   @Override
   public Lane.Start seek(long time) {
-    return index.seek(time);
+    return copy.seek(time);
+  }
+
+  LaneCopy copy() {
+    return copy;
+  }
+
+  /** The nodes that hold the lane now. */
+  int[] holders() {
+    Layout layout = shared.host().layout();
+    return holders != null
+        ? holders
+        : lane < layout.cluster().size() ? layout.holders(lane) : new int[0];
+  }
+
+  boolean isHeldHere() {
+    return CopyPolicy.contains(holders(), shared.host().self());
+  }
+
+  /** Puts sound bodies in the place of damaged ones, and calls back with whether it could. */
+  void rewrite(Map<Header, byte[]> bodies, Consumer<Boolean> done) {
+    shared
+        .reading()
+        .attempt(
+            () -> {
+              Segment.rewriteAll(shared.host().disk(), bodies);
+              return true;
+            },
+            done,
+            error -> done.accept(false));
+  }
+
+  /** Applies {@code keep} to gaps and copied files, which need not wait for a whole segment. */
+  void expire(long time) {
+    // Nobody will tell a former holder what became of these, and they would pin their segment.
+    if (last() > committed() && Boundary.of(floor(last())).isBefore(time) && !isHeldHere()) {
+      truncateAfter(committed());
+    }
+    removeUpTo(copy.lastBoundaryBefore(time));
+  }
+
+  /** Gives up a committed entry, which may be in a gap, and all before it. */
+  void removeUpTo(Boundary entry) {
+    if (entry.number() > removed()) {
+      long term = termAt(entry.number());
+      record(
+          Header.Type.REMOVE,
+          entry.number(),
+          term,
+          entry.frontier(),
+          entry.reach(),
+          Appender.NO_BODY);
+    }
+    copy.files().stream()
+        .takeWhile(file -> file.last().number() <= removed())
+        .toList()
+        .forEach(shared.files()::delete);
   }
 
   /** The committed mark rides on every record. This is for a lane that has gone quiet. */
@@ -173,11 +265,7 @@ final class JournalLog implements LaneLog {
   long neededFrom(long time) {
     long expired =
         index
-            .lastWhere(
-                entry ->
-                    entry.reach() < time
-                        && entry.frontier() < time
-                        && entry.number() <= committed())
+            .lastWhere(entry -> Boundary.of(entry).isBefore(time) && entry.number() <= committed())
             .number();
     return expired == last() ? Long.MAX_VALUE : index.segmentOf(expired + 1);
   }

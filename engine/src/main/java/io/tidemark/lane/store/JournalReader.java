@@ -23,7 +23,7 @@ public final class JournalReader {
   private final Disk disk;
   private final SavedCluster saved;
   private final long firstSegment;
-  private final Map<Integer, LaneIndex> lanes;
+  private final Map<Integer, LaneCopy> lanes;
   private final ColdReader cold;
   private final List<String> damage = new ArrayList<>();
   private final List<Long> missing;
@@ -51,9 +51,9 @@ public final class JournalReader {
     this.saved = saved;
     SyncedMark synced = SyncedMark.read(disk);
     Replay replay = new Replay(disk);
-    lanes = replay.lanes();
+    lanes = LaneCopy.load(disk, replay.lanes(), redundant -> {});
     firstSegment = replay.first();
-    for (LaneIndex lane : lanes.values()) {
+    for (LaneIndex lane : replay.lanes().values()) {
       if (lane.last() - lane.unbrokenAfter() > replay.tail() * Summary.MOST_HEADERS) {
         throw new UnusableFolderException(
             "A lane claims entries up to %d, more than its %d segments can hold. Leave this folder out."
@@ -128,12 +128,17 @@ public final class JournalReader {
 
   /** As {@link Lane#seek}. */
   public Lane.Start seek(int lane, long time) {
-    return index(lane).seek(time);
+    return copy(lane).seek(time);
   }
 
-  /** The lane's entries after that number, or after those removed, up to its last. */
+  /** Which of the lane's entries the folder has, committed or not, though perhaps damaged. */
+  public Ranges ranges(int lane) {
+    return copy(lane).entries().addAll(copy(lane).inFiles()).remove(0, removed(lane));
+  }
+
+  /** Those of the folder's entries of the lane that come after that number. */
   public Cursor entries(int lane, long after) {
-    return new Cursor(lane, Math.max(after, removed(lane)));
+    return new Cursor(lane, after);
   }
 
   /** What was found wrong so far, in words. Entries are checked as cursors pass them. */
@@ -147,7 +152,11 @@ public final class JournalReader {
   }
 
   private LaneIndex index(int lane) {
-    return lanes.containsKey(lane) ? lanes.get(lane) : new LaneIndex();
+    return copy(lane).index;
+  }
+
+  private LaneCopy copy(int lane) {
+    return lanes.containsKey(lane) ? lanes.get(lane) : new LaneCopy(new LaneIndex());
   }
 
   private void note(String what) {
@@ -156,35 +165,39 @@ public final class JournalReader {
     }
   }
 
-  /** Steps through one lane. */
+  /** Steps through one lane, and over its gaps. */
   public final class Cursor {
     private final int lane;
-    private final Deque<Entry> ahead = new ArrayDeque<>();
+    private final LaneIndex index;
+    private final Ranges ranges;
+    private final Deque<StoredEntry> ahead = new ArrayDeque<>();
     private long number;
-    private Entry entry;
+    private StoredEntry current;
     private boolean removed;
 
     private Cursor(int lane, long after) {
       this.lane = lane;
       this.number = after;
+      index = index(lane);
+      ranges = ranges(lane);
     }
 
     public boolean next() throws IOException {
-      if (number >= last(lane)) {
+      long after = ranges.absentUpTo(number);
+      if (after == Long.MAX_VALUE) {
         return false;
       }
-      Header run = index(lane).floor(number + 1);
-      if (ahead.isEmpty() && run.type() == Header.Type.ENTRY && !missing.contains(run.segment())) {
-        ahead.addAll(
-            cold.plan(index(lane), number, last(lane), READ_BYTES, header -> true).run().entries());
+      number = after + 1;
+      HistoryFile file = isInJournal() ? null : copy(lane).fileWith(number);
+      long segment = index.floor(number).segment();
+      if (ahead.isEmpty()) {
+        ahead.addAll(file == null ? readJournal() : readFile(file));
       }
-      number++;
-      entry = ahead.poll();
-      removed = entry == null && isRemoved(run.segment());
-      if (entry == null && !removed) {
-        note(
-            "entry %d of lane %s is damaged in %s"
-                .formatted(number, cluster().name(lane), Folder.segment(run.segment())));
+      current = ahead.poll();
+      removed = current == null && (file == null ? isRemoved(segment) : !file.exists(disk));
+      if (current == null && !removed) {
+        String path = file == null ? Folder.segment(segment) : file.path();
+        note("entry %d of lane %s is damaged in %s".formatted(number, laneName(), path));
       }
       return true;
     }
@@ -193,18 +206,49 @@ public final class JournalReader {
       return number;
     }
 
+    /** Of a damaged entry that was copied from another node, only a lower bound. */
     public long term() {
-      return termAt(lane, number);
+      return current == null ? termAt(lane, number) : current.term();
     }
 
-    /** Whether {@code keep} has removed the entry since the reader was opened. */
+    /** Whether the folder says that the entry is committed. Only such entries are ever copied. */
+    public boolean isCommitted() {
+      return number <= index.committed() || !isInJournal();
+    }
+
+    /** Whether the node has deleted the entry's file since the reader was opened. */
     public boolean wasRemoved() {
       return removed;
     }
 
     /** Null if it is damaged, or was removed. */
     public Entry entry() {
-      return entry;
+      return current == null ? null : current.entry();
+    }
+
+    private boolean isInJournal() {
+      return index.has(number);
+    }
+
+    private List<StoredEntry> readJournal() throws IOException {
+      Header run = index.floor(number);
+      List<StoredEntry> entries = new ArrayList<>();
+      if (run.type() == Header.Type.ENTRY && !missing.contains(run.segment())) {
+        long upTo = index.unbrokenUpTo(number - 1);
+        for (Entry entry :
+            cold.plan(index, number - 1, upTo, READ_BYTES, any -> true).run().entries()) {
+          entries.add(new StoredEntry(termAt(lane, number + entries.size()), entry));
+        }
+      }
+      return entries;
+    }
+
+    private List<StoredEntry> readFile(HistoryFile file) throws IOException {
+      return file.read(disk, number - 1, file.range().upTo(), READ_BYTES);
+    }
+
+    private String laneName() {
+      return lane < cluster().size() ? cluster().name(lane) : "number " + lane;
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.lane.store;
 
-import io.tidemark.lane.Lane;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +12,7 @@ import java.util.function.Predicate;
  */
 final class LaneIndex {
   private static final Header ORIGIN =
-      new Header(
-          0, 0, Header.Type.RESTART, 0, 0, 0, Micros.BEGINNING, Micros.BEGINNING, 0, 0, 0, 0);
+      new Header(0, 0, Header.Type.REMOVE, 0, 0, 0, Micros.BEGINNING, Micros.BEGINNING, 0, 0, 0, 0);
 
   private final List<Header> listed = new ArrayList<>();
   private final Ranges skipped = new Ranges();
@@ -46,13 +44,6 @@ final class LaneIndex {
         skipped.add(last, record.number());
         last = skippedTo = record.number();
         commit(last);
-      }
-      case RESTART -> {
-        drop(0, listed.size());
-        skipped.remove(0, Long.MAX_VALUE);
-        skippedTo = 0;
-        base = record;
-        last = record.number();
       }
       case REMOVE -> {
         drop(0, countUpTo(record.number()));
@@ -99,6 +90,11 @@ final class LaneIndex {
     return at(countUpTo(number));
   }
 
+  /** That entry's header, or the nearest listed after it. There must be one. */
+  Header ceiling(long number) {
+    return listed.get(countUpTo(number - 1));
+  }
+
   /** The last listed entry that passes a test which, once failed, fails for all later ones. */
   Header lastWhere(Predicate<Header> test) {
     return at(countWhile(test));
@@ -106,9 +102,7 @@ final class LaneIndex {
 
   /** The segment with that entry or, for one in a gap, with the record of the gap. */
   long segmentOf(long number) {
-    return skipped.contains(number)
-        ? listed.get(countUpTo(number - 1)).segment()
-        : floor(number).segment();
+    return skipped.contains(number) ? ceiling(number).segment() : floor(number).segment();
   }
 
   /** How far the journal has entries without a gap after that number. */
@@ -123,11 +117,6 @@ final class LaneIndex {
   long endOfRun(Header run) {
     int count = countWhile(entry -> entry.number() <= run.number() || entry.sharesRunWith(run));
     return count == listed.size() ? last : listed.get(count).number() - 1;
-  }
-
-  Lane.Start seek(long time) {
-    Header start = lastWhere(entry -> entry.reach() < time && entry.number() <= committed);
-    return new Lane.Start(start.number(), start.frontier(), start.reach());
   }
 
   /** Whether this record is an entry that still counts. */
@@ -147,6 +136,11 @@ final class LaneIndex {
   /** The journal has every entry after this one. */
   long unbrokenAfter() {
     return Math.max(removed(), skippedTo);
+  }
+
+  /** The committed entries that the journal lacks. The caller must not change the set. */
+  Ranges skipped() {
+    return skipped;
   }
 
   /** Whether the journal has any record of this lane. */

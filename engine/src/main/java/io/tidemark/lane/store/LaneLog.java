@@ -10,8 +10,8 @@ import java.util.function.Consumer;
  * once a later {@link LaneStore#sync} has called back. Entries are numbered from 1.
  *
  * <p>A copy may have gaps, where it {@linkplain #skipTo skipped ahead}. All entries in a gap are
- * committed, and other nodes have them. Replication is concerned only with those after {@link
- * #base}.
+ * committed, and the store fetches them from other nodes by itself. Replication is concerned only
+ * with those after {@link #base}.
  */
 public interface LaneLog {
   int MAX_STATE_BYTES = 4 << 10;
@@ -43,11 +43,6 @@ public interface LaneLog {
   void truncateAfter(long number);
 
   /**
-   * Drops all entries and goes on after {@code number}, for a copy whose peers have removed those.
-   */
-  void restartAfter(long number, long term, long frontier, long reach);
-
-  /**
    * Goes on after an entry that is committed, and later than {@link #committed}. This copy keeps
    * its committed entries, drops the others, and has a gap up to and including that entry.
    */
@@ -61,7 +56,8 @@ public interface LaneLog {
 
   /**
    * Says which nodes hold the lane now, whether or not this one is among them. It is not saved.
-   * Until it is called, they are taken to be the layout's.
+   * Until it is called, they are taken to be the layout's. While this node is not among them, the
+   * store may drop the entries after {@link #committed}, once they are older than {@code keep}.
    */
   void heldBy(int[] nodes);
 

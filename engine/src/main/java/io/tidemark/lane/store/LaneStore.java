@@ -3,6 +3,8 @@ package io.tidemark.lane.store;
 import io.tidemark.host.CopyThrottle;
 import io.tidemark.wire.Reader;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 
 /** All of a node's lane copies on its disk, written and synced together. */
 public interface LaneStore {
@@ -14,6 +16,14 @@ public interface LaneStore {
 
   /** As {@link Lanes#missingHistory}. */
   List<String> missingHistory();
+
+  /**
+   * Gives the store what it needs to tell which gaps are urgent. Wrong hints change only when
+   * entries are copied.
+   *
+   * @param storedBefore the time before which all windows are stored, or {@code BEGINNING}
+   */
+  void takeHints(LongSupplier storedBefore, IntPredicate isAway);
 
   /** The node's one limit on fetching old history. */
   CopyThrottle copyThrottle();

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +30,7 @@ final class Scrub {
   private final Host host;
   private final Worker upkeep;
   private final Appender appender;
-  private final Repair repair;
+  private final Consumer<Header> onDamage;
   private final LongSupplier firstSegment;
 
   /** Segments that are known to need it, and go before their turn. */
@@ -42,13 +43,13 @@ final class Scrub {
       Host host,
       Worker upkeep,
       Appender appender,
-      Repair repair,
+      Consumer<Header> onDamage,
       LongSupplier firstSegment,
       List<Long> missing) {
     this.host = host;
     this.upkeep = upkeep;
     this.appender = appender;
-    this.repair = repair;
+    this.onDamage = onDamage;
     this.firstSegment = firstSegment;
     urgent = new ArrayDeque<>(missing);
   }
@@ -93,7 +94,7 @@ final class Scrub {
     upkeep.attempt(
         () -> damagedAmong(headers.subList(from, end)),
         damaged -> {
-          damaged.forEach(repair::want);
+          damaged.forEach(onDamage);
           host.loop().schedule(pause, () -> check(headers, end));
         },
         error -> afterError(() -> check(headers, end)));

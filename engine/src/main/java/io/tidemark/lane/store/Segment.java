@@ -7,6 +7,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** One open segment file: headers and bodies, back to back. Its calls block. */
 final class Segment implements Closeable {
@@ -64,6 +65,20 @@ final class Segment implements Closeable {
       }
     }
     file.sync();
+  }
+
+  /** Writes records again in their places, in whichever segments, and syncs them. */
+  static void rewriteAll(Disk disk, Map<Header, byte[]> bodies) throws IOException {
+    for (long number : bodies.keySet().stream().mapToLong(Header::segment).distinct().toArray()) {
+      try (Segment segment = new Segment(disk, number)) {
+        for (Map.Entry<Header, byte[]> body : bodies.entrySet()) {
+          if (body.getKey().segment() == number) {
+            segment.rewrite(body.getKey(), body.getValue());
+          }
+        }
+        segment.file().sync();
+      }
+    }
   }
 
   /** Reads the headers of a segment that is known to have been synced to its end. */

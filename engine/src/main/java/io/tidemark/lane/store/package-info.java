@@ -1,2 +1,5 @@
-/** A node's lane copies on its disk: one checksummed journal, its recovery, and its repair. */
+/**
+ * A node's lane copies on its disk: one checksummed journal, its recovery, and the copying of
+ * entries that it lacks.
+ */
 package io.tidemark.lane.store;

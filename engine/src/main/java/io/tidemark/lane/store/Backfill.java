@@ -1,0 +1,143 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.host.CopyThrottle;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Host;
+import io.tidemark.host.Size;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Moves lanes' history between nodes, outside replication: it answers what others ask for, and
+ * keeps a {@link LaneBackfill} going for each of this node's copies. It runs on the node's loop.
+ */
+final class Backfill {
+  private static final long TICK_MICROS = 100 * Micros.MILLI;
+
+  /**
+   * What all of a node's lanes have in common.
+   *
+   * @param fileBytes about the most that a {@link HistoryFile} holds
+   */
+  record Shared(
+      Host host,
+      HistoryFiles files,
+      CopyPolicy policy,
+      CopyThrottle throttle,
+      long fileBytes,
+      BooleanSupplier diskFull) {}
+
+  private final Shared shared;
+  private final Host host;
+  private final Map<Integer, JournalLog> logs;
+  private final Map<Integer, LaneBackfill> lanes = new TreeMap<>();
+
+  /** The map is the journal's own, and gains lanes as they come. */
+  Backfill(Shared shared, Map<Integer, JournalLog> logs) {
+    this.shared = shared;
+    this.logs = logs;
+    host = shared.host();
+    host.loop().every(host.layout().settings().paced(TICK_MICROS), this::tick);
+  }
+
+  /** Takes a record of the journal whose body is damaged. */
+  void wantAgain(Header record) {
+    if (logs.containsKey(record.lane()) && logs.get(record.lane()).copy().index.holds(record)) {
+      lane(record.lane()).wantAgain(record);
+    }
+  }
+
+  /** As {@link LaneStore#missingHistory}, for one lane. */
+  Optional<String> missing(int lane) {
+    return lane(lane)
+        .missing()
+        .map(what -> "Its copy of " + host.layout().cluster().name(lane) + "'s lane " + what + ".");
+  }
+
+  void receive(int hop, Reader in) {
+    Envelope envelope = Envelope.read(in);
+    Layout layout = host.layout();
+    // The sender's layout may be newer. It asks again, and by then this node will have heard.
+    if (envelope.lane() >= layout.cluster().size()
+        || !layout.isMember(envelope.sender())
+        || !layout.isMember(envelope.receiver())) {
+      return;
+    }
+    if (envelope.receiver() != host.self()) {
+      passOn(hop, envelope, in);
+    } else if (logs.containsKey(envelope.lane())) {
+      take(hop, envelope, in);
+    }
+  }
+
+  private void take(int hop, Envelope envelope, Reader in) {
+    LaneBackfill lane = lane(envelope.lane());
+    switch (envelope.kind()) {
+      case SURVEY -> {
+        Writer out = envelope.answer(Envelope.Kind.INVENTORY).message(64).int64(in.int64());
+        host.network().send(hop, lane.inventory().writeTo(out));
+      }
+      case INVENTORY ->
+          lane.onInventory(
+              new Sources.Source(envelope.sender(), hop, in.int64(), Inventory.read(in)));
+      case FETCH -> give(hop, envelope, Envelope.natural(in), Envelope.natural(in));
+      case ENTRIES ->
+          lane.onEntries(
+              envelope.sender(),
+              Envelope.natural(in),
+              Envelope.natural(in),
+              in.list(StoredEntry::read));
+    }
+  }
+
+  private void give(int hop, Envelope request, long after, long upTo) {
+    JournalLog log = logs.get(request.lane());
+    // As of before the read: an entry that is read now may be replaced, and its number committed.
+    long committed = log.committed();
+    log.readStored(
+        after,
+        upTo,
+        host.tuning().get(Size.HISTORY_REPLY_BYTES),
+        entries -> {
+          int bytes = entries.stream().mapToInt(StoredEntry::length).sum();
+          Writer out = request.answer(Envelope.Kind.ENTRIES).message(bytes + 16 * entries.size());
+          out.varint(after).varint(committed).list(entries, (to, entry) -> entry.writeTo(to));
+          host.network().send(hop, out.toBytes(), bytes);
+        });
+  }
+
+  private void passOn(int from, Envelope envelope, Reader rest) {
+    if (from != envelope.sender()) {
+      throw new MalformedException("Node " + from + " passed on a message to the wrong node.");
+    }
+    int length = rest.remaining();
+    Writer out = envelope.message(length).raw(rest.array(), rest.position(), length);
+    host.network()
+        .send(
+            envelope.receiver(),
+            out.toBytes(),
+            envelope.kind() == Envelope.Kind.ENTRIES ? length : 0);
+    host.counters().add(Counter.LANE_MESSAGES_PASSED_ON, 1);
+  }
+
+  private void tick() {
+    // Lanes that the layout has not heard of have nobody to ask yet.
+    for (int lane : List.copyOf(logs.keySet())) {
+      if (lane < host.layout().cluster().size()) {
+        lane(lane).tick();
+      }
+    }
+  }
+
+  private LaneBackfill lane(int lane) {
+    return lanes.computeIfAbsent(lane, first -> new LaneBackfill(shared, lane, logs.get(lane)));
+  }
+}

@@ -1,0 +1,81 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Host;
+import io.tidemark.host.Size;
+import io.tidemark.time.Micros;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+
+/** Decides when a node fetches the entries that it lacks. It belongs to the node's loop. */
+final class CopyPolicy {
+  private final Host host;
+  private LongSupplier storedBefore = () -> Micros.BEGINNING;
+  private IntPredicate isAway = node -> false;
+  private long expiredBefore = Micros.BEGINNING;
+
+  CopyPolicy(Host host) {
+    this.host = host;
+  }
+
+  void takeHints(LongSupplier storedBefore, IntPredicate isAway) {
+    this.storedBefore = storedBefore;
+    this.isAway = isAway;
+  }
+
+  void expire(long time) {
+    expiredBefore = Math.max(expiredBefore, time);
+  }
+
+  /** Whether {@code keep} would remove that entry on this node. */
+  boolean hasExpired(Boundary entry) {
+    return entry.isBefore(expiredBefore);
+  }
+
+  Duty duty(int lane, int[] holders) {
+    return contains(properHolders(lane), host.self())
+        ? Duty.PROPER_HOLDER
+        : contains(holders, host.self()) ? Duty.STAND_IN : Duty.FORMER_HOLDER;
+  }
+
+  /** None for a lane of which this node's layout has not heard yet. */
+  int[] properHolders(int lane) {
+    return lane < host.layout().cluster().size() ? host.layout().holders(lane) : new int[0];
+  }
+
+  /**
+   * Whether an owner that starts now may need that entry. It starts two horizons before the windows
+   * that are stored, which in a stall are far behind a lane that goes on.
+   */
+  boolean isRecent(Boundary entry, Boundary newest) {
+    long own = newest.frontier() < Micros.NEVER ? newest.frontier() : newest.reach();
+    long stored = storedBefore.getAsLong();
+    long present = stored == Micros.BEGINNING ? own : stored;
+    long margin = host.tuning().get(Size.RECENT_HISTORY_MARGIN_SECONDS) * Micros.SECOND;
+    return !entry.isBefore(present - host.layout().settings().recomputeMicros() - margin);
+  }
+
+  /**
+   * Whether a stand-in copies a lane's old entries too. The absent nodes get time to come back. If
+   * they are a whole region, there is so much to copy that an operator decides.
+   */
+  boolean standInCopiesAll(int lane, int[] holders, long heldMicros) {
+    return heldMicros >= host.layout().settings().copyDelayMicros()
+        && !awaitsOperator(lane, holders);
+  }
+
+  boolean awaitsOperator(int lane, int[] holders) {
+    return IntStream.of(properHolders(lane))
+        .filter(node -> !contains(holders, node))
+        .allMatch(this::isAwayWithItsRegion);
+  }
+
+  private boolean isAwayWithItsRegion(int node) {
+    int[] region = host.layout().nodesIn(host.layout().cluster().region(node));
+    return region.length > 1 && IntStream.of(region).allMatch(isAway);
+  }
+
+  static boolean contains(int[] nodes, int node) {
+    return IntStream.of(nodes).anyMatch(each -> each == node);
+  }
+}

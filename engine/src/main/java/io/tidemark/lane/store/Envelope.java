@@ -1,0 +1,50 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Topic;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+
+/**
+ * How a message about a lane's history starts. A node that is not the receiver passes the message
+ * on unchanged, and the answer goes back the same way.
+ *
+ * <pre>
+ * SURVEY     id:int64
+ * INVENTORY  id:int64  {@link Inventory}
+ * FETCH      after  upTo
+ * ENTRIES    after  committed  (term  bytes)*
+ * </pre>
+ */
+record Envelope(Kind kind, int lane, int sender, int receiver) {
+  /** The order is part of the format. */
+  enum Kind {
+    SURVEY,
+    INVENTORY,
+    FETCH,
+    ENTRIES
+  }
+
+  static Envelope read(Reader in) {
+    return new Envelope(in.oneOf(Kind.values()), in.natural(), in.natural(), in.natural());
+  }
+
+  /** An entry's number or a term, with room to count on. */
+  static long natural(Reader in) {
+    long value = in.varint();
+    if (value < 0 || value >= Micros.NEVER) {
+      throw new MalformedException("The number " + value + " is out of range.");
+    }
+    return value;
+  }
+
+  Writer message(int capacity) {
+    Writer out = Topic.LANE_REPAIR.message(capacity + 32);
+    return out.varint(kind.ordinal()).varint(lane).varint(sender).varint(receiver);
+  }
+
+  Envelope answer(Kind with) {
+    return new Envelope(with, lane, receiver, sender);
+  }
+}

@@ -1,0 +1,45 @@
+package io.tidemark.lane.store;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The entries that have arrived for the next {@link HistoryFile}, from the oldest on. */
+final class FileDraft {
+  final Range range;
+  final boolean throttled;
+  final List<StoredEntry> entries = new ArrayList<>();
+  private long bytes;
+
+  FileDraft(Range range, boolean throttled) {
+    this.range = range;
+    this.throttled = throttled;
+  }
+
+  /** What has yet to arrive. */
+  Range rest() {
+    return new Range(range.after() + entries.size(), range.upTo());
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /**
+   * Adds the next entry, unless it contradicts the one before it or what the copy knows.
+   *
+   * @param limit the nearest known entry at or after this one
+   */
+  boolean add(StoredEntry next, Boundary limit) {
+    Boundary own = Boundary.of(rest().after() + 1, next.entry());
+    boolean fits =
+        (entries.isEmpty() || next.mayFollow(entries.get(entries.size() - 1)))
+            && (own.number() == limit.number()
+                ? own.equals(limit)
+                : own.frontier() <= limit.frontier() && own.reach() <= limit.reach());
+    if (fits) {
+      entries.add(next);
+      bytes += next.length();
+    }
+    return fits;
+  }
+}

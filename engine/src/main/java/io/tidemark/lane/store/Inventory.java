@@ -1,0 +1,41 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+
+/**
+ * What a node has of a lane, as it tells another.
+ *
+ * @param layoutVersion the version of the layout by which it decides what to keep
+ * @param removed the last entry that {@code keep} has removed there
+ * @param entries all that it can give, which leaves out those that it knows to be damaged
+ */
+record Inventory(int layoutVersion, Boundary removed, long committed, Ranges entries) {
+  static Inventory read(Reader in) {
+    int layoutVersion = in.natural();
+    Boundary removed = new Boundary(Envelope.natural(in), in.int64(), in.int64());
+    if (!Micros.isTime(removed.frontier()) || !Micros.isTime(removed.reach())) {
+      throw new MalformedException("A removed entry's times are out of range.");
+    }
+    long committed = Envelope.natural(in);
+    Ranges entries = new Ranges();
+    for (int left = in.count(); left > 0; left--) {
+      entries.add(Envelope.natural(in), Envelope.natural(in));
+    }
+    return new Inventory(layoutVersion, removed, committed, entries);
+  }
+
+  Writer writeTo(Writer out) {
+    out.varint(layoutVersion);
+    out.varint(removed.number()).int64(removed.frontier()).int64(removed.reach());
+    return out.varint(committed)
+        .list(entries.newestFirst(), (to, range) -> to.varint(range.after()).varint(range.upTo()));
+  }
+
+  /** Whether it has every entry that {@code keep} has left, up to at least that one. */
+  boolean isWholeUpTo(long number) {
+    return committed >= number && entries.unbrokenUpTo(removed.number()) >= committed;
+  }
+}

@@ -1,0 +1,429 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Counter;
+import io.tidemark.host.Host;
+import io.tidemark.lane.Entry;
+import io.tidemark.time.Micros;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fetches what one copy of a lane lacks, with one request at a time, in this order:
+ *
+ * <ol>
+ *   <li>Damaged entries of the journal. Their headers are known, so what comes is checked against
+ *       those and written back in place.
+ *   <li>Gaps, from the newest to the oldest, into {@link HistoryFile}s. Only entries that the
+ *       sender knows to be committed are taken. Old ones wait for the throttle.
+ * </ol>
+ *
+ * On a former holder it deletes those files, once every proper holder has the whole lane.
+ */
+final class LaneBackfill {
+  private static final Logger LOG = LoggerFactory.getLogger(LaneBackfill.class);
+  private static final long SURVEY_PERIOD_MICROS = 500 * Micros.MILLI;
+  private static final long RELEASE_SURVEY_PERIOD_MICROS = 2 * Micros.SECOND;
+  private static final long ANSWER_LIMIT_MICROS = Micros.SECOND;
+  private static final long UNCOMMITTED_DAMAGE_LIMIT_MICROS = 5 * Micros.SECOND;
+  private static final int MOST_DAMAGED = 1 << 15;
+
+  /** Recent entries go into small files, since none of a file can be read before all has come. */
+  private static final int RECENT_FILE_ENTRIES = 1 << 10;
+
+  private record Request(int node, Range range, boolean throttled, long deadline) {}
+
+  private enum Permit {
+    NONE,
+    AWAITED,
+    GRANTED
+  }
+
+  private final Backfill.Shared shared;
+  private final Host host;
+  private final int lane;
+  private final JournalLog log;
+  private final LaneCopy copy;
+  private final Sources sources;
+  private final TreeMap<Long, Header> damaged = new TreeMap<>();
+  private Request request;
+  private FileDraft draft;
+  private Permit permit = Permit.NONE;
+  private boolean writing;
+  private boolean unavailable;
+  private long bytesPerEntry = Entry.HEADER_BYTES;
+  private long surveyedAt = Micros.BEGINNING;
+  private long standInSince = Micros.NEVER;
+  private long uncommittedDamageSince = Micros.NEVER;
+
+  LaneBackfill(Backfill.Shared shared, int lane, JournalLog log) {
+    this.shared = shared;
+    this.lane = lane;
+    this.log = log;
+    host = shared.host();
+    copy = log.copy();
+    sources = new Sources(host, lane);
+  }
+
+  void wantAgain(Header entry) {
+    if (damaged.isEmpty()) {
+      LOG.warn(
+          "Entry {} of lane {} is damaged in {}.",
+          entry.number(),
+          lane,
+          Folder.segment(entry.segment()));
+    }
+    // What does not fit is found again by the next scrub.
+    if (damaged.size() < MOST_DAMAGED) {
+      damaged.put(entry.number(), entry);
+    }
+  }
+
+  Inventory inventory() {
+    return new Inventory(
+        host.layout().version(),
+        copy.removed(),
+        log.committed(),
+        copy.entries().removeAll(damagedRanges()));
+  }
+
+  /** What is missing, as the end of a sentence about this copy; empty if nothing is. */
+  Optional<String> missing() {
+    Duty duty = duty();
+    List<Range> lacking = copy.gaps().addAll(damagedRanges()).newestFirst();
+    if (duty == Duty.PROPER_HOLDER && (!log.isHeldHere() || log.committed() == 0)) {
+      return Optional.of("has not joined the lane's holders yet");
+    }
+    if (duty == Duty.FORMER_HOLDER || lacking.isEmpty()) {
+      return Optional.empty();
+    }
+    String which =
+        lacking.size() == 1
+            ? lacking.get(0).toString()
+            : "%d entries, up to entry %d"
+                .formatted(lacking.stream().mapToLong(Range::size).sum(), lacking.get(0).upTo());
+    return Optional.of("lacks " + which + ", " + prospect(lacking.get(0)));
+  }
+
+  private String prospect(Range newest) {
+    if (shared.diskFull().getAsBoolean()) {
+      return "and its disk is too full to copy them";
+    }
+    if (damaged.isEmpty() && !isDue(newest)) {
+      return shared.policy().awaitsOperator(lane, log.holders())
+          ? "and stands in for a region that is away; 'members remove --gone' has them copied"
+          : "and copies them if the node that it stands in for is away for copy_delay";
+    }
+    return unavailable ? "and is looking for a node that has them" : "and is copying them";
+  }
+
+  void tick() {
+    long now = host.loop().now();
+    standInSince = duty() == Duty.STAND_IN ? Math.min(standInSince, now) : Micros.NEVER;
+    damaged.values().removeIf(entry -> !copy.index.holds(entry));
+    if (request != null && now > request.deadline()) {
+      sources.forget(request.node());
+      request = null;
+    }
+    watchUncommittedDamage(now);
+    advance();
+    if (mayHaveFilesToFree() && now - surveyedAt >= paced(RELEASE_SURVEY_PERIOD_MICROS)) {
+      survey(false);
+    }
+  }
+
+  void onInventory(Sources.Source source) {
+    sources.heard(source);
+    if (mayHaveFilesToFree() && properHoldersAreWhole()) {
+      LOG.info("The holders of lane {} have all of it. This node deletes what it copied.", lane);
+      List.copyOf(copy.files()).forEach(shared.files()::delete);
+    }
+    advance();
+  }
+
+  /** A late or repeated answer is used too, as far as it fits. */
+  void onEntries(int from, long after, long committed, List<StoredEntry> entries) {
+    Request answered =
+        request != null && request.node() == from && request.range().after() == after
+            ? request
+            : null;
+    boolean useful = mend(after, entries) | extendDraft(after, committed, entries);
+    if (answered != null && answered.throttled()) {
+      shared.throttle().charge(entries.stream().mapToLong(StoredEntry::length).sum());
+    }
+    if (answered != null && !useful) {
+      sources.lacks(from, answered.range());
+    }
+    if (answered != null || useful) {
+      request = null;
+      advance();
+    }
+  }
+
+  private void advance() {
+    if (request != null || writing) {
+      return;
+    }
+    unavailable = false;
+    boolean busy = askForDamaged() || continueDraft() || beginDraft();
+    if (unavailable && host.loop().now() - surveyedAt >= paced(SURVEY_PERIOD_MICROS)) {
+      survey(true);
+    } else if (!unavailable && !busy && !mayHaveFilesToFree()) {
+      sources.reset();
+    }
+  }
+
+  private boolean askForDamaged() {
+    for (Range range : damagedRanges().newestFirst()) {
+      Sources.Offer offer = sources.newestWithin(range, false);
+      unavailable |= offer == null || offer.range().upTo() < range.upTo();
+      if (offer != null) {
+        ask(offer.source(), offer.range(), false);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean continueDraft() {
+    if (draft == null) {
+      return false;
+    }
+    List<Range> gaps = copy.gaps().newestFirst();
+    boolean outranked =
+        draft.throttled
+            && !gaps.isEmpty()
+            && isRecent(gaps.get(0))
+            && gaps.get(0).after() >= draft.range.upTo();
+    Sources.Offer offer = sources.newestWithin(draft.rest(), true);
+    if (offer != null
+        && offer.range().after() == draft.rest().after()
+        && draft.bytes() < shared.fileBytes()
+        && (!outranked || draft.entries.isEmpty())) {
+      ask(offer.source(), offer.range(), draft.throttled);
+      return true;
+    }
+    FileDraft done = draft;
+    draft = null;
+    if (!done.entries.isEmpty()) {
+      write(done);
+    }
+    return writing;
+  }
+
+  private boolean beginDraft() {
+    if (shared.diskFull().getAsBoolean()) {
+      return false;
+    }
+    for (Range gap : copy.gaps().newestFirst()) {
+      if (!isDue(gap)) {
+        return false;
+      }
+      Sources.Offer offer = sources.newestWithin(gap, true);
+      unavailable |= offer == null || offer.range().upTo() < gap.upTo();
+      if (offer != null) {
+        boolean recent = isRecent(gap);
+        long most = recent ? RECENT_FILE_ENTRIES : HistoryFile.MOST_ENTRIES;
+        long count = Math.max(1, Math.min(most, shared.fileBytes() * 3 / 4 / bytesPerEntry));
+        long upTo = offer.range().upTo();
+        draft =
+            new FileDraft(new Range(Math.max(offer.range().after(), upTo - count), upTo), !recent);
+        ask(offer.source(), draft.range, draft.throttled);
+        return true;
+      }
+      if (acceptRemoval(gap)) {
+        return false;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * For a gap that no known node has anything of. If another node says that {@code keep} removed
+   * it, that is believed when it would be removed here too, or when no holder has it any more.
+   */
+  private boolean acceptRemoval(Range gap) {
+    Boundary removed = sources.removedElsewhere().orElse(copy.removed());
+    if (removed.number() > gap.after()
+        && (shared.policy().hasExpired(removed) || sources.haveAnswered(holdersOfBothKinds()))) {
+      Boundary own = copy.boundaryFrom(gap.upTo());
+      log.removeUpTo(own.number() < removed.number() ? own : removed);
+      return true;
+    }
+    return false;
+  }
+
+  private void ask(Sources.Source source, Range range, boolean throttled) {
+    if (throttled && permit != Permit.GRANTED) {
+      if (permit == Permit.NONE) {
+        permit = Permit.AWAITED;
+        shared.throttle().whenAllowed(this::permitted);
+      }
+      return;
+    }
+    long limit = paced(ANSWER_LIMIT_MICROS) + 2 * sources.roundTrip(source);
+    request = new Request(source.node(), range, throttled, host.loop().now() + limit);
+    Envelope envelope = new Envelope(Envelope.Kind.FETCH, lane, host.self(), source.node());
+    host.network()
+        .send(source.hop(), envelope.message(20).varint(range.after()).varint(range.upTo()));
+  }
+
+  private void permitted() {
+    permit = Permit.GRANTED;
+    advance();
+    permit = Permit.NONE;
+  }
+
+  private boolean extendDraft(long after, long committed, List<StoredEntry> entries) {
+    if (draft == null || draft.rest().after() != after) {
+      return false;
+    }
+    long count = Math.min(entries.size(), Math.min(committed, draft.range.upTo()) - after);
+    for (int i = 0; i < count && after + 1 + i <= log.committed(); i++) {
+      long number = after + 1 + i;
+      if (number <= log.removed() || copy.has(number)) {
+        break;
+      }
+      if (!draft.add(entries.get(i), copy.boundaryFrom(number))) {
+        LOG.warn("Another node's entry {} of lane {} does not fit this copy.", number, lane);
+        break;
+      }
+    }
+    return draft.rest().after() > after;
+  }
+
+  private void write(FileDraft done) {
+    bytesPerEntry = done.bytes() / done.entries.size();
+    writing = true;
+    shared
+        .files()
+        .write(
+            lane,
+            done.range.after(),
+            done.entries,
+            written -> {
+              writing = false;
+              if (written) {
+                host.counters().add(Counter.HISTORY_BYTES_COPIED, done.bytes());
+                advance();
+              }
+            });
+  }
+
+  private boolean mend(long after, List<StoredEntry> entries) {
+    Map<Header, byte[]> bodies = new LinkedHashMap<>();
+    for (int i = 0; i < entries.size() && !writing; i++) {
+      Header header = damaged.get(after + 1 + i);
+      byte[] body = entries.get(i).entry().bytes();
+      if (header != null
+          && header.term() == entries.get(i).term()
+          && header.describes(body)
+          && copy.index.holds(header)) {
+        bodies.put(header, body);
+      }
+    }
+    if (bodies.isEmpty()) {
+      return false;
+    }
+    writing = true;
+    log.rewrite(
+        bodies,
+        written -> {
+          writing = false;
+          if (written) {
+            bodies.keySet().forEach(header -> damaged.remove(header.number(), header));
+            host.counters().add(Counter.ENTRIES_REPAIRED, bodies.size());
+            advance();
+          }
+        });
+    return true;
+  }
+
+  /** Such an entry may exist nowhere else, and it blocks the lane. Only a start can drop it. */
+  private void watchUncommittedDamage(long now) {
+    if (damaged.isEmpty()
+        || damaged.lastKey() <= log.committed()
+        || !log.isHeldHere()
+        || log.holders().length == 1) {
+      uncommittedDamageSince = Micros.NEVER;
+      return;
+    }
+    uncommittedDamageSince = Math.min(uncommittedDamageSince, now);
+    if (unavailable && now - uncommittedDamageSince > paced(UNCOMMITTED_DAMAGE_LIMIT_MICROS)) {
+      String reason =
+          "Entry %d of lane %d is damaged, is not yet committed, and no replica gave it. Start this node again, and it goes on without it."
+              .formatted(damaged.lastKey(), lane);
+      host.halt(reason, new BeyondRepairException(reason));
+    }
+  }
+
+  private boolean mayHaveFilesToFree() {
+    return !copy.files().isEmpty() && duty() == Duty.FORMER_HOLDER;
+  }
+
+  /**
+   * Their layout must be this node's. Else two nodes might each take the other for a proper holder,
+   * and both delete.
+   */
+  private boolean properHoldersAreWhole() {
+    int[] proper = shared.policy().properHolders(lane);
+    long last = copy.lastInFiles();
+    return proper.length > 0
+        && IntStream.of(proper)
+            .allMatch(
+                node ->
+                    sources
+                        .latest(node)
+                        .filter(has -> has.layoutVersion() == host.layout().version())
+                        .filter(has -> has.isWholeUpTo(last))
+                        .isPresent());
+  }
+
+  private void survey(boolean beyondHolders) {
+    surveyedAt = host.loop().now();
+    sources.survey(holdersOfBothKinds(), beyondHolders);
+  }
+
+  private boolean isDue(Range gap) {
+    return switch (duty()) {
+      case PROPER_HOLDER -> true;
+      case STAND_IN ->
+          isRecent(gap)
+              || shared
+                  .policy()
+                  .standInCopiesAll(lane, log.holders(), host.loop().now() - standInSince);
+      case FORMER_HOLDER -> false;
+    };
+  }
+
+  private boolean isRecent(Range gap) {
+    Boundary newest = Boundary.of(copy.index.floor(log.committed()));
+    return shared.policy().isRecent(copy.boundaryFrom(gap.upTo()), newest);
+  }
+
+  private Duty duty() {
+    return shared.policy().duty(lane, log.holders());
+  }
+
+  private int[] holdersOfBothKinds() {
+    return IntStream.concat(
+            IntStream.of(log.holders()), IntStream.of(shared.policy().properHolders(lane)))
+        .distinct()
+        .toArray();
+  }
+
+  private Ranges damagedRanges() {
+    Ranges ranges = new Ranges();
+    damaged.keySet().forEach(number -> ranges.add(number - 1, number));
+    return ranges;
+  }
+
+  private long paced(long micros) {
+    return host.layout().settings().paced(micros);
+  }
+}

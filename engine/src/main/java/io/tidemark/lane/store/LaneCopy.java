@@ -1,0 +1,161 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Disk;
+import io.tidemark.lane.Lane;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * What one folder has of one lane: the entries that replication put in the journal, and the files
+ * that were copied into its gaps. It knows where entries are, and never touches the disk.
+ */
+final class LaneCopy {
+  final LaneIndex index;
+
+  /** By first entry. No file lies wholly inside another, so their last entries ascend too. */
+  private final TreeMap<Long, HistoryFile> files = new TreeMap<>();
+
+  private final Ranges inFiles = new Ranges();
+
+  LaneCopy(LaneIndex index) {
+    this.index = index;
+  }
+
+  /**
+   * The copies of all lanes in a folder. It blocks.
+   *
+   * @param redundant takes the files that a crash left behind, whose entries are in another
+   */
+  static TreeMap<Integer, LaneCopy> load(
+      Disk disk, Map<Integer, LaneIndex> indexes, Consumer<HistoryFile> redundant)
+      throws IOException {
+    TreeMap<Integer, LaneCopy> copies = new TreeMap<>();
+    indexes.forEach((lane, index) -> copies.put(lane, new LaneCopy(index)));
+    List<HistoryFile> files = HistoryFile.list(disk);
+    files.sort(
+        Comparator.<HistoryFile>comparingLong(file -> file.first().number())
+            .thenComparingLong(file -> -file.last().number()));
+    for (HistoryFile file : files) {
+      LaneCopy copy = copies.computeIfAbsent(file.lane(), lane -> new LaneCopy(new LaneIndex()));
+      if (copy.inFiles.contains(file.last().number())) {
+        redundant.accept(file);
+      } else {
+        copy.add(file);
+      }
+    }
+    return copies;
+  }
+
+  void add(HistoryFile file) {
+    files.put(file.first().number(), file);
+    inFiles.add(file.range().after(), file.range().upTo());
+  }
+
+  void drop(HistoryFile file) {
+    if (!files.remove(file.first().number(), file)) {
+      return;
+    }
+    inFiles.remove(file.range().after(), file.range().upTo());
+    // Its neighbours may overlap it.
+    Long below = files.lowerKey(file.first().number());
+    List.copyOf(files.subMap(below == null ? 0 : below, true, file.last().number(), true).values())
+        .forEach(this::add);
+  }
+
+  /** From the oldest to the newest. */
+  Collection<HistoryFile> files() {
+    return files.values();
+  }
+
+  /** The caller must not change the set. */
+  Ranges inFiles() {
+    return inFiles;
+  }
+
+  long lastInFiles() {
+    return files.isEmpty() ? 0 : files.lastEntry().getValue().last().number();
+  }
+
+  /** The file with that entry, or null. */
+  HistoryFile fileWith(long number) {
+    return inFiles.contains(number) ? files.floorEntry(number).getValue() : null;
+  }
+
+  /** The first file with an entry after that one, or null. */
+  HistoryFile fileAfter(long number) {
+    long gapEnd = inFiles.absentUpTo(number);
+    return gapEnd == Long.MAX_VALUE ? null : fileWith(gapEnd + 1);
+  }
+
+  boolean has(long number) {
+    return index.has(number)
+        || number > index.removed() && number <= index.committed() && inFiles.contains(number);
+  }
+
+  /** The committed entries that were skipped, and have been neither copied nor removed since. */
+  Ranges gaps() {
+    return new Ranges().addAll(index.skipped()).removeAll(inFiles);
+  }
+
+  /** Up to the last entry, committed or not. */
+  Ranges entries() {
+    return new Ranges().add(index.removed(), index.last()).removeAll(gaps());
+  }
+
+  Boundary removed() {
+    return Boundary.of(index.floor(index.removed()));
+  }
+
+  /**
+   * For an entry in a gap: the nearest boundary at or after it. Its times are at least the gap's.
+   */
+  Boundary boundaryFrom(long number) {
+    Boundary skip = Boundary.of(index.ceiling(number));
+    Map.Entry<Long, HistoryFile> file = files.ceilingEntry(number);
+    return file != null && file.getKey() < skip.number() ? file.getValue().first() : skip;
+  }
+
+  /** The last end of a file or a gap that is before that time; {@link #removed} if none is. */
+  Boundary lastBoundaryBefore(long time) {
+    Boundary last = removed();
+    for (HistoryFile file : files.values()) {
+      if (!file.last().isBefore(time) || file.last().number() > index.committed()) {
+        break;
+      }
+      last = later(last, file.last());
+    }
+    for (Range gap : gaps().newestFirst()) {
+      if (boundaryFrom(gap.upTo()).isBefore(time)) {
+        return later(last, boundaryFrom(gap.upTo()));
+      }
+    }
+    return last;
+  }
+
+  /** As {@link Lane#seek}. */
+  Lane.Start seek(long time) {
+    long committed = index.committed();
+    Boundary start =
+        Boundary.of(index.lastWhere(entry -> entry.reach() < time && entry.number() <= committed));
+    if (!files.isEmpty() && files.firstEntry().getValue().first().reach() < time) {
+      for (HistoryFile file : files.headMap(committed, true).descendingMap().values()) {
+        if (file.first().reach() < time) {
+          boolean all = file.last().reach() < time && file.last().number() <= committed;
+          start = later(start, all ? file.last() : file.first());
+          break;
+        }
+      }
+    }
+    boolean unbroken = gaps().absentUpTo(start.number()) == Long.MAX_VALUE;
+    return new Lane.Start(start.number(), start.frontier(), start.reach(), unbroken);
+  }
+
+  private static Boundary later(Boundary one, Boundary other) {
+    return other.number() > one.number() ? other : one;
+  }
+}

@@ -1,0 +1,142 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.host.Host;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * The other nodes that have entries of one lane, and the ways to them. Nobody records who has held
+ * a lane, so it asks: first the holders, then the holders by way of other nodes, in case a link is
+ * broken, and then, less and less often, all members.
+ */
+final class Sources {
+  private static final int FIRST_WIDE_ROUND = 2;
+  private static final int MOST_ROUNDS_BETWEEN_WIDE_ONES = 32;
+
+  /** A node that answered a survey, and the node from which the answer came. */
+  record Source(int node, int hop, long survey, Inventory inventory) {}
+
+  /** Entries, and where to ask for them. */
+  record Offer(Source source, Range range) {}
+
+  private final Host host;
+  private final int lane;
+  private final Map<Integer, Source> byNode = new TreeMap<>();
+  private long survey;
+  private int round;
+
+  Sources(Host host, int lane) {
+    this.host = host;
+    this.lane = lane;
+  }
+
+  /** Asks what others have. Each call asks more widely than the last, until {@link #reset}. */
+  void survey(int[] holders, boolean beyondHolders) {
+    Layout layout = host.layout();
+    boolean wide =
+        beyondHolders
+            && round >= FIRST_WIDE_ROUND
+            && (Integer.bitCount(round) == 1 || round % MOST_ROUNDS_BETWEEN_WIDE_ONES == 0);
+    int[] between = round == 0 ? new int[0] : goBetweens();
+    survey = host.random().nextLong();
+    round++;
+    for (int node : wide ? layout.members() : holders) {
+      if (isAnotherMember(node)) {
+        byte[] message =
+            new Envelope(Envelope.Kind.SURVEY, lane, host.self(), node)
+                .message(8)
+                .int64(survey)
+                .toBytes();
+        IntStream.concat(IntStream.of(node), IntStream.of(between))
+            .distinct()
+            .forEach(hop -> host.network().send(hop, message, 0));
+      }
+    }
+  }
+
+  /** Nothing is wanted any more. What is known now would be out of date by the next time. */
+  void reset() {
+    byNode.clear();
+    round = 0;
+  }
+
+  /** Of the answers to one survey, the first has come the quickest way. */
+  void heard(Source source) {
+    Source known = byNode.get(source.node());
+    if (known == null || known.survey() != source.survey()) {
+      byNode.put(source.node(), source);
+    }
+  }
+
+  void forget(int node) {
+    byNode.remove(node);
+  }
+
+  /** The node did not give what it had offered. It is not asked again before the next survey. */
+  void lacks(int node, Range range) {
+    if (byNode.containsKey(node)) {
+      byNode.get(node).inventory().entries().remove(range.after(), range.upTo());
+    }
+  }
+
+  /** The newest of those entries that any node has, from the nearest such node; or null. */
+  Offer newestWithin(Range wanted, boolean committedOnly) {
+    Offer best = null;
+    for (Source source : byNode.values()) {
+      Inventory has = source.inventory();
+      long upTo = committedOnly ? Math.min(wanted.upTo(), has.committed()) : wanted.upTo();
+      Range range = has.entries().newestWithin(new Range(wanted.after(), upTo));
+      if (range != null
+          && (best == null
+              || range.upTo() > best.range().upTo()
+              || range.upTo() == best.range().upTo()
+                  && roundTrip(source) < roundTrip(best.source()))) {
+        best = new Offer(source, range);
+      }
+    }
+    return best;
+  }
+
+  /** The last entry that {@code keep} is known to have removed on any node. */
+  Optional<Boundary> removedElsewhere() {
+    return byNode.values().stream()
+        .map(source -> source.inventory().removed())
+        .max(Comparator.comparingLong(Boundary::number));
+  }
+
+  boolean haveAnswered(int[] nodes) {
+    return IntStream.of(nodes).filter(this::isAnotherMember).allMatch(byNode::containsKey);
+  }
+
+  /** What that node said to the latest survey, if anything. */
+  Optional<Inventory> latest(int node) {
+    return Optional.ofNullable(byNode.get(node))
+        .filter(source -> source.survey() == survey)
+        .map(Source::inventory);
+  }
+
+  long roundTrip(Source source) {
+    Cluster cluster = host.layout().cluster();
+    return cluster.roundTrip(host.self(), source.hop())
+        + (source.hop() == source.node() ? 0 : cluster.roundTrip(source.hop(), source.node()));
+  }
+
+  /** The lane's usual ones, and another each time, so that any way of two hops is found. */
+  private int[] goBetweens() {
+    int[] members = host.layout().members();
+    return IntStream.concat(
+            IntStream.of(host.layout().goBetweens(lane)),
+            IntStream.of(members[host.random().nextInt(members.length)]))
+        .filter(this::isAnotherMember)
+        .toArray();
+  }
+
+  private boolean isAnotherMember(int node) {
+    return node != host.self() && host.layout().isMember(node);
+  }
+}
