@@ -183,6 +183,8 @@ final class FencedLane implements Lane {
       LOG.warn("Lane {} can't go on from here. This node stops leading it.", name());
       // Its log is the longest, so it would be chosen again.
       abstainUntil = clock.now() + patience.contact();
+      // It may well be, and under overload it must then be more patient than this time.
+      patience.noteElection();
       stopLeading();
     } else if (leader != null && host.self() != id && leader.homeIsReady()) {
       // The vote follows the last entries down the same way, so the home can lead on arrival.

@@ -9,6 +9,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -88,7 +89,8 @@ final class Backfill {
       case INVENTORY ->
           lane.onInventory(
               new Sources.Source(envelope.sender(), hop, in.int64(), Inventory.read(in)));
-      case FETCH -> give(hop, envelope, Envelope.natural(in), Envelope.natural(in));
+      case FETCH ->
+          new Answer(hop, envelope, new Range(Envelope.natural(in), Envelope.natural(in))).readOn();
       case ENTRIES ->
           lane.onEntries(
               envelope.sender(),
@@ -96,22 +98,6 @@ final class Backfill {
               Envelope.natural(in),
               in.list(StoredEntry::read));
     }
-  }
-
-  private void give(int hop, Envelope request, long after, long upTo) {
-    JournalLog log = logs.get(request.lane());
-    // As of before the read: an entry that is read now may be replaced, and its number committed.
-    long committed = log.committed();
-    log.readStored(
-        after,
-        upTo,
-        host.tuning().get(Size.HISTORY_REPLY_BYTES),
-        entries -> {
-          int bytes = entries.stream().mapToInt(StoredEntry::length).sum();
-          Writer out = request.answer(Envelope.Kind.ENTRIES).message(bytes + 16 * entries.size());
-          out.varint(after).varint(committed).list(entries, (to, entry) -> entry.writeTo(to));
-          host.network().send(hop, out.toBytes(), bytes);
-        });
   }
 
   private void passOn(int from, Envelope envelope, Reader rest) {
@@ -139,5 +125,46 @@ final class Backfill {
 
   private LaneBackfill lane(int lane) {
     return lanes.computeIfAbsent(lane, first -> new LaneBackfill(shared, lane, logs.get(lane)));
+  }
+
+  /** One answer to a {@code FETCH}. A read ends with its file, so it may take several. */
+  private final class Answer {
+    private final int hop;
+    private final Envelope request;
+    private final JournalLog log;
+    private final Range wanted;
+    private final List<StoredEntry> entries = new ArrayList<>();
+    private final int mostBytes = host.tuning().get(Size.HISTORY_REPLY_BYTES);
+
+    /**
+     * As of before the reads: an entry that is read now may be replaced, and its number committed.
+     */
+    private final long committed;
+
+    private int bytes;
+
+    Answer(int hop, Envelope request, Range wanted) {
+      this.hop = hop;
+      this.request = request;
+      this.wanted = wanted;
+      log = logs.get(request.lane());
+      committed = log.committed();
+    }
+
+    void readOn() {
+      log.readStored(wanted.after() + entries.size(), wanted.upTo(), mostBytes - bytes, this::take);
+    }
+
+    private void take(List<StoredEntry> more) {
+      entries.addAll(more);
+      bytes += more.stream().mapToInt(StoredEntry::length).sum();
+      if (!more.isEmpty() && bytes < mostBytes && entries.size() < wanted.size()) {
+        readOn();
+        return;
+      }
+      Writer out = request.answer(Envelope.Kind.ENTRIES).message(bytes + 16 * entries.size());
+      out.varint(wanted.after()).varint(committed).list(entries, (to, entry) -> entry.writeTo(to));
+      host.network().send(hop, out.toBytes(), bytes);
+    }
   }
 }

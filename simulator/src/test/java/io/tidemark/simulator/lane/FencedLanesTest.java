@@ -215,7 +215,10 @@ class FencedLanesTest {
     rig.removeAllSoFar();
     world.runFor(SECOND);
     wipeAndStart(1);
-    assertThat(world.runUntil(rig::atRest, 5 * SECOND)).isTrue();
+    assertThat(
+            world.runUntil(
+                () -> rig.atRest() && rig.lanes(1).missingHistory().isEmpty(), 5 * SECOND))
+        .isTrue();
     assertThat(rig.lane(1, 0).seek(Micros.BEGINNING).after()).isPositive();
   }
 
