@@ -21,9 +21,9 @@ final class Patience {
     changedAt = clock.now();
   }
 
-  /** {@code delay} is how slow the links are. Limits don't shrink to less than that. */
+  /** {@code delay} is how slow the links are. While they are slow, no election is forgotten. */
   void tick(long delay) {
-    if (elections > FREE_ELECTIONS && delay > silence() / 2) {
+    if (delay > silence() / 2) {
       changedAt = clock.now();
     } else if (elections > 0 && clock.now() - changedAt > peace()) {
       elections--;

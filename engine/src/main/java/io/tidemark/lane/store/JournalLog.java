@@ -85,8 +85,16 @@ final class JournalLog implements LaneLog {
 
   @Override
   public void truncateAfter(long number) {
+    if (number < committed()) {
+      copy.files().stream()
+          .filter(file -> file.last().number() > number)
+          .toList()
+          .forEach(shared.files()::delete);
+    }
     if (number < last()) {
-      recordAt(Header.Type.TRUNCATE, number);
+      Range gap = index.skipped().newestWithin(new Range(0, number));
+      boolean inGap = gap != null && gap.upTo() == number;
+      recordAt(Header.Type.TRUNCATE, inGap ? gap.after() : Math.max(number, removed()));
     }
   }
 

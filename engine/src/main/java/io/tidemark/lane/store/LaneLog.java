@@ -40,6 +40,10 @@ public interface LaneLog {
 
   void append(long term, Entry entry);
 
+  /**
+   * Drops the entries after that one. They are committed only if an operator has accepted their
+   * loss; then the number may lie in a gap, and the log ends before that gap.
+   */
   void truncateAfter(long number);
 
   /**
