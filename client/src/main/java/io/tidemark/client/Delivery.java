@@ -237,7 +237,11 @@ final class Delivery implements Gate.Waiter {
     @Override
     public void onRejected(Frame.Problem problem, String detail) {
       Refusal refusal =
-          problem == Frame.Problem.MALFORMED ? Refusal.MALFORMED : Refusal.UNAVAILABLE;
+          switch (problem) {
+            case MALFORMED -> Refusal.MALFORMED;
+            case OVERLOADED -> Refusal.OVERLOADED;
+            default -> Refusal.UNAVAILABLE;
+          };
       onReply(new Receipts(new Receipt.Refused(refusal, detail), Map.of()));
     }
 

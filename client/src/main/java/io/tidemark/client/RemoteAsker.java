@@ -53,7 +53,10 @@ final class RemoteAsker implements Asker {
 
     @Override
     public void onRejected(Frame.Problem problem, String detail) {
-      reply.accept(new Answer.Invalid(detail));
+      reply.accept(
+          problem == Frame.Problem.OVERLOADED
+              ? new Answer.Unavailable(detail)
+              : new Answer.Invalid(detail));
     }
 
     @Override

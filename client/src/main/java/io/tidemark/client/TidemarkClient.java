@@ -126,10 +126,10 @@ public final class TidemarkClient implements AutoCloseable {
   public boolean trySend(int firstNode, byte[] run, int count, BatchListener listener) {
     require(nodes.rights().maySend(), "send");
     Objects.checkIndex(firstNode, layout().cluster().size());
-    if (count < 1 || run.length > producer.maxBatchBytes()) {
+    if (count < 1 || count > Frame.MAX_SUBMIT_EVENTS || run.length > producer.maxBatchBytes()) {
       throw new IllegalArgumentException(
-          "The batch has %d events in %d bytes; it needs at least one, in at most %d bytes."
-              .formatted(count, run.length, producer.maxBatchBytes()));
+          "The batch has %d events in %d bytes; it needs 1 to %d, in at most %d bytes."
+              .formatted(count, run.length, Frame.MAX_SUBMIT_EVENTS, producer.maxBatchBytes()));
     }
     boolean room = producer.tryReserve(run.length);
     if (room) {

@@ -1,5 +1,6 @@
 package io.tidemark.ingest;
 
+import io.tidemark.binary.Frame;
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Change;
 import io.tidemark.cluster.MemberState;
@@ -15,6 +16,7 @@ import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import io.tidemark.wire.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Optional;
@@ -52,7 +54,6 @@ public final class Ingest {
   private final Lanes lanes;
   private final Lane home;
   private final BooleanSupplier ownersStrained;
-  private final Rules rules;
   private final Holds holds;
   private final Draft draft;
   private final LaneWriter writer;
@@ -70,7 +71,6 @@ public final class Ingest {
     this.home = lanes.get(host.self());
     this.ownersStrained = ownersStrained;
     Settings settings = host.layout().settings();
-    rules = new Rules(settings);
     holds = new Holds(host.layout().cluster().name(host.self()), host.loop(), settings.horizon());
     draft = new Draft(host.layout().partitions());
     writer = new LaneWriter(host, clock, home, draft, this::wantedFrontier);
@@ -87,7 +87,7 @@ public final class Ingest {
     }
   }
 
-  public void submit(byte[] events, int offset, int length, Consumer<Receipts> done) {
+  public int submit(byte[] events, int offset, int length, Consumer<Receipts> done) {
     int count = countWhole(new EventCursor(events, offset, length));
     Stamp now = clock.trusted();
     Receipt.Refused obstacle = obstacle(now);
@@ -95,7 +95,7 @@ public final class Ingest {
       // Not judged one by one: a refusal must cost far less than the work that it sheds.
       host.counters().add(Refusal.OVERLOADED, count);
       done.accept(new Receipts(OVERLOADED, Map.of()));
-      return;
+      return 0;
     }
     long frontier = promised();
     Stamp stamp =
@@ -103,10 +103,11 @@ public final class Ingest {
             ? null
             : new Stamp(Math.max(frontier, now.earliest()), now.latest());
 
+    Rules rules = new Rules(host.layout().settings());
     Submission submission = new Submission(host.counters(), done);
     EventCursor event = new EventCursor(events, offset, length);
     for (int position = 0; event.next(); position++) {
-      Receipt.Refused refused = judge(event, now, stamp, frontier);
+      Receipt.Refused refused = judge(rules, event, now, stamp, frontier);
       if (refused != null) {
         submission.refuse(position, refused);
       } else if (obstacle != null) {
@@ -127,6 +128,7 @@ public final class Ingest {
       draft.await(submission, stamp);
       writer.wake();
     }
+    return submission.ownReceipts();
   }
 
   /**
@@ -150,15 +152,16 @@ public final class Ingest {
     if (shuttingDown) {
       return SHUTTING_DOWN;
     }
+    Rules rules = new Rules(host.layout().settings());
     byte[] spelled = name.getBytes(StandardCharsets.UTF_8);
     if (!Rules.isName(spelled, 0, spelled.length)) {
-      return Rules.badName("name");
+      return rules.badName("name");
     }
     if (laneObstacle() != null) {
       return laneObstacle();
     }
     if (from < home.promised()) {
-      return Rules.frontierPassed("from", Math.max(from, Micros.BEGINNING), home.promised());
+      return rules.frontierPassed("from", Math.max(from, Micros.BEGINNING), home.promised());
     }
     Receipt.Refused refused = holds.place(name, from, token);
     if (refused != null) {
@@ -263,7 +266,8 @@ public final class Ingest {
   }
 
   /** Without a stamp the clock is not trusted, and then no time rule is applied. */
-  private Receipt.Refused judge(EventCursor event, Stamp now, Stamp stamp, long frontier) {
+  private Receipt.Refused judge(
+      Rules rules, EventCursor event, Stamp now, Stamp stamp, long frontier) {
     Receipt.Refused refused = rules.judgeForm(event);
     if (refused != null || stamp == null) {
       return refused;
@@ -271,7 +275,7 @@ public final class Ingest {
     long earliest = event.hasStamp() ? event.earliest() : stamp.earliest();
     refused = rules.judgeTimes(event, now, earliest);
     return refused == null && earliest < frontier
-        ? Rules.frontierPassed("earliest", earliest, frontier)
+        ? rules.frontierPassed("earliest", earliest, frontier)
         : refused;
   }
 
@@ -280,6 +284,10 @@ public final class Ingest {
     int count = 0;
     while (event.next()) {
       count++;
+    }
+    if (count > Frame.MAX_SUBMIT_EVENTS) {
+      throw new MalformedException(
+          "It has %d events; the limit is %d.".formatted(count, Frame.MAX_SUBMIT_EVENTS));
     }
     return count;
   }

@@ -9,12 +9,21 @@ import io.tidemark.event.Refusal;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.Words;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 
-/** The contract's reasons to refuse an event. Each method returns null if there is none. */
+/**
+ * The contract's reasons to refuse the events of one batch. Each method returns null if there is
+ * none.
+ */
 final class Rules {
+  /** Wording a refusal costs the node's loop far more than saving an event, so later ones share. */
+  static final int MOST_WORDED = 1_000;
 
   private final Settings settings;
+  private final Map<String, Receipt.Refused> shared = new HashMap<>();
+  private int worded;
 
   Rules(Settings settings) {
     this.settings = settings;
@@ -91,7 +100,7 @@ final class Rules {
     return null;
   }
 
-  static Receipt.Refused frontierPassed(String field, long time, long frontier) {
+  Receipt.Refused frontierPassed(String field, long time, long frontier) {
     return refuse(
         Refusal.FRONTIER_PASSED,
         "'%s' is %s behind this node's frontier, %d. Place a hold sooner, or raise 'grace'.",
@@ -130,7 +139,7 @@ final class Rules {
     return time > Micros.BEGINNING && time < Micros.NEVER;
   }
 
-  static Receipt.Refused badName(String field) {
+  Receipt.Refused badName(String field) {
     return refuse(Refusal.MALFORMED, "'%s' must be 1 to 64 printable ASCII characters.", field);
   }
 
@@ -138,7 +147,14 @@ final class Rules {
     return java.math.BigDecimal.valueOf(micros, 3).stripTrailingZeros().toPlainString() + " ms";
   }
 
-  private static Receipt.Refused refuse(Refusal refusal, String detail, Object... values) {
-    return new Receipt.Refused(refusal, String.format(Locale.ROOT, detail, values));
+  private Receipt.Refused refuse(Refusal refusal, String detail, Object... values) {
+    if (worded++ < MOST_WORDED) {
+      return new Receipt.Refused(refusal, String.format(Locale.ROOT, detail, values));
+    }
+    return shared.computeIfAbsent(
+        detail,
+        like ->
+            new Receipt.Refused(
+                refusal, "One of many like this: " + String.format(Locale.ROOT, like, values)));
   }
 }

@@ -35,6 +35,10 @@ final class Submission {
     exceptions.put(position, refused);
   }
 
+  int ownReceipts() {
+    return exceptions.size();
+  }
+
   boolean isEmpty() {
     return accepted == 0;
   }

@@ -138,8 +138,8 @@ public final class Node implements Service {
   }
 
   @Override
-  public void submit(byte[] events, int offset, int length, Consumer<Receipts> done) {
-    ingest.submit(events, offset, length, done);
+  public int submit(byte[] events, int offset, int length, Consumer<Receipts> done) {
+    return ingest.submit(events, offset, length, done);
   }
 
   @Override

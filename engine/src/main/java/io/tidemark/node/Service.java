@@ -13,9 +13,10 @@ public interface Service {
   /**
    * Judges, stamps and saves a run of events as {@link EventWriter} writes them. Always calls back.
    *
-   * @throws MalformedException if the bytes are no such run; nothing of it is saved
+   * @return how many of the events have receipts of their own, which take memory until then
+   * @throws MalformedException if the bytes are no such run, or too long a one; nothing is saved
    */
-  void submit(byte[] events, int offset, int length, Consumer<Receipts> done);
+  int submit(byte[] events, int offset, int length, Consumer<Receipts> done);
 
   /** Places or moves a hold, in the name of a token. Returns null, or why not. */
   Receipt.Refused hold(String name, long from, String token);

@@ -16,6 +16,8 @@ import io.netty.channel.local.LocalServerChannel;
 import io.tidemark.host.Host;
 import io.tidemark.node.Node;
 import io.tidemark.node.Service;
+import io.tidemark.server.limits.Capacity;
+import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.Address;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.FaultControls;
@@ -42,6 +44,7 @@ final class ClientPort {
   private final ManualIoEventLoop netty =
       new ManualIoEventLoop(Thread.currentThread(), LocalIoHandler.newFactory());
   private final BiConsumer<ChannelPipeline, NodeContext> protocol;
+  private final ClientLimits limits = new ClientLimits(Capacity.ofThisProcess());
   private LiveCluster cluster;
   private Channel listener;
   private int inputsLeft;
@@ -93,7 +96,12 @@ final class ClientPort {
         new ServerBootstrap()
             .group(netty)
             .channel(LocalServerChannel.class)
-            .childHandler(Sockets.initializer(channel -> protocol.accept(channel.pipeline(), node)))
+            .childHandler(
+                Sockets.initializer(
+                    channel -> {
+                      limits.admitClient(channel);
+                      protocol.accept(channel.pipeline(), node);
+                    }))
             .bind(LocalAddress.ANY)
             .channel();
     runNetty();
@@ -162,6 +170,11 @@ final class ClientPort {
     @Override
     public Caller caller(String token) {
       return token == null ? Caller.ANYONE : new Caller("read", Set.of(Right.READ));
+    }
+
+    @Override
+    public ClientLimits limits() {
+      return limits;
     }
 
     @Override

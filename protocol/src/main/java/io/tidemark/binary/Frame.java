@@ -37,6 +37,8 @@ public enum Frame {
 
   public static final int MAX_HELLO_BYTES = 4 << 10;
   public static final int MAX_REQUEST_BYTES = 8 << 20;
+  public static final int MAX_ASK_BYTES = 1 << 20;
+  public static final int MAX_SUBMIT_EVENTS = 1 << 16;
   public static final int MAX_REPLY_BYTES = 129 << 20;
 
   /** Why a call got an {@link #ERROR}. The order is part of the format. */
@@ -44,7 +46,9 @@ public enum Frame {
     MALFORMED,
     TOO_LARGE,
     UNSUPPORTED_VERSION,
-    FORBIDDEN
+    FORBIDDEN,
+    /** The node, or the token, is at one of its limits. Try again, or another node. */
+    OVERLOADED
   }
 
   /** All that goes before a body of the given length. */

@@ -35,6 +35,11 @@ public final class AnswerCodec {
   /** Room for the answer and a header, so that large blocks are copied only once. */
   public static int capacityFor(Answer answer) {
     List<ResultBlock> blocks = List.of();
+    if (answer instanceof Answer.PairPage page) {
+      return 128 + 48 * page.pairs().size();
+    } else if (answer instanceof Answer.Events list) {
+      return 128 + 64 * list.events().size();
+    }
     if (answer instanceof Answer.Blocks finals) {
       blocks = finals.blocks();
     } else if (answer instanceof Answer.Changes changes) {

@@ -48,6 +48,11 @@ final class ChangesChain {
       undelivered.addAll(changes.blocks());
     }
     deliver();
+    subscription.onAnswer();
+  }
+
+  long undeliveredBytes() {
+    return ResultBlock.bytesOf(undelivered);
   }
 
   void wake() {

@@ -76,6 +76,11 @@ final class FinalsChain {
     undelivered.addAll(blocks.blocks());
     query = new Query.Finals(query.partition(), blocks.next(), query.stage(), query.keys());
     deliver();
+    subscription.onAnswer();
+  }
+
+  long undeliveredBytes() {
+    return ResultBlock.bytesOf(undelivered);
   }
 
   void wake() {

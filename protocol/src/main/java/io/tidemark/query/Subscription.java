@@ -27,6 +27,9 @@ public final class Subscription implements Cancellable {
     /** All partitions' finals for the windows before {@code window} have been delivered. */
     default void onCompleteBefore(long window) {}
 
+    /** An owner has answered, even if it is paused, so {@link #undeliveredBytes} may have grown. */
+    default void onAnswer() {}
+
     /** The subscription can't go on: {@link Answer.Removed} or {@link Answer.Invalid}. */
     void onEnd(Answer why);
   }
@@ -77,6 +80,12 @@ public final class Subscription implements Cancellable {
     }
   }
 
+  /** The memory of the blocks that have arrived, but that the listener has not been given. */
+  public long undeliveredBytes() {
+    return finals.stream().mapToLong(FinalsChain::undeliveredBytes).sum()
+        + changes.stream().mapToLong(ChangesChain::undeliveredBytes).sum();
+  }
+
   /** Counts the block that the listener is being given as delivered. */
   public Position position() {
     Map<Integer, Long> ahead = new TreeMap<>();
@@ -114,6 +123,12 @@ public final class Subscription implements Cancellable {
       listener.onCompleteBefore(slowest);
     }
     finals.forEach(FinalsChain::askIfIdle);
+  }
+
+  void onAnswer() {
+    if (!cancelled) {
+      listener.onAnswer();
+    }
   }
 
   void end(Answer why) {

@@ -2,6 +2,7 @@ package io.tidemark.result;
 
 import io.tidemark.wire.Writer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -34,5 +35,14 @@ public record ResultBlock(int partition, long window, Stage stage, boolean hasPa
       }
     }
     return new ResultBlock(partition, window, stage, hasPairs, kept.toBytes());
+  }
+
+  /** Roughly what these blocks take on the heap. */
+  public static long bytesOf(Collection<ResultBlock> blocks) {
+    long sum = 0;
+    for (ResultBlock block : blocks) {
+      sum += 64 + block.bytes.length;
+    }
+    return sum;
   }
 }

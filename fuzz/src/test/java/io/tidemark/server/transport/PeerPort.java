@@ -10,6 +10,8 @@ import io.tidemark.fuzz.LoggedFailures;
 import io.tidemark.fuzz.Target;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Network;
+import io.tidemark.server.limits.Capacity;
+import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.ClusterFiles;
 import io.tidemark.server.runtime.CurrentLayout;
@@ -37,6 +39,7 @@ public final class PeerPort implements Target {
     byte[] rest = Arrays.copyOfRange(input, 1, input.length);
     byte[] stream = input[0] % 2 == 0 ? rest : framed(rest);
     EmbeddedChannel channel = new EmbeddedChannel();
+    new ClientLimits(Capacity.of(0, 1_024)).admitPeer(channel);
     channel.pipeline().addLast(new Connection(network(0, channel), channel, Connection.UNKNOWN));
     int step = 1 + (input[0] & 0xFF);
     for (int at = 0; at < stream.length && channel.isOpen(); at += step) {

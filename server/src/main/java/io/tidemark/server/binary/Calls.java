@@ -10,6 +10,9 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.AnswerCodec;
 import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
+import io.tidemark.server.limits.Lease;
+import io.tidemark.server.limits.LimitException;
+import io.tidemark.server.limits.Resource;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.Right;
@@ -34,6 +37,11 @@ final class Calls {
   /** How long after its wait a forwarded ask is taken as lost. */
   private static final long SILENCE = 10 * Micros.SECOND;
 
+  /** The memory that a receipt of an event's own takes, and a key that a query names. */
+  private static final int RECEIPT_BYTES = 128;
+
+  private static final int KEY_BYTES = 72;
+
   private final NodeContext node;
   private final Peer client;
   private final Caller caller;
@@ -45,8 +53,8 @@ final class Calls {
     this.caller = caller;
   }
 
-  /** A bad call gets an error of its own, and harms no other. */
-  void serve(Frame type, long call, Reader body) {
+  /** A bad call gets an error of its own, and harms no other. {@code lease} is on the frame. */
+  void serve(Frame type, long call, Reader body, Lease lease) {
     try {
       Optional<Right> lacking = rightFor(type).filter(right -> !caller.may(right));
       if (lacking.isPresent()) {
@@ -56,7 +64,7 @@ final class Calls {
             "%s needs a token with the right to %s."
                 .formatted(type, lacking.get().name().toLowerCase(Locale.ROOT)));
       } else if (type == Frame.SUBMIT) {
-        submit(call, body);
+        submit(call, body, lease);
         return;
       } else {
         serveAtOnce(type, call, body);
@@ -67,6 +75,7 @@ final class Calls {
           Frame.Problem.MALFORMED,
           "The %s frame can't be read, and was ignored. %s".formatted(type, e.getMessage()));
     }
+    lease.close();
     client.finish(body.array());
   }
 
@@ -84,7 +93,7 @@ final class Calls {
   private void serveAtOnce(Frame type, long call, Reader body) {
     switch (type) {
       case DESCRIBE -> client.send(Frame.DIRECTORY, call, directory().write(new Writer()));
-      case ASK -> ask(call, body.below(cluster().size()), body.varint(), QueryCodec.read(body));
+      case ASK -> ask(call, body);
       case CANCEL -> withdraw(call);
       case HOLD -> hold(call, body.string(), body.int64(), body.bool());
       case LIFT ->
@@ -96,16 +105,19 @@ final class Calls {
     }
   }
 
-  private void submit(long call, Reader body) {
-    node.service()
-        .submit(
-            body.array(),
-            body.position(),
-            body.remaining(),
-            receipts -> {
-              client.send(Frame.RECEIPTS, call, ReceiptCodec.write(new Writer(), receipts));
-              client.finish(body.array());
-            });
+  private void submit(long call, Reader body, Lease lease) {
+    int ownReceipts =
+        node.service()
+            .submit(
+                body.array(),
+                body.position(),
+                body.remaining(),
+                receipts -> {
+                  client.send(Frame.RECEIPTS, call, ReceiptCodec.write(new Writer(), receipts));
+                  lease.close();
+                  client.finish(body.array());
+                });
+    lease.charge(Resource.REQUEST_BYTES, (long) RECEIPT_BYTES * ownReceipts);
   }
 
   private void hold(long call, String name, long wanted, boolean orFrontier) {
@@ -118,7 +130,16 @@ final class Calls {
         refused == null ? reply.int64(from) : ReceiptCodec.writeRefused(reply, refused));
   }
 
-  private void ask(long call, int owner, long waitMicros, Query query) {
+  private void ask(long call, Reader body) {
+    int length = body.remaining();
+    if (length > Frame.MAX_ASK_BYTES) {
+      throw new MalformedException(
+          "It has %d bytes; the limit is %d. Name fewer keys."
+              .formatted(length, Frame.MAX_ASK_BYTES));
+    }
+    int owner = body.below(cluster().size());
+    long waitMicros = body.varint();
+    Query query = QueryCodec.read(body);
     withdraw(call);
     if (asks.size() >= MAX_OPEN_ASKS) {
       answer(
@@ -127,6 +148,15 @@ final class Calls {
               "This connection has "
                   + MAX_OPEN_ASKS
                   + " open asks, its limit. Wait for some answers."));
+      return;
+    }
+    Lease lease = client.newLease();
+    try {
+      lease.take(Resource.QUERIES, 1);
+      lease.take(Resource.REQUEST_BYTES, length + (long) KEY_BYTES * keysNamedBy(query));
+    } catch (LimitException full) {
+      lease.close();
+      answer(call, new Answer.Unavailable(full.getMessage()));
       return;
     }
     long wait = Math.max(0, Math.min(waitMicros, LONGEST_WAIT));
@@ -140,16 +170,28 @@ final class Calls {
                         call,
                         new Answer.Unavailable(
                             cluster().name(owner) + " did not answer. Ask another owner.")));
-    asks.put(call, timeout);
+    Cancellable release =
+        () -> {
+          timeout.cancel();
+          lease.close();
+        };
+    asks.put(call, release);
     Cancellable asked =
         node.service().asker().ask(owner, query, wait, answer -> answer(call, answer));
     // Replaced rather than put, because the owner may have replied already.
     asks.replace(
         call,
         () -> {
-          timeout.cancel();
+          release.cancel();
           asked.cancel();
         });
+  }
+
+  private static int keysNamedBy(Query query) {
+    if (query instanceof Query.Finals finals) {
+      return finals.keys().keys().size();
+    }
+    return query instanceof Query.Changes changes ? changes.keys().keys().size() : 0;
   }
 
   private void answer(long call, Answer answer) {
@@ -159,8 +201,14 @@ final class Calls {
             ? new Answer.Unavailable(
                 "The client is not reading its answers. Read them, and ask again.")
             : answer;
-    client.send(
-        Frame.ANSWER, call, AnswerCodec.write(new Writer(AnswerCodec.capacityFor(sent)), sent));
+    int bytes = AnswerCodec.capacityFor(sent);
+    try {
+      client.sendIfRoom(
+          Frame.ANSWER, call, bytes, () -> AnswerCodec.write(new Writer(bytes), sent));
+    } catch (LimitException full) {
+      Answer why = new Answer.Unavailable(full.getMessage());
+      client.send(Frame.ANSWER, call, AnswerCodec.write(new Writer(), why));
+    }
   }
 
   private void withdraw(long call) {

@@ -4,9 +4,16 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.tidemark.binary.Frame;
+import io.tidemark.server.limits.ClientConnection;
+import io.tidemark.server.limits.Lease;
+import io.tidemark.server.limits.LimitException;
+import io.tidemark.server.limits.Resource;
+import io.tidemark.server.limits.Wait;
+import io.tidemark.server.runtime.Caller;
 import io.tidemark.wire.Writer;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * The way back to one client, and the limits on what it may cost: nothing more is read from a
@@ -17,16 +24,59 @@ final class Peer {
   private static final long MAX_UNSENT_BYTES = 16 << 20;
 
   /** Charged on top of each frame's length, so that tiny frames are bounded too. */
-  private static final int FRAME_COST = 1 << 10;
+  static final int FRAME_COST = 1 << 10;
+
+  private static final int REPLY_COST = 256;
+
+  /**
+   * While the socket keeps up, replies of up to this size are part of what any connection costs.
+   */
+  private static final int FREE_REPLY_BYTES = 4 << 10;
 
   private final Channel channel;
+  private final ClientConnection connection;
   private final AtomicLong unfinishedBytes = new AtomicLong();
+  private boolean midFrame;
+  private boolean greeted;
 
   Peer(Channel channel) {
     this.channel = channel;
+    this.connection = ClientConnection.of(channel);
   }
 
-  ChannelFuture send(Frame type, long call, Writer body) {
+  /** Throws a {@link LimitException} if the caller may have no more connections. */
+  void identify(Caller caller) {
+    connection.identify(caller);
+    greeted = true;
+  }
+
+  Lease newLease() {
+    return connection.newLease();
+  }
+
+  /** If there is no room even for a reply that must be given, the connection is closed. */
+  void send(Frame type, long call, Writer body) {
+    try {
+      sendIfRoom(type, call, body.size(), () -> body);
+    } catch (LimitException full) {
+      channel.close();
+    }
+  }
+
+  /** Throws a {@link LimitException}, before the body is made, if it has no room to wait in. */
+  void sendIfRoom(Frame type, long call, int expectedBytes, Supplier<Writer> body) {
+    if (expectedBytes <= FREE_REPLY_BYTES && channel.isWritable()) {
+      write(type, call, body.get());
+      return;
+    }
+    Lease lease = newLease();
+    lease.take(Resource.REPLY_BYTES, expectedBytes + REPLY_COST);
+    Writer made = body.get();
+    lease.charge(Resource.REPLY_BYTES, made.size() - expectedBytes);
+    write(type, call, made).addListener(sent -> lease.close());
+  }
+
+  private ChannelFuture write(Frame type, long call, Writer body) {
     return channel.writeAndFlush(
         Unpooled.wrappedBuffer(
             Unpooled.wrappedBuffer(type.header(call, body.size())),
@@ -39,7 +89,7 @@ final class Peer {
 
   /** Closing at once could reset the connection before the client has read why. */
   void dismiss(Frame.Problem problem, String detail) {
-    sendError(Frame.CONNECTION, problem, detail);
+    write(Frame.ERROR, Frame.CONNECTION, new Writer().varint(problem.ordinal()).string(detail));
     channel.eventLoop().schedule(() -> channel.close(), 1, TimeUnit.SECONDS);
   }
 
@@ -64,5 +114,27 @@ final class Peer {
     channel
         .config()
         .setAutoRead(channel.isWritable() && unfinishedBytes.get() <= MAX_UNFINISHED_BYTES);
+    if (greeted) {
+      connection.keepAwaiting(awaited());
+    }
+  }
+
+  /** Only on the channel's thread, after each read. */
+  void onRead(boolean frameEnded, boolean midFrame) {
+    this.midFrame = midFrame;
+    if (greeted && frameEnded && channel.isWritable()) {
+      connection.await(awaited());
+    } else if (greeted) {
+      connection.keepAwaiting(awaited());
+    }
+  }
+
+  private Wait awaited() {
+    if (!channel.isWritable()) {
+      return Wait.REPLY;
+    } else if (!channel.config().isAutoRead()) {
+      return Wait.NOTHING;
+    }
+    return midFrame ? Wait.BODY : Wait.NEXT_FRAME;
   }
 }

@@ -1,11 +1,15 @@
 package io.tidemark.server.binary;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.tidemark.binary.Directory;
 import io.tidemark.binary.Frame;
 import io.tidemark.binary.Welcome;
+import io.tidemark.server.limits.Lease;
+import io.tidemark.server.limits.LimitException;
+import io.tidemark.server.limits.Resource;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.Notice;
@@ -14,9 +18,8 @@ import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,15 +27,25 @@ import org.slf4j.LoggerFactory;
 final class Session extends ByteToMessageDecoder {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
-  /** How long a client may take to say hello, or to make room for a reply. */
-  private static final long PATIENCE_SECONDS = 60;
+  /** A frame's type and call. */
+  private static final int LONGEST_HEADER_BYTES = 11;
+
+  /** A longer frame gets its whole array only once this much of it has really come. */
+  private static final int FIRST_BYTES = 256 << 10;
 
   private final NodeContext node;
   private final Peer client;
   private boolean magicRead;
   private boolean dismissed;
   private Calls calls;
-  private Future<?> timeout;
+
+  /** The frame that is arriving, and the lease on it. Both are null if it is being skipped. */
+  private byte[] frame;
+
+  private Lease lease;
+  private int frameBytes;
+  private int missingBytes;
+  private boolean frameEnded;
 
   Session(NodeContext node, Peer client) {
     this.node = node;
@@ -40,48 +53,82 @@ final class Session extends ByteToMessageDecoder {
   }
 
   @Override
-  public void handlerAdded(ChannelHandlerContext context) {
-    startTimeout(context);
-  }
-
-  @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-    if (dismissed) {
+    if (dismissed || !context.channel().isOpen()) {
       in.skipBytes(in.readableBytes());
     } else if (in.readableBytes() >= Integer.BYTES && !magicRead) {
       magicRead = true;
       in.skipBytes(Integer.BYTES);
-    } else if (in.readableBytes() >= Integer.BYTES) {
-      readFrame(in);
-    }
-  }
-
-  private void readFrame(ByteBuf in) {
-    long length = in.getUnsignedIntLE(in.readerIndex());
-    int limit = calls == null ? Frame.MAX_HELLO_BYTES : Frame.MAX_REQUEST_BYTES;
-    if (length > limit) {
-      dismiss(
-          Frame.Problem.TOO_LARGE,
-          "The frame has %d bytes; the limit is %d. Send smaller ones.".formatted(length, limit));
-    } else if (in.readableBytes() >= Integer.BYTES + length) {
-      byte[] frame = new byte[(int) length];
-      in.skipBytes(Integer.BYTES).readBytes(frame);
+    } else {
       try {
-        onFrame(new Reader(frame));
+        if (missingBytes > 0) {
+          continueFrame(in);
+        } else if (in.readableBytes() >= Integer.BYTES) {
+          beginFrame(in);
+        }
       } catch (MalformedException e) {
         dismiss(Frame.Problem.MALFORMED, "The frame can't be read. " + e.getMessage());
       }
     }
   }
 
-  private void onFrame(Reader frame) {
-    Frame type = frame.oneOf(Frame.values());
-    long call = frame.varint();
+  /** Makes room for the whole frame before any of it is kept, or refuses its call. */
+  private void beginFrame(ByteBuf in) {
+    long length = in.getUnsignedIntLE(in.readerIndex());
+    int limit = calls == null ? Frame.MAX_HELLO_BYTES : Frame.MAX_REQUEST_BYTES;
+    int headerBytes = (int) Math.min(length, LONGEST_HEADER_BYTES);
+    if (length > limit) {
+      dismiss(
+          Frame.Problem.TOO_LARGE,
+          "The frame has %d bytes; the limit is %d. Send smaller ones.".formatted(length, limit));
+    } else if (in.readableBytes() >= Integer.BYTES + headerBytes) {
+      in.skipBytes(Integer.BYTES);
+      Reader header = new Reader(ByteBufUtil.getBytes(in, in.readerIndex(), headerBytes));
+      Frame type = header.oneOf(Frame.values());
+      long call = header.varint();
+      frameBytes = missingBytes = (int) length;
+      lease = client.newLease();
+      try {
+        // A cancel frees more than it takes, and has no reply that could refuse it.
+        if (calls != null && (type != Frame.CANCEL || length > LONGEST_HEADER_BYTES)) {
+          lease.take(Resource.REQUEST_BYTES, length + Peer.FRAME_COST);
+        }
+        frame = new byte[Math.min(missingBytes, FIRST_BYTES)];
+      } catch (LimitException full) {
+        lease = null;
+        client.sendError(call, Frame.Problem.OVERLOADED, full.getMessage());
+      }
+    }
+  }
+
+  private void continueFrame(ByteBuf in) {
+    int count = Math.min(missingBytes, in.readableBytes());
+    if (frame == null) {
+      in.skipBytes(count);
+    } else {
+      int filled = frameBytes - missingBytes;
+      frame = filled + count > frame.length ? Arrays.copyOf(frame, frameBytes) : frame;
+      in.readBytes(frame, filled, count);
+    }
+    missingBytes -= count;
+    frameEnded |= missingBytes == 0;
+    if (missingBytes == 0 && frame != null) {
+      Reader whole = new Reader(frame);
+      Lease held = lease;
+      frame = null;
+      lease = null;
+      onFrame(whole, held);
+    }
+  }
+
+  private void onFrame(Reader whole, Lease held) {
+    Frame type = whole.oneOf(Frame.values());
+    long call = whole.varint();
     if (calls != null) {
-      client.begin(frame.array());
-      node.host().loop().execute(() -> calls.serve(type, call, frame));
+      client.begin(whole.array());
+      node.host().loop().execute(() -> calls.serve(type, call, whole, held));
     } else if (type == Frame.HELLO) {
-      greet(frame);
+      greet(whole);
     } else {
       throw new MalformedException("The first frame must be HELLO, not " + type + ".");
     }
@@ -102,7 +149,12 @@ final class Session extends ByteToMessageDecoder {
           Frame.Problem.FORBIDDEN, "The token is missing or unknown. Ask the operator for one.");
       return;
     }
-    timeout.cancel(false);
+    try {
+      client.identify(caller);
+    } catch (LimitException full) {
+      dismiss(Frame.Problem.OVERLOADED, full.getMessage());
+      return;
+    }
     calls = new Calls(node, client, caller);
     long cluster = Directory.fingerprint(node.host().layout().founding());
     var welcome =
@@ -128,14 +180,11 @@ final class Session extends ByteToMessageDecoder {
     client.dismiss(problem, detail);
   }
 
-  private void startTimeout(ChannelHandlerContext context) {
-    timeout =
-        context.executor().schedule(() -> context.close(), PATIENCE_SECONDS, TimeUnit.SECONDS);
-  }
-
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
-    if (event == Notice.SHUTTING_DOWN && calls == null) {
+    if (event instanceof LimitException why) {
+      dismiss(Frame.Problem.OVERLOADED, why.getMessage());
+    } else if (event == Notice.SHUTTING_DOWN && calls == null) {
       context.close();
     } else if (event == Notice.SHUTTING_DOWN) {
       client.send(Frame.GOODBYE, Frame.CONNECTION, new Writer());
@@ -150,21 +199,21 @@ final class Session extends ByteToMessageDecoder {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     discardSomeReadBytes();
+    client.onRead(frameEnded, missingBytes > 0 || actualReadableBytes() > 0);
+    frameEnded = false;
   }
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    timeout.cancel(false);
-    if (!context.channel().isWritable()) {
-      startTimeout(context);
-    }
     client.adjustReading();
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
-    timeout.cancel(false);
+    if (lease != null) {
+      lease.close();
+    }
     if (calls != null) {
       node.host().loop().execute(calls::withdrawAll);
     }

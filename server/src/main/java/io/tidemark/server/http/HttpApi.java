@@ -9,9 +9,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.AttributeKey;
 import io.tidemark.server.http.call.Engine;
+import io.tidemark.server.http.connection.BoundedHeaders;
 import io.tidemark.server.http.connection.Guard;
 import io.tidemark.server.http.connection.HttpConnection;
 import io.tidemark.server.http.connection.Route;
@@ -35,8 +35,7 @@ import java.util.Objects;
  */
 public final class HttpApi {
   private static final AttributeKey<Router> ROUTER = AttributeKey.valueOf(HttpApi.class, "router");
-  private static final int LONGEST_HEAD = 64 << 10;
-  private static final int STALLED_BODY_SECONDS = 30;
+  private static final int LONGEST_HEAD = 16 << 10;
 
   private HttpApi() {}
 
@@ -46,10 +45,11 @@ public final class HttpApi {
         new HttpDecoderConfig()
             .setMaxInitialLineLength(LONGEST_HEAD)
             .setMaxHeaderSize(LONGEST_HEAD)
+            .setHeadersFactory(BoundedHeaders.FACTORY)
+            .setTrailersFactory(BoundedHeaders.FACTORY)
             .setMaxChunkSize(1 << 20);
     Channel channel = pipeline.channel();
     pipeline.addLast(
-        new IdleStateHandler(STALLED_BODY_SECONDS, 0, 0),
         new HttpServerCodec(limits),
         new HttpConnection(routerOf(Objects.requireNonNullElse(channel.parent(), channel), node)));
   }

@@ -10,8 +10,6 @@ import io.tidemark.server.binary.BinaryApi;
 import io.tidemark.server.http.HttpApi;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.Threads;
-import io.tidemark.time.Cancellable;
-import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,22 +18,14 @@ import java.util.List;
  * node's loop. HTTP moves to another thread, where parsing and printing JSON delay no frontier.
  */
 final class FrontDoor extends ChannelInboundHandlerAdapter {
-  private static final int SILENT_SECONDS = 120;
-
   private final NodeContext node;
   private final Threads threads;
   private final List<ByteBuf> early = new ArrayList<>();
-  private Cancellable deadline = Cancellable.NOTHING;
   private boolean inputEnded;
 
   FrontDoor(NodeContext node, Threads threads) {
     this.node = node;
     this.threads = threads;
-  }
-
-  @Override
-  public void handlerAdded(ChannelHandlerContext context) {
-    deadline = node.host().loop().schedule(SILENT_SECONDS * Micros.SECOND, context::close);
   }
 
   @Override
@@ -49,7 +39,6 @@ final class FrontDoor extends ChannelInboundHandlerAdapter {
     if (early.size() > 1) {
       return;
     }
-    deadline.cancel();
     if (bytes.getUnsignedByte(bytes.readerIndex()) == BinaryApi.MAGIC >>> 24) {
       BinaryApi.install(context.pipeline(), node);
       stepAside(context);
@@ -65,7 +54,6 @@ final class FrontDoor extends ChannelInboundHandlerAdapter {
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
-    deadline.cancel();
     early.forEach(ByteBuf::release);
   }
 

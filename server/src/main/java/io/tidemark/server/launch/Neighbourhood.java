@@ -1,6 +1,7 @@
 package io.tidemark.server.launch;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.Threads;
 
@@ -11,4 +12,9 @@ import io.tidemark.server.runtime.Threads;
  * @param insecure whether they may listen beyond loopback without credentials
  */
 record Neighbourhood(
-    ClusterFile file, Layout founding, Threads threads, int nodes, boolean insecure) {}
+    ClusterFile file,
+    Layout founding,
+    Threads threads,
+    ClientLimits limits,
+    int nodes,
+    boolean insecure) {}

@@ -3,6 +3,8 @@ package io.tidemark.server.launch;
 import io.tidemark.cluster.Layout;
 import io.tidemark.node.Shutdown;
 import io.tidemark.server.http.read.ReadCalls;
+import io.tidemark.server.limits.Capacity;
+import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.CutFile;
 import io.tidemark.server.runtime.SetupException;
@@ -69,9 +71,11 @@ public final class NodeProcess {
 
   private void start(List<String> names, boolean insecure) {
     ClusterFile file = ClusterFile.read(config);
+    var threads = new Threads(names.size());
+    var limits = new ClientLimits(Capacity.ofThisProcess()).tickOn(threads.nextHttpLoop());
     var shared =
         new Neighbourhood(
-            file, new Layout(file.cluster()), new Threads(names.size()), names.size(), insecure);
+            file, new Layout(file.cluster()), threads, limits, names.size(), insecure);
     notRemoved.set(names.size());
     for (String name : names) {
       // Side by side, since a node may have to wait for another of this process to tell it its

@@ -12,6 +12,7 @@ import io.tidemark.host.Host;
 import io.tidemark.lane.store.UnusableFolderException;
 import io.tidemark.node.Node;
 import io.tidemark.node.Service;
+import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.Address;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.ChronyClock;
@@ -123,7 +124,7 @@ final class RunningNode implements NodeContext {
   /** Completes when the node listens for clients. It is ready some time later. */
   CompletableFuture<?> start() {
     return network
-        .start(peerPort)
+        .start(peerPort, limits())
         .thenComposeAsync(cleared -> open(), host.loop()::execute)
         .thenAccept(listener -> clientListener = listener)
         .thenRun(
@@ -216,6 +217,11 @@ final class RunningNode implements NodeContext {
   }
 
   @Override
+  public ClientLimits limits() {
+    return shared.limits();
+  }
+
+  @Override
   public FaultControls faults() {
     return faults;
   }
@@ -247,6 +253,9 @@ final class RunningNode implements NodeContext {
         setup.thread(),
         clientPort,
         channel -> {
+          if (!limits().admitClient(channel)) {
+            return;
+          }
           clients.add(channel);
           channel.pipeline().addLast(guard.watch());
           setup.tls().acceptClient(channel);

@@ -2,6 +2,7 @@ package io.tidemark.server.runtime;
 
 import io.tidemark.host.Host;
 import io.tidemark.node.Service;
+import io.tidemark.server.limits.ClientLimits;
 
 /** A running node, as its HTTP and binary front doors see it. */
 public interface NodeContext {
@@ -15,6 +16,9 @@ public interface NodeContext {
 
   /** Whom the token, which may be null, stands for. */
   Caller caller(String token);
+
+  /** Shared by the nodes of a process. */
+  ClientLimits limits();
 
   /** Null unless this is a simulated cluster. */
   FaultControls faults();

@@ -5,12 +5,15 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.server.runtime.Security;
 import io.tidemark.server.runtime.SetupException;
 import java.io.File;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.security.auth.x500.X500Principal;
@@ -24,6 +27,10 @@ import org.bouncycastle.asn1.x509.X509ObjectIdentifiers;
 public final class Tls {
   /** For a cluster without credentials. It adds nothing, and believes every name. */
   public static final Tls NONE = new Tls(null, null, null);
+
+  // Any stranger can make a node sign a handshake, so that is kept off the node's loop.
+  private static final Executor CLIENT_HANDSHAKES = threads("tls-clients");
+  private static final Executor PEER_HANDSHAKES = threads("tls-peers");
 
   private final SslContext dialing;
   private final SslContext accepting;
@@ -73,15 +80,17 @@ public final class Tls {
   }
 
   public void dialPeer(Channel channel) {
-    add(dialing, channel);
+    if (dialing != null) {
+      channel.pipeline().addLast(dialing.newHandler(channel.alloc()));
+    }
   }
 
   public void acceptPeer(Channel channel) {
-    add(accepting, channel);
+    accept(accepting, channel, PEER_HANDSHAKES);
   }
 
   public void acceptClient(Channel channel) {
-    add(serving, channel);
+    accept(serving, channel, CLIENT_HANDSHAKES);
   }
 
   /** Whether the peer at the other end has shown a certificate in this name. */
@@ -117,9 +126,27 @@ public final class Tls {
         && text.getString().equals(node);
   }
 
-  private static void add(SslContext context, Channel channel) {
-    if (context != null) {
-      channel.pipeline().addLast(context.newHandler(channel.alloc()));
+  private static void accept(SslContext context, Channel channel, Executor handshakes) {
+    if (context == null) {
+      return;
     }
+    Executor unlessClosed =
+        step ->
+            handshakes.execute(
+                () -> {
+                  if (channel.isOpen()) {
+                    step.run();
+                  }
+                });
+    SslHandler handler = context.newHandler(channel.alloc(), unlessClosed);
+    // ClientLimits has the deadline, and counts those who miss it.
+    handler.setHandshakeTimeoutMillis(0);
+    channel.pipeline().addLast(handler);
+  }
+
+  private static Executor threads(String name) {
+    return Executors.newFixedThreadPool(
+        Math.max(1, Runtime.getRuntime().availableProcessors() / 8),
+        new DefaultThreadFactory(name, true));
   }
 }

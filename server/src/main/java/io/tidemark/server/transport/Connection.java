@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import io.tidemark.host.Network;
+import io.tidemark.server.limits.ClientConnection;
 import io.tidemark.server.runtime.Sockets;
 
 /**
@@ -159,6 +160,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     peer = sender;
+    if (!dialed) {
+      ClientConnection.of(channel).exempt();
+    }
     frames.raiseLimit(Network.MAX_MESSAGE_BYTES);
     link = network.link(peer);
     link.established(this);

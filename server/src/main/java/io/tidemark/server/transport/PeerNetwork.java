@@ -6,6 +6,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Network;
+import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.Address;
 import io.tidemark.server.runtime.Sockets;
 import io.tidemark.time.Loop;
@@ -65,8 +66,8 @@ public final class PeerNetwork implements Network {
    * Listens, and checks this node's settings against its peers'. Any thread may call it. The result
    * completes when the node may open its disk, or fails by {@link SetupException}.
    */
-  public CompletableFuture<Void> start(InetSocketAddress address) {
-    return Sockets.listen(setup.thread(), address, this::accepted)
+  public CompletableFuture<Void> start(InetSocketAddress address, ClientLimits limits) {
+    return Sockets.listen(setup.thread(), address, channel -> accepted(channel, limits))
         .thenComposeAsync(
             listening -> {
               listener = listening;
@@ -229,7 +230,10 @@ public final class PeerNetwork implements Network {
     }
   }
 
-  private void accepted(Channel channel) {
+  private void accepted(Channel channel, ClientLimits limits) {
+    if (!limits.admitPeer(channel)) {
+      return;
+    }
     setup.tls().acceptPeer(channel);
     channel.pipeline().addLast(new Connection(this, channel, Connection.UNKNOWN));
   }

@@ -22,6 +22,8 @@ import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
+import io.tidemark.server.limits.Capacity;
+import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.time.Cancellable;
@@ -49,6 +51,7 @@ class BackPressureTest {
 
   @BeforeEach
   void greet() {
+    new ClientLimits(Capacity.of(2L << 30, 65_536)).admitClient(channel);
     BinaryApi.install(channel.pipeline(), node());
     channel.writeInbound(Unpooled.copyInt(BinaryApi.MAGIC));
     send(Frame.HELLO, new Writer().varint(Frame.VERSION).optional(null));
@@ -135,7 +138,10 @@ class BackPressureTest {
                 "asker",
                 args -> asker,
                 "submit",
-                args -> submitted.add((Consumer<Receipts>) args[3])));
+                args -> {
+                  submitted.add((Consumer<Receipts>) args[3]);
+                  return 0;
+                }));
     Host host =
         fake(Host.class, Map.of("layout", args -> layout, "self", args -> 0, "loop", args -> loop));
     return fake(

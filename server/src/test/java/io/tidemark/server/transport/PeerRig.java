@@ -7,6 +7,8 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counters;
+import io.tidemark.server.limits.Capacity;
+import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.Address;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.CurrentLayout;
@@ -32,6 +34,8 @@ import java.util.function.BooleanSupplier;
 
 /** Transports without engines, on real sockets in this process. */
 final class PeerRig implements AutoCloseable {
+  static final int FILES = 256;
+
   private static final long PATIENCE_SECONDS = 60;
 
   /** One node's transport, on threads of its own so that it can be stopped alone. */
@@ -39,6 +43,7 @@ final class PeerRig implements AutoCloseable {
     final Counters counters = new Counters();
     final BlockingQueue<String> received = new LinkedBlockingQueue<>();
     final CompletableFuture<String> halted = new CompletableFuture<>();
+    final ClientLimits limits = new ClientLimits(Capacity.of(1L << 30, FILES));
     final AddressBook addresses;
     final CurrentLayout layout;
     final PeerNetwork network;
@@ -69,7 +74,7 @@ final class PeerRig implements AutoCloseable {
       network.deliverTo(
           (from, message) ->
               received.add(from + ":" + new String(message, StandardCharsets.UTF_8)));
-      started = network.start(addresses.peer(self).resolve());
+      started = network.start(addresses.peer(self).resolve(), limits);
     }
 
     /** Returns once the loop has taken the message. */

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tidemark.server.limits.ClientLimits;
+import io.tidemark.server.limits.Resource;
+import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.NodeEntry;
 import io.tidemark.server.runtime.Security;
@@ -22,7 +25,9 @@ import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -82,6 +87,30 @@ class StrangerTest {
   @Test
   void anotherNodesCertificateIsNot() throws Exception {
     assertTurnedAway(showing(security, "london-0"));
+  }
+
+  @Test
+  void silentConnectionsGiveWayToPeers() throws Exception {
+    Peer early = rig.start(file, 1);
+    PeerRig.connect(early, 0, target);
+    List<Socket> flood = new ArrayList<>();
+    try {
+      for (int i = 0; i < PeerRig.FILES; i++) {
+        flood.add(new Socket());
+        flood.get(i).connect(file.node(0).peer().resolve());
+      }
+      PeerRig.connect(rig.start(file, 2), 0, target);
+
+      var label = new ClientLimits.Label(Resource.PEER_HANDSHAKES, Caller.STRANGER.name());
+      assertThat(target.limits.usage().evictions().get(label)).isPositive();
+      assertThat(target.limits.usage().held().get(label)).isLessThanOrEqualTo(PeerRig.FILES / 8);
+      early.send(0, "still connected");
+      assertThat(target.next()).isEqualTo("1:still connected");
+    } finally {
+      for (Socket socket : flood) {
+        socket.close();
+      }
+    }
   }
 
   private void assertTurnedAway(Socket socket) throws Exception {

@@ -3,6 +3,7 @@ package io.tidemark.server.http.call;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.tidemark.cluster.Settings;
+import io.tidemark.server.limits.Lease;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.time.Micros;
 import java.nio.charset.StandardCharsets;
@@ -22,6 +23,7 @@ public final class Call {
   private final Map<String, List<String>> query;
   private final HttpHeaders headers;
   private final Upload body;
+  private final Lease lease;
   private final CompletableFuture<Void> over = new CompletableFuture<>();
 
   public Call(
@@ -29,12 +31,14 @@ public final class Call {
       Map<String, String> path,
       Map<String, List<String>> query,
       HttpHeaders headers,
-      Upload body) {
+      Upload body,
+      Lease lease) {
     this.caller = caller;
     this.path = path;
     this.query = query;
     this.headers = headers;
     this.body = body;
+    this.lease = lease;
   }
 
   /** Runs the task, on any thread, once the reply is sent or the client has gone. */
@@ -43,12 +47,19 @@ public final class Call {
   }
 
   public void end() {
-    body.release();
+    lease.close();
     over.complete(null);
   }
 
   public Caller caller() {
     return caller;
+  }
+
+  /**
+   * What this call holds, of the resources that are limited. It is given back when the call ends.
+   */
+  public Lease lease() {
+    return lease;
   }
 
   public Upload body() {

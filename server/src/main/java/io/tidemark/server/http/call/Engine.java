@@ -13,6 +13,8 @@ import io.tidemark.node.Status;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.query.Reads;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.server.limits.Resource;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
@@ -117,6 +119,7 @@ public final class Engine {
           "%s does not compute that. Ask one of %s, or leave out local=true."
               .formatted(name(self()), owners));
     }
+    call.lease().take(Resource.QUERIES, 1);
     return this.<Answer>await(
             (service, done) ->
                 cancelWith(
@@ -127,8 +130,19 @@ public final class Engine {
               if (problem != null) {
                 throw problem;
               }
+              call.lease().take(Resource.REPLY_BYTES, memoryOf(answer));
               return answer;
             });
+  }
+
+  /** Roughly what an answer takes on the heap. Those of a fixed size are part of their query. */
+  private static long memoryOf(Answer answer) {
+    if (answer instanceof Answer.PairPage page) {
+      return 256L * page.pairs().size();
+    } else if (answer instanceof Answer.Events list) {
+      return 512L * list.events().size();
+    }
+    return answer instanceof Answer.Blocks blocks ? ResultBlock.bytesOf(blocks.blocks()) : 0;
   }
 
   public void cancelWith(Call call, Cancellable work) {

@@ -3,6 +3,7 @@ package io.tidemark.server.http.call;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tidemark.event.Refusal;
+import io.tidemark.server.limits.LimitException;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -46,11 +47,23 @@ public final class Problem extends RuntimeException {
     return new Problem(refusal == Refusal.MALFORMED ? 400 : 409, refusal.code(), detail);
   }
 
-  /** Anything but a problem is a bug of ours: it is logged, and only its own call fails. */
+  /**
+   * Anything but a problem or a limit is a bug of ours: it is logged, and only its own call fails.
+   */
   public static Problem of(Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     if (cause instanceof Problem problem) {
       return problem;
+    }
+    if (cause instanceof LimitException limit) {
+      return switch (limit.kind()) {
+        case NODE_FULL -> refused(Refusal.OVERLOADED, limit.getMessage());
+        case TOKEN_FULL ->
+            new Problem(429, Refusal.OVERLOADED.code(), limit.getMessage())
+                .header("Retry-After", "1");
+        case TOO_LARGE -> tooLarge(limit.getMessage());
+        case TIMED_OUT -> new Problem(408, "timeout", limit.getMessage());
+      };
     }
     LOG.error("An HTTP call failed unexpectedly.", cause);
     return new Problem(500, "internal", "This node failed; its log says why. Try another.");
@@ -69,7 +82,7 @@ public final class Problem extends RuntimeException {
             .put("status", status)
             .put("code", code)
             .put("detail", getMessage())
-            .put("retry", status >= 500);
+            .put("retry", status >= 500 || status == 429);
     return field == null ? json : json.put("field", field);
   }
 

@@ -15,18 +15,24 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.tidemark.event.Refusal;
+import io.tidemark.server.http.call.Call;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.http.call.Reply;
 import io.tidemark.server.http.call.Upload;
+import io.tidemark.server.limits.ClientConnection;
+import io.tidemark.server.limits.Lease;
+import io.tidemark.server.limits.LimitException;
+import io.tidemark.server.limits.Resource;
+import io.tidemark.server.limits.Wait;
 import io.tidemark.server.runtime.Notice;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +43,12 @@ import org.slf4j.LoggerFactory;
 public final class HttpConnection extends ChannelDuplexHandler {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final int LINGER_SECONDS = 10;
+
+  /** The most memory that a request's line and headers take, once they are parsed. */
+  private static final int HEAD_BYTES = 64 << 10;
+
+  /** A reply of up to this size is part of what any connection costs. */
+  private static final int FREE_REPLY_BYTES = 32 << 10;
 
   private enum State {
     IDLE,
@@ -49,6 +61,11 @@ public final class HttpConnection extends ChannelDuplexHandler {
   private final Router router;
   private final Queue<HttpObject> waiting = new ArrayDeque<>();
   private ChannelHandlerContext context;
+  private ClientConnection client;
+
+  /** What the parts in {@link #waiting} hold; null while none has had to wait. */
+  private Lease backlog;
+
   private State state = State.IDLE;
   private HttpRequest request;
   private Router.Admitted admitted;
@@ -65,6 +82,7 @@ public final class HttpConnection extends ChannelDuplexHandler {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     this.context = context;
+    client = ClientConnection.of(context.channel());
   }
 
   /** Netty's epoll transport closes a socket that is asked to read after its input has ended. */
@@ -79,23 +97,48 @@ public final class HttpConnection extends ChannelDuplexHandler {
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (message instanceof HttpObject part) {
       waiting.add(part);
+      if (state == State.REPLYING) {
+        chargeForWaiting(part);
+      }
       proceed();
     } else {
       ReferenceCountUtil.release(message);
     }
   }
 
+  /** One read can bring many pipelined requests, or thousands of tiny chunks. */
+  private void chargeForWaiting(HttpObject part) {
+    backlog = backlog == null ? client.newLease() : backlog;
+    try {
+      backlog.take(
+          Resource.REQUEST_BYTES,
+          part instanceof HttpContent body ? 256 + body.content().readableBytes() : HEAD_BYTES);
+    } catch (LimitException full) {
+      dropWaiting();
+      state = State.LINGERING;
+      context.close();
+    }
+  }
+
+  private void dropWaiting() {
+    waiting.forEach(ReferenceCountUtil::release);
+    waiting.clear();
+    if (backlog != null) {
+      backlog.close();
+      backlog = null;
+    }
+  }
+
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     endCall();
-    waiting.forEach(ReferenceCountUtil::release);
-    waiting.clear();
+    dropWaiting();
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent && state == State.RECEIVING) {
-      hangUp(new Problem(408, "timeout", "The body stopped arriving. Nothing was saved."));
+    if (event instanceof LimitException why) {
+      sayWhyItCloses(Problem.of(why));
     } else if (event instanceof ChannelInputShutdownEvent) {
       // The client has gone, or has only finished talking, as netcat does. We can't tell which.
       inputEnded = true;
@@ -106,6 +149,15 @@ public final class HttpConnection extends ChannelDuplexHandler {
       if (state == State.REPLYING) {
         sendAway();
       }
+    }
+  }
+
+  /** Events that are being saved get no refusal, since that would say that they were not. */
+  private void sayWhyItCloses(Problem why) {
+    if (state == State.IDLE || state == State.RECEIVING) {
+      hangUp(why);
+    } else if (state == State.REPLYING && request.method().equals(HttpMethod.GET)) {
+      writer.breakOff(why);
     }
   }
 
@@ -123,6 +175,9 @@ public final class HttpConnection extends ChannelDuplexHandler {
       } finally {
         ReferenceCountUtil.release(part);
       }
+    }
+    if (waiting.isEmpty()) {
+      dropWaiting();
     }
     if (inputEnded && state != State.REPLYING) {
       closeWhenFlushed();
@@ -148,10 +203,14 @@ public final class HttpConnection extends ChannelDuplexHandler {
 
   private void begin(HttpRequest head) {
     state = State.RECEIVING;
+    client.await(Wait.BODY);
     request = head;
     rejection = null;
     try {
-      admitted = router.admit(head);
+      admitted = router.admit(head, client);
+    } catch (LimitException full) {
+      hangUp(Problem.of(full));
+      return;
     } catch (RuntimeException e) {
       rejection = Problem.of(e);
     }
@@ -169,14 +228,15 @@ public final class HttpConnection extends ChannelDuplexHandler {
     if (rejection == null) {
       try {
         admitted.call().body().append(content.content());
-      } catch (Problem problem) {
-        hangUp(problem);
+      } catch (Problem | LimitException refusal) {
+        hangUp(Problem.of(refusal));
         take(content);
         return;
       }
     }
     if (content instanceof LastHttpContent) {
       state = State.REPLYING;
+      client.await(Wait.NOTHING);
       writer = new ReplyWriter(context, request, this::replied);
       reply = new CompletableFuture<>();
       reply.thenAcceptAsync(writer::write, context.executor());
@@ -200,18 +260,32 @@ public final class HttpConnection extends ChannelDuplexHandler {
     return rejection != null
         ? CompletableFuture.failedFuture(rejection)
         : CompletableFuture.completedFuture(admitted.call())
-            .thenCompose(admitted.endpoint()::serve);
+            .thenCompose(admitted.endpoint()::serve)
+            .thenApply(chargeForBody(admitted.call()));
+  }
+
+  /** Only a read may be refused once it is done. Receipts are paid for as their events are read. */
+  private UnaryOperator<Reply> chargeForBody(Call call) {
+    boolean isRead = request.method().equals(HttpMethod.GET);
+    return made -> {
+      if (isRead && made.body() != null && made.body().length > FREE_REPLY_BYTES) {
+        call.lease().take(Resource.REPLY_BYTES, made.body().length);
+      }
+      return made;
+    };
   }
 
   private void replied() {
     endCall();
     state = State.IDLE;
+    client.await(Wait.NEXT_REQUEST);
     proceed();
   }
 
   private void hangUp(Problem problem) {
     endCall();
     state = State.LINGERING;
+    client.await(Wait.REPLY);
     context
         .writeAndFlush(ReplyWriter.whole(problem.toReply(), false))
         .addListener(

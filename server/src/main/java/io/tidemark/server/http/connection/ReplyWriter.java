@@ -1,5 +1,6 @@
 package io.tidemark.server.http.connection;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -17,6 +18,8 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.http.call.Reply;
+import io.tidemark.server.limits.ClientConnection;
+import io.tidemark.server.limits.Wait;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -30,11 +33,17 @@ final class ReplyWriter {
   private static final byte[] COMMENT = ": still here\n\n".getBytes(StandardCharsets.US_ASCII);
   private static final int COMMENT_SECONDS = 2;
 
+  /**
+   * A long body goes in slices, so that it is not copied whole, and a slow reader shows progress.
+   */
+  private static final int SLICE_BYTES = 256 << 10;
+
   private final ChannelHandlerContext context;
   private final HttpRequest request;
   private final Runnable readyForNext;
   private boolean keepAlive;
   private boolean streamsEvents;
+  private boolean begun;
   private boolean ended;
   private Future<?> comments = CompletableFuture.completedFuture(null);
 
@@ -71,8 +80,19 @@ final class ReplyWriter {
   }
 
   void write(Reply reply) {
-    if (reply.chunks() == null) {
+    if (ended) {
+      return;
+    }
+    begun = true;
+    if (reply.chunks() == null && reply.body().length <= SLICE_BYTES) {
       finishWith(whole(reply, keepAlive));
+      return;
+    } else if (reply.chunks() == null) {
+      HttpResponse head =
+          new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(reply.status()));
+      HttpUtil.setContentLength(head, reply.body().length);
+      context.write(withHeaders(head, reply, keepAlive));
+      sendSlices(reply.body(), 0);
       return;
     }
     boolean chunked = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
@@ -102,6 +122,27 @@ final class ReplyWriter {
       ended = true;
       comments.cancel(false);
       finishWith(new DefaultLastHttpContent(Unpooled.wrappedBuffer(why.toEvent())));
+    }
+  }
+
+  /** Says at once why the connection is about to close, if the reply so far leaves a way to. */
+  void breakOff(Problem why) {
+    if (begun) {
+      makeLast(why);
+    } else {
+      keepAlive = false;
+      write(why.toReply());
+      ended = true;
+    }
+  }
+
+  private void sendSlices(byte[] body, int from) {
+    int length = Math.min(SLICE_BYTES, body.length - from);
+    ByteBuf slice = Unpooled.wrappedBuffer(body, from, length);
+    if (from + length == body.length) {
+      finishWith(new DefaultLastHttpContent(slice));
+    } else {
+      send(new DefaultHttpContent(slice), () -> sendSlices(body, from + length));
     }
   }
 
@@ -141,11 +182,14 @@ final class ReplyWriter {
   }
 
   private void send(HttpObject part, Runnable then) {
+    ClientConnection client = ClientConnection.of(context.channel());
+    client.await(Wait.REPLY);
     context
         .writeAndFlush(part)
         .addListener(
             sent -> {
               if (sent.isSuccess()) {
+                client.await(Wait.NOTHING);
                 then.run();
               } else {
                 context.close();

@@ -6,6 +6,8 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.tidemark.server.http.call.Call;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.http.call.Upload;
+import io.tidemark.server.limits.ClientConnection;
+import io.tidemark.server.limits.Lease;
 import io.tidemark.server.runtime.Caller;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,20 +25,24 @@ public final class Router {
     this.guard = guard;
   }
 
-  Admitted admit(HttpRequest request) {
+  Admitted admit(HttpRequest request, ClientConnection client) {
     guard.refuseOtherSites(request);
+    Caller caller = guard.callerOf(request.headers());
+    client.identify(caller);
     Target target = Target.parse(request.uri());
     String method = request.method().equals(HttpMethod.HEAD) ? "GET" : request.method().name();
     List<String> allowed = new ArrayList<>();
     for (Route route : routes) {
       Map<String, String> named = route.match(target.segments());
       if (named != null && route.method().equals(method)) {
-        Caller caller = guard.callerOf(request.headers());
         route.right().ifPresent(right -> Guard.require(right, caller));
         route.refuseUnknown(target.query().keySet());
-        Upload body = new Upload(route.maxBodyBytes(), HttpUtil.getContentLength(request, 0L));
+        Lease lease = client.newLease();
+        Upload body =
+            new Upload(route.maxBodyBytes(), HttpUtil.getContentLength(request, 0L), lease);
         return new Admitted(
-            route.endpoint(), new Call(caller, named, target.query(), request.headers(), body));
+            route.endpoint(),
+            new Call(caller, named, target.query(), request.headers(), body, lease));
       } else if (named != null) {
         allowed.add(route.method());
       }

@@ -10,6 +10,8 @@ import io.tidemark.event.Refusal;
 import io.tidemark.server.http.call.Json;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.http.call.Reply;
+import io.tidemark.server.limits.Lease;
+import io.tidemark.server.limits.Resource;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,17 +28,27 @@ final class EventBatch {
   /** A huge batch goes to the engine in runs, so that it never holds up the node's loop. */
   private static final int RUN_EVENTS = 16_384;
 
+  /**
+   * What an element takes in memory, with its receipt. It may be as little as two bytes of body.
+   */
+  private static final int EVENT_BYTES = 256;
+
+  private static final int CHARGED_AT_ONCE_BYTES = 64 << 10;
+
   private final Settings settings;
+  private final Lease lease;
   private final List<String> ids = new ArrayList<>();
   private final Map<Integer, Receipt> malformed = new HashMap<>();
   private final List<EventWriter> runs = new ArrayList<>();
+  private int unchargedBytes;
 
-  private EventBatch(Settings settings) {
+  private EventBatch(Settings settings, Lease lease) {
+    this.lease = lease;
     this.settings = settings;
   }
 
-  static EventBatch parse(byte[] body, int length, Settings settings) {
-    EventBatch batch = new EventBatch(settings);
+  static EventBatch parse(byte[] body, int length, Settings settings, Lease lease) {
+    EventBatch batch = new EventBatch(settings, lease);
     try (JsonParser in = Json.FACTORY.createParser(body, 0, length)) {
       if (in.nextToken() != JsonToken.START_ARRAY) {
         throw Problem.malformed(
@@ -69,6 +81,11 @@ final class EventBatch {
       runs.get(runs.size() - 1).add(fields.toEvent());
     }
     ids.add(fields.id());
+    unchargedBytes += fault == null ? EVENT_BYTES : EVENT_BYTES + 2 * fault.length();
+    if (unchargedBytes >= CHARGED_AT_ONCE_BYTES) {
+      lease.take(Resource.REQUEST_BYTES, unchargedBytes);
+      unchargedBytes = 0;
+    }
   }
 
   List<EventWriter> runs() {

@@ -12,6 +12,7 @@ import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.http.call.Reply;
 import io.tidemark.server.http.call.Upload;
 import io.tidemark.server.http.call.Workers;
+import io.tidemark.server.limits.Lease;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,11 +31,11 @@ public final class IngestCalls {
   public CompletableFuture<Reply> events(Call call) {
     Upload body = call.body();
     Executor worker = Workers.forBytes(body.length());
-    return CompletableFuture.supplyAsync(() -> parse(body), worker)
+    return CompletableFuture.supplyAsync(() -> parse(body, call.lease()), worker)
         .thenCompose(batch -> submit(batch, body.length()).thenApplyAsync(batch::reply, worker));
   }
 
-  private EventBatch parse(Upload body) {
+  private EventBatch parse(Upload body, Lease lease) {
     if (refusals.isSpent()) {
       engine.counters().add(Refusal.OVERLOADED, 1);
       throw Problem.refused(
@@ -42,7 +43,7 @@ public final class IngestCalls {
           "This node is being sent far more than the cluster can take. Nothing was read or saved."
               + " Slow down, and send it again.");
     }
-    return EventBatch.parse(body.array(), body.length(), engine.settings());
+    return EventBatch.parse(body.array(), body.length(), engine.settings(), lease);
   }
 
   private CompletableFuture<List<Receipts>> submit(EventBatch batch, int bodyBytes) {

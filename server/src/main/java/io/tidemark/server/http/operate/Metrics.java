@@ -60,6 +60,7 @@ public final class Metrics {
       registry.register(timeToFinal.histogram());
       registerCounters(engine.counters());
       registerGauges();
+      LimitMetrics.register(registry, node.limits());
       ProcessMetrics.register(registry);
     }
     ByteArrayOutputStream text = new ByteArrayOutputStream();

@@ -21,6 +21,7 @@ import io.tidemark.server.http.call.Names;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.http.call.Reply;
 import io.tidemark.server.http.call.Workers;
+import io.tidemark.server.limits.Resource;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 import java.io.IOException;
@@ -78,7 +79,11 @@ public final class ReadCalls {
     return engine
         .call(service -> isOverdue(window, service.status().now(), wait))
         .thenCompose(overdue -> new WholeWindow(source, overdue).read(layout.partitions(), wait))
-        .thenApply(blocks -> Reply.stream(NDJSON, new ResultChunks(blocks, ResultJson::writeLine)));
+        .thenApply(
+            blocks -> {
+              call.lease().take(Resource.REPLY_BYTES, ResultChunks.workingBytes(blocks));
+              return Reply.stream(NDJSON, new ResultChunks(blocks, ResultJson::writeLine));
+            });
   }
 
   /** Whether the window should be final once the wait is over. Without a clock, any may be. */

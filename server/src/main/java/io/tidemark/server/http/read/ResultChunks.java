@@ -16,6 +16,9 @@ import java.util.concurrent.CompletableFuture;
 final class ResultChunks implements Reply.Chunks {
   private static final int RESULTS_PER_CHUNK = 256;
 
+  /** How many times larger results are as objects than in a block. */
+  private static final int UNPACKED_TIMES = 10;
+
   interface Format {
     void write(JsonGenerator out, Result result, String computedBy) throws IOException;
   }
@@ -28,6 +31,12 @@ final class ResultChunks implements Reply.Chunks {
   ResultChunks(List<Computed> blocks, Format format) {
     this.blocks = blocks.iterator();
     this.format = format;
+  }
+
+  /** What it takes on the heap, beyond the blocks themselves: one of them at a time is unpacked. */
+  static long workingBytes(List<Computed> blocks) {
+    return UNPACKED_TIMES
+        * blocks.stream().mapToLong(each -> each.block().bytes().length).max().orElse(0);
   }
 
   boolean isDone() {

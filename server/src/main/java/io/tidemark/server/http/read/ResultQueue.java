@@ -10,6 +10,9 @@ import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.server.http.call.Engine;
 import io.tidemark.server.http.call.Problem;
+import io.tidemark.server.limits.Lease;
+import io.tidemark.server.limits.LimitException;
+import io.tidemark.server.limits.Resource;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -32,6 +35,7 @@ final class ResultQueue implements Cancellable {
   private static final long WATCH_PERIOD_MICROS = 500 * Micros.MILLI;
 
   private final Engine engine;
+  private final Lease lease;
   private final KeyFilter keys;
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final Queue<Computed> incomplete =
@@ -42,6 +46,11 @@ final class ResultQueue implements Cancellable {
   private final Map<Integer, Cancellable> countingPairs = new HashMap<>();
   private List<Computed> ready = new ArrayList<>();
   private int readyBytes;
+  private long incompleteBytes;
+
+  /** What the blocks that were last taken need, until the next are asked for. */
+  private long takenBytes;
+
   private long completeBefore;
   private CompletableFuture<List<Computed>> taker;
   private Problem failure;
@@ -50,8 +59,9 @@ final class ResultQueue implements Cancellable {
   /** When finals last came, or the subscriber was last the one to hold them up. */
   private long waitingSince;
 
-  ResultQueue(Engine engine, Interest interest, long from) {
+  ResultQueue(Engine engine, Interest interest, long from, Lease lease) {
     this.engine = engine;
+    this.lease = lease;
     this.keys = interest.keys();
     this.completeBefore = engine.settings().windowOf(from);
     Position start = Position.at(completeBefore);
@@ -68,6 +78,7 @@ final class ResultQueue implements Cancellable {
   CompletableFuture<List<Computed>> take() {
     CompletableFuture<List<Computed>> taken = new CompletableFuture<>();
     taker = taken;
+    takenBytes = 0;
     handOver();
     return taken;
   }
@@ -93,7 +104,9 @@ final class ResultQueue implements Cancellable {
   }
 
   private void handOver() {
+    chargeForMemory();
     if (taker != null && !ready.isEmpty()) {
+      takenBytes = readyBytes + ResultChunks.workingBytes(ready);
       List<Computed> blocks = ready;
       ready = new ArrayList<>();
       readyBytes = 0;
@@ -104,6 +117,26 @@ final class ResultQueue implements Cancellable {
       taker.completeExceptionally(failure);
     } else if (readyBytes >= FULL_BYTES || ready.size() >= FULL_BLOCKS) {
       subscriptions.forEach(Subscription::pause);
+    }
+  }
+
+  /** If there is no room, the stream ends. Its reader misses nothing, since it can resume. */
+  private void chargeForMemory() {
+    long bytes = incompleteBytes + readyBytes + takenBytes;
+    bytes += taker == null ? 0 : ResultChunks.workingBytes(ready);
+    for (Subscription subscription : subscriptions) {
+      bytes += subscription.undeliveredBytes();
+    }
+    try {
+      lease.resize(Resource.REPLY_BYTES, bytes);
+    } catch (LimitException full) {
+      cancel();
+      subscriptions.clear();
+      incomplete.clear();
+      ready.clear();
+      incompleteBytes = readyBytes = 0;
+      lease.resize(Resource.REPLY_BYTES, takenBytes);
+      failure = Problem.of(full);
     }
   }
 
@@ -133,6 +166,12 @@ final class ResultQueue implements Cancellable {
     @Override
     public void onFinal(ResultBlock block, int owner) {
       incomplete.add(new Computed(block, engine.name(owner)));
+      incompleteBytes += block.bytes().length;
+    }
+
+    @Override
+    public void onAnswer() {
+      handOver();
     }
 
     @Override
@@ -147,6 +186,7 @@ final class ResultQueue implements Cancellable {
       completeBefore = window;
       waitingSince = engine.loop().now();
       while (!incomplete.isEmpty() && incomplete.peek().block().window() < window) {
+        incompleteBytes -= incomplete.peek().block().bytes().length;
         add(incomplete.remove());
       }
       handOver();
@@ -170,6 +210,11 @@ final class ResultQueue implements Cancellable {
         countingPairs.getOrDefault(block.partition(), Cancellable.NOTHING).cancel();
         countingPairs.put(block.partition(), engine.askOwner(owner, query, this::onCounted));
       }
+    }
+
+    @Override
+    public void onAnswer() {
+      handOver();
     }
 
     private void onCounted(Answer answer) {

@@ -12,6 +12,7 @@ import io.tidemark.server.http.call.Engine;
 import io.tidemark.server.http.call.Names;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.http.call.Reply;
+import io.tidemark.server.limits.Resource;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.List;
@@ -39,10 +40,14 @@ public final class ResultStream implements Reply.Chunks {
     List<String> keys = call.all("key").stream().map(key -> Names.require("key", key)).toList();
     KeyFilter filter = keys.isEmpty() ? KeyFilter.ALL : KeyFilter.only(keys);
     Interest interest = new Interest(Stage.FINAL, filter, call.flag("provisional"));
+    int partitions = engine.layout().partitions();
+    int polled = keys.isEmpty() ? partitions : Math.min(partitions, keys.size());
+    call.lease().take(Resource.STREAMS, 1);
+    call.lease().take(Resource.QUERIES, (interest.provisional() ? 3L : 1L) * polled);
     return engine.call(
         service -> {
           long start = from.orElseGet(() -> oldestOpen(service.status(), engine.settings()));
-          ResultQueue queue = new ResultQueue(engine, interest, start);
+          ResultQueue queue = new ResultQueue(engine, interest, start, call.lease());
           engine.cancelWith(call, queue);
           return Reply.stream(Reply.EVENT_STREAM, new ResultStream(engine, queue, lastSeen));
         });

@@ -1,0 +1,127 @@
+package io.tidemark.server.limits;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.AttributeKey;
+import io.tidemark.server.runtime.Caller;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One accepted connection, as {@link ClientLimits} sees it: whose it is, what it holds, and what
+ * the node is waiting for it to do. It is the first handler of the pipeline. Before the limits
+ * close it, it passes the reason down the pipeline as a user event, so that the protocol can tell
+ * the client.
+ */
+public final class ClientConnection extends ChannelInboundHandlerAdapter {
+  static final AttributeKey<ClientConnection> KEY =
+      AttributeKey.valueOf(ClientConnection.class, "connection");
+
+  /** So much of a body counts as progress. */
+  private static final int PROGRESS_BYTES = 64 << 10;
+
+  private final ClientLimits limits;
+  private final Channel channel;
+  private ChannelHandlerContext context;
+  private long bodyBytes;
+
+  // These three are guarded by the limits.
+  final long[] held = new long[Resource.COUNT];
+  Account account;
+  boolean evicted;
+
+  volatile long waitingSinceTick;
+  volatile Wait wait = Wait.FIRST_REQUEST;
+
+  ClientConnection(ClientLimits limits, Channel channel) {
+    this.limits = limits;
+    this.channel = channel;
+    waitingSinceTick = limits.ticks();
+  }
+
+  public static ClientConnection of(Channel channel) {
+    return channel.attr(KEY).get();
+  }
+
+  public Lease newLease() {
+    return new Lease(limits, this);
+  }
+
+  /**
+   * From now on the connection counts against this caller, unless that is a stranger.
+   *
+   * @throws LimitException if the caller may have no more connections
+   */
+  public void identify(Caller caller) {
+    limits.identify(this, caller);
+  }
+
+  /** The other end has proved to be a node, so no limit applies any more. */
+  public void exempt() {
+    limits.forget(this);
+    channel.pipeline().remove(this);
+  }
+
+  /** Starts the client's time afresh. Only on the channel's thread. */
+  public void await(Wait next) {
+    bodyBytes = 0;
+    waitingSinceTick = limits.ticks();
+    wait = next;
+  }
+
+  /** The same, but a wait of this kind that has already begun goes on. */
+  public void keepAwaiting(Wait next) {
+    if (wait != next) {
+      await(next);
+    }
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    if (wait == Wait.NEXT_REQUEST) {
+      await(Wait.HEADERS);
+    } else if (wait == Wait.BODY
+        && (bodyBytes += ((ByteBuf) bytes).readableBytes()) >= PROGRESS_BYTES) {
+      await(Wait.BODY);
+    }
+    context.fireChannelRead(bytes);
+  }
+
+  long held(Resource resource) {
+    return held[resource.ordinal()];
+  }
+
+  /** Whether the client has the next move. Between requests, it has only if none is under way. */
+  boolean isWaitingForClient() {
+    Wait now = wait;
+    return now.isBetweenRequests()
+        ? held(Resource.REQUEST_BYTES) + held(Resource.QUERIES) == 0
+        : now != Wait.NOTHING;
+  }
+
+  /** Closes the socket itself, since TLS would wait for the client to read its last words. */
+  void closeSoon(LimitException why) {
+    channel.eventLoop().execute(() -> close(why));
+  }
+
+  private void close(LimitException why) {
+    if (!channel.isOpen()) {
+      return;
+    }
+    if (!channel.isRegistered() || !channel.eventLoop().inEventLoop()) {
+      // It is on its way to another thread.
+      channel.eventLoop().schedule(() -> close(why), 10, TimeUnit.MILLISECONDS);
+      return;
+    }
+    if (!wait.isBetweenRequests()) {
+      context.fireUserEventTriggered(why);
+    }
+    context.close();
+  }
+}

@@ -1,0 +1,2 @@
+/** Bounds on all that clients can make a process hold. {@code docs/limits.md} lists them. */
+package io.tidemark.server.limits;
