@@ -26,7 +26,9 @@ import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +44,7 @@ public final class Fleet {
   private final Ledger ledger;
   private final ReceiptBook receipts;
   private final AnswerBook answers;
-  private final Node[] nodes;
+  private final Map<Integer, Node> nodes = new HashMap<>();
 
   private final List<Host> processes = new ArrayList<>();
   private boolean opening;
@@ -53,7 +55,7 @@ public final class Fleet {
     ledger = new Ledger(world, excuses);
     receipts = new ReceiptBook(world, ledger, excuses);
     answers = new AnswerBook(world, ledger);
-    nodes = new Node[world.machines().size()];
+
     clockWatch = new ClockWatch(world, excuses, this::knowsTheTime);
     world.onHalt(this::requireCause);
   }
@@ -68,7 +70,7 @@ public final class Fleet {
   }
 
   public int size() {
-    return nodes.length;
+    return world.machines().size();
   }
 
   /** How many processes have started so far. */
@@ -96,7 +98,7 @@ public final class Fleet {
   public void call(int node, Consumer<Service> call) {
     Machine machine = world.machine(node);
     if (machine.isUp()) {
-      Node process = nodes[node];
+      Node process = nodes.get(node);
       machine.host().loop().schedule(CLIENT_DELAY, () -> call.accept(process));
     }
   }
@@ -161,18 +163,18 @@ public final class Fleet {
 
   /** Of the node's latest process. */
   public Status status(int node) {
-    return nodes[node].status();
+    return nodes.get(node).status();
   }
 
   /** Why the node is not ready; nothing if it is. */
   public List<String> notReady(int node) {
-    return world.machine(node).isUp() ? nodes[node].status().notReady() : List.of("it is down");
+    return world.machine(node).isUp() ? nodes.get(node).status().notReady() : List.of("it is down");
   }
 
   /** Calls back once the node's present process has caught up and shown all its log copies. */
   public void whenWhole(int node, Runnable whole) {
     Host host = world.machine(node).host();
-    Lanes lanes = nodes[node].lanes();
+    Lanes lanes = nodes.get(node).lanes();
     host.loop()
         .schedule(
             LOOK_AGAIN,
@@ -213,19 +215,19 @@ public final class Fleet {
 
     processes.add(host);
     opening = true;
-    nodes[self] = null;
+    nodes.remove(self);
     clockWatch.look();
-    nodes[self] = new Node(host, Journal.open(host, segmentBytes), longAbsence);
+    nodes.put(self, new Node(host, Journal.open(host, segmentBytes), longAbsence));
     opening = false;
-    ledger.watch(host, nodes[self].lanes());
+    ledger.watch(host, nodes.get(self).lanes());
     if (excuses.isDamaged(self)) {
       whenWhole(self, excuses.mending(self));
     }
-    return nodes[self]::receive;
+    return nodes.get(self)::receive;
   }
 
   private boolean knowsTheTime(int node) {
-    return world.machine(node).isUp() && nodes[node] != null && nodes[node].knowsTheTime();
+    return world.machine(node).isUp() && nodes.get(node) != null && nodes.get(node).knowsTheTime();
   }
 
   private <T> Consumer<T> toClient(Consumer<T> client) {

@@ -6,6 +6,8 @@ public enum Promise {
   SAVED_IS_SYNCED,
   /** A committed entry is the same on every holder, for ever. */
   LOGS_AGREE,
+  /** All nodes accept the same changes to the members, in the same order. */
+  MEMBERS_AGREE,
   /** The logs hold every saved copy, no refused copy, and nothing that was never sent. */
   RECEIPTS_MATCH_LOGS,
   /** Each copy is saved or refused by the contract's rules. */

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +24,7 @@ public final class Nemesis {
   private final DiskTrouble trouble;
   private final ClockLies lies;
   private final List<Runnable> cures = new ArrayList<>();
-  private final int[] everyone;
+  private final Operators operators;
   private final long longAbsence;
   private int strikes;
 
@@ -37,7 +36,7 @@ public final class Nemesis {
     damage = new DiskDamage(world, fleet.excuses(), power, dice);
     trouble = new DiskTrouble(fleet, dice);
     lies = new ClockLies(fleet, dice);
-    everyone = IntStream.range(0, fleet.size()).toArray();
+    operators = new Operators(fleet, power, dice);
   }
 
   public void strike(Fault fault, int node, long lasting) {
@@ -92,7 +91,10 @@ public final class Nemesis {
       case NODE_CUT -> world.network().isolate(node)::cancel;
       case REGION_CUT -> world.network().isolate(region)::cancel;
       case SPLIT ->
-          world.network().isolate(Arrays.stream(everyone).filter(n -> dice.oneIn(2)).toArray())
+          world
+                  .network()
+                  .isolate(
+                      Arrays.stream(world.layout().members()).filter(n -> dice.oneIn(2)).toArray())
               ::cancel;
       case LINK_CUT -> cutLink(node);
       case ONE_WAY_CUT -> cutOneWay(node);
@@ -108,11 +110,15 @@ public final class Nemesis {
       case OLD_DISK -> damage.rollBack(node);
       case CORRUPT_DISK -> damage.corrupt(node);
       case ROTTING_DISK -> apply(() -> damage.rot(node), () -> {});
+
       case NODE_CLOCK -> lies.tell(node);
       case REGION_CLOCKS -> lies.tell(region);
-      case ALL_CLOCKS -> lies.tell(everyone);
+      case ALL_CLOCKS -> lies.tell(world.layout().members());
       case MOST_CLOCKS_LEAP ->
-          lies.leap(Arrays.stream(everyone).filter(n -> n != node || dice.oneIn(2)).toArray());
+          lies.leap(
+              Arrays.stream(world.layout().members())
+                  .filter(n -> n != node || dice.oneIn(2))
+                  .toArray());
       case SUSPENDED_MACHINE -> lies.suspend(machine);
       case DAYS_PASS -> apply(lies::letDaysPass, () -> {});
       case FAST_STAND_IN -> standInFast(machine);
@@ -122,7 +128,7 @@ public final class Nemesis {
 
   /** Half the time, one disk is lost with it. */
   private Runnable crashCluster(int node) {
-    Runnable restart = power.stop(Machine::crash, everyone);
+    Runnable restart = power.stop(Machine::crash, world.layout().members());
     if (dice.oneIn(2)) {
       LOG.info("Its disk is wiped too");
       damage.wipe(node).run();

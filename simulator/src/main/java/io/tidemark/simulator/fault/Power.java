@@ -3,6 +3,9 @@ package io.tidemark.simulator.fault;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Stops and pauses machines. Like a supervisor, it starts any that nothing is keeping down. */
@@ -10,29 +13,29 @@ final class Power {
   private static final long SUPERVISE = 300 * Micros.MILLI;
 
   private final World world;
-  private final int[] keptDown;
+  private final Int2IntMap keptDown = new Int2IntOpenHashMap();
 
   Power(World world) {
     this.world = world;
-    keptDown = new int[world.machines().size()];
-    world.loop().every(SUPERVISE, () -> world.machines().forEach(this::startIfFree));
+
+    world.loop().every(SUPERVISE, () -> List.copyOf(world.machines()).forEach(this::startIfFree));
   }
 
   Runnable stop(Consumer<Machine> how, int... nodes) {
     for (int node : nodes) {
-      keptDown[node]++;
+      keptDown.mergeInt(node, 1, Integer::sum);
       how.accept(world.machine(node));
     }
     return () -> {
       for (int node : nodes) {
-        keptDown[node]--;
+        keptDown.mergeInt(node, -1, Integer::sum);
         startIfFree(world.machine(node));
       }
     };
   }
 
   private void startIfFree(Machine machine) {
-    if (keptDown[machine.node()] == 0) {
+    if (keptDown.get(machine.node()) == 0) {
       machine.start();
     }
   }

@@ -38,7 +38,7 @@ final class Incarnation implements Host {
   Incarnation(Machine machine) {
     this.machine = machine;
     world = machine.world;
-    layout = world.layout();
+    layout = machine.firstLayout;
     random = machine.random.split();
     monotonicShift = random.nextLong(-1L << 40, 1L << 40);
     loop = new SimulatedLoop(this, machine);
@@ -140,6 +140,7 @@ final class Incarnation implements Host {
   @Override
   public void adopt(Layout newer) {
     layout = newer;
+    world.adopted(self(), newer);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.tidemark.simulator.world;
 
 import io.tidemark.clock.SimulatedClock;
+import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
 import io.tidemark.host.Tuning;
 import io.tidemark.time.Micros;
@@ -13,6 +14,12 @@ public final class Machine {
 
   final World world;
   final SplittableRandom random;
+
+  /**
+   * What it knows of the cluster with an empty disk: the founders, or the members when it joined.
+   */
+  final Layout firstLayout;
+
   private final int node;
   private final SimulatedDisk disk;
   private final MonotonicClock monotonic;
@@ -25,11 +32,19 @@ public final class Machine {
 
   Machine(World world, int node, SplittableRandom random) {
     this.world = world;
+    firstLayout = world.layout();
     this.node = node;
     this.random = random;
     monotonic = new MonotonicClock(world);
     disk = new SimulatedDisk(random.split(), world::record);
     setClock(random.nextLong(-CLOCK_BOUND, CLOCK_BOUND + 1), CLOCK_BOUND, 0);
+  }
+
+  Machine equippedLike(Machine other) {
+    program = other.program;
+    memoryBudget = other.memoryBudget;
+    tuning = other.tuning;
+    return this;
   }
 
   public int node() {

@@ -21,13 +21,13 @@ public final class SimulatedNetwork {
 
   private final World world;
   private final SplittableRandom random;
-  private final int[] regions;
+  private int[] regions;
   private final long[][] oneWay;
-  private final long[] slowness;
-  private final Traffic[] traffic;
+  private long[] slowness = {};
+  private Traffic[] traffic = {};
 
   /** For each sender: when its latest message reaches each peer that it has ever written to. */
-  private final Int2LongOpenHashMap[] lastArrivals;
+  private Int2LongOpenHashMap[] lastArrivals = {};
 
   private final List<Filter> cuts = new ArrayList<>();
   private long countedSince;
@@ -37,7 +37,7 @@ public final class SimulatedNetwork {
     this.world = world;
     this.random = random;
     Cluster cluster = world.layout().cluster();
-    regions = IntStream.range(0, cluster.size()).map(cluster::region).toArray();
+
     int count = cluster.regions().names().size();
     oneWay = new long[count][count];
     for (int from = 0; from < count; from++) {
@@ -45,11 +45,21 @@ public final class SimulatedNetwork {
         oneWay[from][to] = cluster.regions().roundTrip(from, to) / 2;
       }
     }
-    slowness = new long[cluster.size()];
-    traffic = new Traffic[cluster.size()];
-    lastArrivals = new Int2LongOpenHashMap[cluster.size()];
-    Arrays.setAll(lastArrivals, node -> new Int2LongOpenHashMap());
+    grow(cluster);
     resetTraffic();
+  }
+
+  /** Connects the nodes that have joined. */
+  void grow(Cluster cluster) {
+    int known = traffic.length;
+    regions = IntStream.range(0, cluster.size()).map(cluster::region).toArray();
+    slowness = Arrays.copyOf(slowness, cluster.size());
+    traffic = Arrays.copyOf(traffic, cluster.size());
+    lastArrivals = Arrays.copyOf(lastArrivals, cluster.size());
+    for (int node = known; node < cluster.size(); node++) {
+      traffic[node] = new Traffic();
+      lastArrivals[node] = new Int2LongOpenHashMap();
+    }
   }
 
   public void setWeather(Weather weather) {

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * A cluster's machines, the network between them and true time, all on the caller's thread. The
@@ -34,7 +35,8 @@ public final class World {
 
   final Timeline timeline = new Timeline(EPOCH);
   private final SplittableRandom random;
-  private final Layout layout;
+  private final List<Consumer<Layout>> layoutListeners = new ArrayList<>();
+  private Layout layout;
   private final List<Machine> machines = new ArrayList<>();
   private final SimulatedNetwork network;
   private final Loop outside = new Outside();
@@ -58,8 +60,35 @@ public final class World {
     machines.forEach(Machine::start);
   }
 
+  /** The newest layout that any node has adopted. */
   public Layout layout() {
     return layout;
+  }
+
+  /** Calls the listener whenever {@link #layout} changes, by which time its machines exist. */
+  public void onNewLayout(Consumer<Layout> listener) {
+    layoutListeners.add(listener);
+  }
+
+  /**
+   * Notes that a node has adopted a layout. New members get machines like the first, not started.
+   */
+  void adopted(int node, Layout newer) {
+    int shared = Math.min(layout.version(), newer.version());
+    if (!layout.history().subList(0, shared).equals(newer.history().subList(0, shared))) {
+      throw new AssertionError(
+          "MEMBERS_AGREE: node %d accepted %s, and another %s"
+              .formatted(node, newer.history(), layout.history()));
+    }
+    if (newer.version() > layout.version()) {
+      layout = newer;
+      network.grow(layout.cluster());
+      while (machines.size() < layout.cluster().size()) {
+        machines.add(
+            new Machine(this, machines.size(), random.split()).equippedLike(machines.get(0)));
+      }
+      layoutListeners.forEach(listener -> listener.accept(newer));
+    }
   }
 
   public String clusterId() {
