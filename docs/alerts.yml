@@ -31,7 +31,34 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
-          description: Its replicas stand in for it. Losing a second holder of its lane would stall finals.
+          description: Other nodes take its place within seconds. If it is gone for good, run `tidemark members remove --gone`.
+
+      - alert: TidemarkOneFailureFromStall
+        expr: |
+          count by (instance) (
+            (tidemark_lane_votes and on (lane) sum by (lane) (tidemark_lane_votes) == scalar(floor(max(tidemark_replicas) / 2) + 1))
+            or (tidemark_partition_owned and on (partition) sum by (partition) (tidemark_partition_owned) == 1))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Finals would stall if {{ $labels.instance }} failed now."
+          description: Don't restart it. `tidemark members list` says which copies are missing.
+
+      - alert: TidemarkLaneCopyMissing
+        expr: sum by (lane) (tidemark_lane_votes) < scalar(max(tidemark_replicas))
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The lane of {{ $labels.lane }} has only {{ $value }} voting copies."
+          description: No node could take the place of the missing one. Bring nodes back, or add some.
+
+      - alert: TidemarkHistoryMissing
+        expr: tidemark_missing_copies > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} still lacks history that it should hold."
+          description: Take no other disk away until it is whole. `tidemark members list` says what is being copied.
 
       - alert: TidemarkNodeNotReady
         expr: tidemark_ready == 0

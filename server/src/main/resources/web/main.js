@@ -3,6 +3,7 @@ import { get, getLines, useToken } from "./api.js";
 import { showClocks } from "./clocks.js";
 import { byId, say } from "./dom.js";
 import { offerFaults } from "./faults.js";
+import { showMembers } from "./members.js";
 import { setTimes, showBusiest } from "./merchants.js";
 import { showNoStatus, showStatus } from "./progress.js";
 import { showRates } from "./rates.js";
@@ -26,6 +27,7 @@ async function refreshCluster() {
   const cluster = await get("/v1/cluster");
   nodes = cluster.nodes;
   showClocks(cluster.nodes);
+  showMembers(cluster);
   showRates(cluster, status);
   setTimes(cluster.window, status?.frontier);
   if (status?.simulated) offerFaults(cluster.nodes);

@@ -220,11 +220,69 @@ paths:
     get:
       operationId: getCluster
       x-right: read
-      summary: Asks every node how it is. This takes up to a second.
+      summary: Asks every node how it is. This takes up to 1.2 seconds.
       responses:
         "200":
           description: The nodes. Their clocks are given relative to their median.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Members"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/members:
+    get:
+      operationId: listMembers
+      x-right: read
+      summary: Each node's state, the copies that are missing, and which single failure would stall finals.
+      responses:
+        "200":
+          description: The members, as this node sees them. A node that does not answer counts as down.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Members"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/members/add:
+    post:
+      operationId: addMembers
+      x-right: administer
+      summary: Add nodes. It returns once all nodes must agree to it, and the new ones may then be started.
+      description: Repeating it is safe, at any node. 409 says why it is refused, and 503 that it can't be decided now, as during a stall.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [nodes]
+              properties:
+                nodes:
+                  type: array
+                  items:
+                    type: object
+                    required: [name, region, peer, client]
+                    properties: {name: {type: string}, region: {type: string}, peer: {type: string}, client: {type: string}}
+                dry_run: {type: boolean}
+      responses:
+        "200":
+          description: What moves.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Effect"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/members/remove:
+    post:
+      operationId: removeMembers
+      x-right: administer
+      summary: Begin to remove nodes. They are `leaving` until their work and history have moved.
+      description: Repeating it is safe, at any node. 409 says why it is refused, and 503 that it can't be decided now, as during a stall.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [nodes]
+              properties: {nodes: {type: array, items: {type: string}}, dry_run: {type: boolean}}
+      responses:
+        "200":
+          description: What moves.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Effect"}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /metrics:
@@ -471,6 +529,9 @@ components:
         region: {type: string}
         ready: {type: boolean}
         not_ready: {type: array, items: {type: string}, description: Why not.}
+        whole: {type: boolean, description: "It is ready, and also has all the history that it should hold."}
+        missing: {type: array, items: {type: string}, description: The history that it still lacks.}
+        state: {enum: [joining, active, leaving, removed]}
         frontier: {type: [integer, "null"], format: int64, description: "The cluster's, as known here."}
         now: {type: [integer, "null"], format: int64, description: This node's best idea of the true time.}
         held_back_by: {type: array, items: {type: string}}
@@ -495,31 +556,60 @@ components:
               caught_up: {type: boolean}
               committed: {type: integer, format: int64}
 
-    Cluster:
+    Members:
       type: object
-      required: [window, nodes, time_to_final]
+      required: [version, whole, nodes, removed, missing_copies, stalls, single_points_of_failure]
       properties:
-        window: {type: integer, format: int64, description: A window's length.}
+        seen_from: {type: string}
+        version: {type: integer, description: How many changes to the members there have been.}
+        whole: {type: boolean, description: Whether every node answered and is whole.}
+        regions: {type: array, items: {type: string}}
         nodes:
           type: array
           items:
             type: object
-            required: [name, region, http, answered]
+            required: [name, region, http, state, answered, work]
             properties:
               name: {type: string}
               region: {type: string}
               http: {type: string}
+              state: {enum: [joining, active, leaving]}
               answered: {type: boolean}
               ready: {type: boolean}
+              whole: {type: boolean}
+              version: {type: integer, description: How many of the changes it has heard of.}
+              lanes: {type: integer, description: In how many lanes it votes.}
+              partitions: {type: integer, description: For how many partitions it gives finals.}
+              work: {type: array, items: {type: string}, description: What is under way there.}
               saved: {$ref: "#/components/schemas/Count"}
               refused: {$ref: "#/components/schemas/Count"}
               clock: {$ref: "#/components/schemas/Clock"}
+        removed: {type: array, items: {type: string}}
+        missing_copies: {type: array, items: {type: string}}
+        stalls: {type: array, items: {type: string}, description: Why finals stand still already.}
+        single_points_of_failure:
+          type: array
+          description: The nodes whose failure alone would stall finals.
+          items:
+            type: object
+            required: [node, reasons]
+            properties: {node: {type: string}, reasons: {type: array, items: {type: string}}}
+        window: {type: integer, format: int64, description: "A window's length. Only `/v1/cluster` gives it."}
         time_to_final:
           type: array
-          description: For recent windows, from their end until this node had final totals.
+          description: For recent windows, from their end until this node had final totals. Only `/v1/cluster` gives it.
           items:
             type: object
             properties: {window: {$ref: "#/components/schemas/Time"}, micros: {$ref: "#/components/schemas/Count"}}
+
+    Effect:
+      type: object
+      required: [dry_run, partition_copies, partition_copies_moved, lane_copies_moved]
+      properties:
+        dry_run: {type: boolean}
+        partition_copies: {type: integer, description: "The partitions, times the owners of each."}
+        partition_copies_moved: {type: integer}
+        lane_copies_moved: {type: integer}
 
     Problem:
       type: object

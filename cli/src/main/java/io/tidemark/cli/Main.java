@@ -11,6 +11,7 @@ import io.tidemark.cli.operate.StartCommand;
 import io.tidemark.cli.operate.UpCommand;
 import io.tidemark.cli.use.ClockCommand;
 import io.tidemark.cli.use.GetCommand;
+import io.tidemark.cli.use.MembersCommand;
 import io.tidemark.cli.use.PairsCommand;
 import io.tidemark.cli.use.SendCommand;
 import io.tidemark.cli.use.StatusCommand;
@@ -33,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       StartCommand.class,
       DownCommand.class,
       FaultCommand.class,
+      MembersCommand.class,
       SalvageCommand.class,
       AuditCommand.class,
       SendCommand.class,

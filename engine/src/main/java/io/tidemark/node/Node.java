@@ -37,6 +37,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -190,7 +191,7 @@ public final class Node implements Service {
     Feeds feeds = owner.feeds();
     return new Status(
         name(host.self()),
-        notReady(),
+        copies(),
         feeds.frontier(),
         Arrays.stream(feeds.heldBackBy()).mapToObj(this::name).toList(),
         host.clock().read(),
@@ -306,9 +307,28 @@ public final class Node implements Service {
         host.self(),
         host.clock().read(),
         clock.trusted() != null,
-        notReady().isEmpty(),
         counters.get(Counter.EVENTS_SAVED),
-        Arrays.stream(Refusal.values()).mapToLong(counters::get).sum());
+        Arrays.stream(Refusal.values()).mapToLong(counters::get).sum(),
+        copies());
+  }
+
+  private Copies copies() {
+    Layout layout = host.layout();
+    return new Copies(
+        layout.version(),
+        lanes.all().stream()
+            .map(
+                lane ->
+                    new Copies.LaneCopy(
+                        lane.id(),
+                        lane.caughtUp(),
+                        IntStream.of(layout.holders(lane.id())).boxed().toList()))
+            .toList(),
+        owner.caughtUp()
+            ? IntStream.of(layout.partitionsOf(host.self())).boxed().toList()
+            : List.of(),
+        notReady(),
+        notWhole());
   }
 
   private String name(int node) {

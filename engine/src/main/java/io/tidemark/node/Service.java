@@ -52,7 +52,8 @@ public interface Service {
   String whyBehind(long window, long waitedMicros);
 
   /**
-   * Asks every node how it is, along the grid. Those that don't answer in a second are left out.
+   * Asks every node how it is, along the grid. Those that don't answer in about a second are left
+   * out.
    */
   void survey(Consumer<List<Sighting>> done);
 }

@@ -3,11 +3,11 @@ package io.tidemark.node;
 import io.tidemark.time.Stamp;
 
 /**
- * How another node looked when it was last asked, for the web page.
+ * How another node looked when it was last asked, for the web page and for operators.
  *
  * @param clock its clock's claim, in microseconds relative to the asker's best idea of the true
  *     time; null if it knows no bound
  * @param saved all copies that it has saved since it started; {@code refused} likewise
  */
 public record Sighting(
-    int node, Stamp clock, boolean clockTrusted, boolean ready, long saved, long refused) {}
+    int node, Stamp clock, boolean clockTrusted, long saved, long refused, Copies copies) {}

@@ -11,11 +11,10 @@ import java.util.Map;
  * @param frontier the cluster's, as known here; {@code Micros.BEGINNING} if not yet
  * @param clock what the node's own clock claims, trusted or not; null if it knows no bound
  * @param clockJumpMicros how far ahead most clocks have jumped, while that is not believed; else 0
- * @param notReady why it is not ready, in words; empty if it is
  */
 public record Status(
     String node,
-    List<String> notReady,
+    Copies copies,
     long frontier,
     List<String> heldBackBy,
     Stamp clock,
@@ -29,6 +28,15 @@ public record Status(
   public record LaneStatus(String lane, boolean leads, boolean caughtUp, long committed) {}
 
   public boolean ready() {
-    return notReady.isEmpty();
+    return copies.ready();
+  }
+
+  /** Why it is not ready, in words; empty if it is. */
+  public List<String> notReady() {
+    return copies.notReady();
+  }
+
+  public boolean whole() {
+    return copies.whole();
   }
 }

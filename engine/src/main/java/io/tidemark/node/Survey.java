@@ -1,6 +1,7 @@
 package io.tidemark.node;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
 import io.tidemark.gossip.Readings;
 import io.tidemark.host.Host;
 import io.tidemark.host.Topic;
@@ -19,15 +20,17 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Asks every node how it is, for the web page. It goes by way of two nodes in each row, over
- * connections that feeds keep open anyway.
+ * Asks every node how it is, for the web page and for operators. It goes by way of two nodes in
+ * each row, over connections that feeds keep open anyway. Nodes that are in no row yet, and those
+ * that have not been heard of that way, are asked directly.
  */
 final class Survey {
   private static final int ASK_ROW = 0;
   private static final int ASK_NODE = 1;
   private static final int ANSWER = 2;
   private static final long ROW_WAIT = 300 * Micros.MILLI;
-  private static final long CLUSTER_WAIT = 900 * Micros.MILLI;
+  private static final long ASK_DIRECTLY_AFTER = 600 * Micros.MILLI;
+  private static final long CLUSTER_WAIT = 1_200 * Micros.MILLI;
 
   /** Answers so far. Until they are sent on, their clocks are relative to this node's loop time. */
   private record Poll(
@@ -52,26 +55,60 @@ final class Survey {
     int[] contacts =
         IntStream.range(0, layout.rows())
             .mapToObj(layout::row)
+            .filter(row -> row.length > 0)
             .flatMapToInt(
                 row -> IntStream.of(row[column % row.length], row[(column + 1) % row.length]))
             .distinct()
             .toArray();
-    poll(
-        ASK_ROW,
-        contacts,
-        layout.cluster().size(),
-        CLUSTER_WAIT,
-        seen -> {
-          long[] midpoints =
-              seen.stream()
-                  .map(Sighting::clock)
-                  .filter(Objects::nonNull)
-                  .mapToLong(Stamp::midpoint)
-                  .sorted()
-                  .toArray();
-          long median = midpoints.length == 0 ? 0 : midpoints[midpoints.length / 2];
-          done.accept(seen.stream().map(one -> shifted(one, -median)).toList());
-        });
+    long id =
+        poll(
+            ASK_ROW,
+            contacts,
+            layout.members().length,
+            CLUSTER_WAIT,
+            seen -> {
+              long[] midpoints =
+                  seen.stream()
+                      .map(Sighting::clock)
+                      .filter(Objects::nonNull)
+                      .mapToLong(Stamp::midpoint)
+                      .sorted()
+                      .toArray();
+              long median = midpoints.length == 0 ? 0 : midpoints[midpoints.length / 2];
+              done.accept(seen.stream().map(one -> shifted(one, -median)).toList());
+            });
+    askDirectly(id, layout.nodes(MemberState.JOINING));
+    host.loop().schedule(ASK_DIRECTLY_AFTER, () -> askDirectly(id, layout.members()));
+  }
+
+  /** A poll of its own, so that the answers' journeys are timed from this question. */
+  private void askDirectly(long mainId, int[] nodes) {
+    Poll main = polls.get(mainId);
+    int[] unseen =
+        IntStream.of(nodes)
+            .filter(node -> main != null && !main.seen().containsKey(node))
+            .toArray();
+    if (unseen.length > 0) {
+      poll(
+          ASK_NODE,
+          unseen,
+          unseen.length,
+          CLUSTER_WAIT - ASK_DIRECTLY_AFTER - Micros.MILLI,
+          seen -> record(mainId, seen));
+    }
+  }
+
+  private void record(long id, Collection<Sighting> sightings) {
+    Poll poll = polls.get(id);
+    if (poll != null) {
+      // The sender may know of a node that has joined, or not know of one that has left.
+      sightings.stream()
+          .filter(one -> host.layout().isMember(one.node()))
+          .forEach(one -> poll.seen().putIfAbsent(one.node(), one));
+      if (poll.seen().size() >= poll.expected()) {
+        finish(id);
+      }
+    }
   }
 
   void receive(int from, Reader in) {
@@ -81,29 +118,22 @@ final class Survey {
     if (type == ASK_NODE) {
       answer(from, id, now, List.of(shifted(self.get(), -now)));
     } else if (type == ASK_ROW) {
-      int[] row = host.layout().row(host.layout().rowOf(host.self()));
+      int own = host.layout().rowOf(host.self());
+      int[] row = own < 0 ? new int[] {host.self()} : host.layout().row(own);
       poll(ASK_NODE, row, row.length, ROW_WAIT, seen -> answer(from, id, now, seen));
     } else if (polls.containsKey(id)) {
       Poll poll = polls.get(id);
       long answeredAt = now - (now - poll.askedAt() - in.varint()) / 2;
-      for (int left = in.count(); left > 0; left--) {
-        Sighting one =
-            new Sighting(
-                in.below(host.layout().cluster().size()),
-                Readings.read(in),
-                in.bool(),
-                in.bool(),
-                in.varint(),
-                in.varint());
-        poll.seen().putIfAbsent(one.node(), shifted(one, -answeredAt));
-      }
-      if (poll.seen().size() >= poll.expected()) {
-        finish(id);
-      }
+      record(id, in.list(one -> shifted(read(one), -answeredAt)));
     }
   }
 
-  private void poll(
+  private static Sighting read(Reader in) {
+    return new Sighting(
+        in.natural(), Readings.read(in), in.bool(), in.varint(), in.varint(), Copies.read(in));
+  }
+
+  private long poll(
       int type, int[] nodes, int expected, long wait, Consumer<Collection<Sighting>> done) {
     long id = host.random().nextLong();
     polls.put(id, new Poll(host.loop().now(), expected, new TreeMap<>(), done));
@@ -111,6 +141,7 @@ final class Survey {
       host.network().send(node, Topic.SURVEY.message().varint(type).int64(id));
     }
     host.loop().schedule(wait, () -> finish(id));
+    return id;
   }
 
   private void finish(long id) {
@@ -128,9 +159,9 @@ final class Survey {
     for (Sighting one : seen) {
       Readings.write(out.varint(one.node()), shifted(one, now).clock())
           .bool(one.clockTrusted())
-          .bool(one.ready())
           .varint(one.saved())
           .varint(one.refused());
+      one.copies().writeTo(out);
     }
     host.network().send(to, out);
   }
@@ -141,6 +172,6 @@ final class Survey {
             ? null
             : new Stamp(one.clock().earliest() + by, one.clock().latest() + by);
     return new Sighting(
-        one.node(), clock, one.clockTrusted(), one.ready(), one.saved(), one.refused());
+        one.node(), clock, one.clockTrusted(), one.saved(), one.refused(), one.copies());
   }
 }

@@ -70,7 +70,7 @@ final class Codecs {
   /** A client lays out whatever cluster it is told of. */
   static Target directory() {
     return wire(
-        in -> new Layout(Directory.read(in).founding()),
+        in -> Directory.read(in).layout(),
         (out, directory) -> directory.write(out),
         List.of(Samples.directory()));
   }

@@ -2,8 +2,13 @@ package io.tidemark.cli.local;
 
 import io.tidemark.cli.local.NodesFile.Row;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Member;
+import io.tidemark.server.runtime.Address;
+import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.CutFile;
+import io.tidemark.server.runtime.NodeAddresses;
+import io.tidemark.server.runtime.NodeEntry;
 import io.tidemark.server.runtime.Right;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.security.Credentials;
@@ -11,7 +16,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,15 +27,17 @@ import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 
 /**
  * A cluster of real processes on this machine, with simulated clocks, kept in one folder. Nodes go
- * by their numbers. Any thread may call it, and it fails by {@link SetupException}.
+ * by their places in the cluster file, which removed ones keep. Any thread may call it, and it
+ * fails by {@link SetupException}.
  */
 public final class LocalCluster implements AutoCloseable {
   private final Path dir;
-  private final ClusterFile file;
+  private volatile ClusterFile file;
   private final NodesFile nodesFile;
   private final Processes processes;
   private final Thread stopAtExit;
@@ -54,13 +63,18 @@ public final class LocalCluster implements AutoCloseable {
               ClusterFile file = plan.file();
               file.write(dir.resolve(ClusterFile.NAME));
               new CutFile(dir).delete();
-              boolean regroup = spec.perProcess != 0 || before.size() != file.nodes().size();
+              Map<String, Integer> processOf = new HashMap<>();
+              before.forEach(row -> processOf.put(row.name(), row.process()));
+              Cluster listed = file.listed();
+              if (spec.perProcess != 0
+                  || !file.present().stream().map(listed::name).allMatch(processOf::containsKey)) {
+                LocalPlan.group(listed, file.present(), spec.alone, spec.perProcess, 0)
+                    .forEach((node, process) -> processOf.put(listed.name(node), process));
+              }
               List<Row> rows =
-                  NodesFile.describe(
-                      file,
-                      regroup
-                          ? plan.processes()
-                          : before.stream().mapToInt(Row::process).toArray());
+                  file.present().stream()
+                      .map(node -> NodesFile.describe(file, node, processOf.get(listed.name(node))))
+                      .toList();
               return launch(processes, rows, row -> true);
             });
     var local = new LocalCluster(dir, ClusterFile.read(dir.resolve(ClusterFile.NAME)), processes);
@@ -87,8 +101,14 @@ public final class LocalCluster implements AutoCloseable {
     return file;
   }
 
+  /** Every node that the cluster file lists, removed ones too. */
   public Cluster cluster() {
-    return file.cluster();
+    return file.listed();
+  }
+
+  /** The nodes that have not been removed. */
+  public List<Integer> nodes() {
+    return file.present();
   }
 
   /** Where clients reach a node, such as {@code http://127.0.0.1:7400}. */
@@ -97,7 +117,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public List<String> addresses() {
-    return everyNode().stream().map(this::address).toList();
+    return nodes().stream().map(this::address).toList();
   }
 
   public Path dataFolder(int node) {
@@ -105,13 +125,12 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public Path log(int node) {
-    List<Row> rows = rows();
-    return processes.log(names(rows, rows.get(node).process()).get(0));
+    return Path.of(row(node).log());
   }
 
   /** The process that runs the node, or that last did. */
   public long pid(int node) {
-    return rows().get(node).pid();
+    return row(node).pid();
   }
 
   /** Each running process, once. */
@@ -143,7 +162,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Tells {@code progress} how many are ready so far. Fails at once if a node has stopped. */
   public LocalCluster awaitReady(IntConsumer progress) {
-    new Readiness(this, everyNode()).await(Duration.ofSeconds(300 + cluster().size()), progress);
+    new Readiness(this, nodes()).await(Duration.ofSeconds(300 + cluster().size()), progress);
     return this;
   }
 
@@ -178,9 +197,9 @@ public final class LocalCluster implements AutoCloseable {
     // Another command may have started the process meanwhile.
     nodesFile.update(
         rows ->
-            rows.get(node).pid() != before
+            row(rows, node).pid() != before
                 ? rows
-                : launch(processes, rows, row -> row.process() == rows.get(node).process()));
+                : launch(processes, rows, row -> row.process() == row(rows, node).process()));
     return true;
   }
 
@@ -192,6 +211,93 @@ public final class LocalCluster implements AutoCloseable {
     } catch (IOException e) {
       throw new SetupException("Can't delete " + dataFolder(node) + ": " + e, e);
     }
+  }
+
+  /** A new node of a local cluster. */
+  public record Newcomer(Member member, NodeAddresses addresses, ClockSpec clock) {}
+
+  /** Two ports for each of some new nodes: those after the cluster's own, if they are free. */
+  public List<NodeAddresses> freeAddresses(int count, List<NodeAddresses> reserved) {
+    int next =
+        1
+            + Stream.concat(file.nodes().stream().map(NodeEntry::addresses), reserved.stream())
+                .mapToInt(node -> Math.max(node.peer().port(), node.client().port()))
+                .max()
+                .orElseThrow();
+    int first = Ports.areFree(next, 2 * count) ? next : Ports.findFree(2 * count);
+    return IntStream.range(0, count)
+        .mapToObj(
+            i ->
+                new NodeAddresses(
+                    Address.loopback(first + 2 * i + 1), Address.loopback(first + 2 * i)))
+        .toList();
+  }
+
+  /**
+   * Gives nodes that the cluster has accepted their entries and certificates, and starts them, as
+   * many to a process as the others are. What an earlier call did is not done again.
+   *
+   * @param alone the names of those that get a process each
+   */
+  public void add(List<Newcomer> newcomers, Set<String> alone) {
+    nodesFile.update(
+        before -> {
+          reload();
+          for (Newcomer one : newcomers) {
+            file = Enrolment.enter(file, one.member(), one.addresses(), one.clock());
+          }
+          file.write(dir.resolve(ClusterFile.NAME));
+          Cluster listed = cluster();
+          List<Integer> unplaced =
+              newcomers.stream()
+                  .map(one -> one.member().name())
+                  .filter(name -> before.stream().noneMatch(row -> row.name().equals(name)))
+                  .map(listed::numberOf)
+                  .toList();
+          int perProcess =
+              before.stream().mapToInt(row -> names(before, row.process()).size()).max().orElse(1);
+          int firstProcess = 1 + before.stream().mapToInt(Row::process).max().orElse(-1);
+          List<Row> rows = new ArrayList<>(before);
+          LocalPlan.group(
+                  listed,
+                  unplaced,
+                  alone.stream().map(listed::numberOf).collect(Collectors.toSet()),
+                  perProcess,
+                  firstProcess)
+              .forEach((node, process) -> rows.add(NodesFile.describe(file, node, process)));
+          Set<String> names =
+              newcomers.stream().map(one -> one.member().name()).collect(Collectors.toSet());
+          return launch(
+              processes, rows, row -> names.contains(row.name()) && !processes.alive(row.pid()));
+        });
+  }
+
+  /** Notes that the cluster has removed these nodes, and ends processes that have no other. */
+  public void forget(Collection<String> removed) {
+    if (nodes().stream().map(cluster()::name).noneMatch(removed::contains)) {
+      return;
+    }
+    nodesFile.update(
+        before -> {
+          reload();
+          file = file.withRemoved(removed);
+          file.write(dir.resolve(ClusterFile.NAME));
+          List<Row> rows = before.stream().filter(row -> !removed.contains(row.name())).toList();
+          List<Long> idle =
+              before.stream()
+                  .map(Row::pid)
+                  .filter(pid -> rows.stream().noneMatch(row -> row.pid() == pid))
+                  .toList();
+          // They stop by themselves, unless they are paused or cut off.
+          idle.forEach(processes::ends);
+          processes.kill(idle);
+          return rows;
+        });
+  }
+
+  /** Reads the cluster file again, which another command may have changed. */
+  public void reload() {
+    file = ClusterFile.read(dir.resolve(ClusterFile.NAME));
   }
 
   /** Ends every node, and leaves the data. */
@@ -216,35 +322,46 @@ public final class LocalCluster implements AutoCloseable {
 
   synchronized NodeCalls calls() {
     if (calls == null) {
-      calls = new NodeCalls(file, token(), sslContext());
+      calls = new NodeCalls(this::address, token(), sslContext());
     }
     return calls;
   }
 
   /** The nodes that are neither stopped nor paused. */
   List<Integer> awake() {
-    List<Row> rows = rows();
+    List<Row> rows = nodesFile.read();
     Set<Long> awake =
         pids().stream().filter(pid -> !processes.paused(pid)).collect(Collectors.toSet());
-    return everyNode().stream().filter(node -> awake.contains(rows.get(node).pid())).toList();
+    return nodes().stream().filter(node -> awake.contains(row(rows, node).pid())).toList();
+  }
+
+  /** Fails, with the end of its log, if the process of one of these nodes has stopped. */
+  public void requireRunning(Collection<Integer> nodes) {
+    firstStopped(nodes)
+        .ifPresent(
+            node -> {
+              throw Readiness.stopped(this, node);
+            });
   }
 
   Optional<Integer> firstStopped(Collection<Integer> nodes) {
-    List<Row> rows = rows();
-    return nodes.stream().filter(node -> !processes.alive(rows.get(node).pid())).findFirst();
-  }
-
-  private List<Row> rows() {
     List<Row> rows = nodesFile.read();
-    if (rows.size() != cluster().size()) {
-      throw new SetupException(
-          "No local cluster has run in " + dir + ". Start one with `tidemark up`.");
-    }
-    return rows;
+    return nodes.stream().filter(node -> !processes.alive(row(rows, node).pid())).findFirst();
   }
 
-  private List<Integer> everyNode() {
-    return IntStream.range(0, cluster().size()).boxed().toList();
+  private Row row(int node) {
+    return row(nodesFile.read(), node);
+  }
+
+  private Row row(List<Row> rows, int node) {
+    String name = cluster().name(node);
+    return rows.stream()
+        .filter(row -> row.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new SetupException(
+                    name + " has not run in " + dir + ". Start the cluster with `tidemark up`."));
   }
 
   /** Starts the chosen rows' processes side by side, and returns all rows with the new pids. */
@@ -256,7 +373,12 @@ public final class LocalCluster implements AutoCloseable {
                 Collectors.toMap(
                     process -> process, process -> processes.start(names(rows, process), count)));
     return rows.stream()
-        .map(row -> row.withPid(pids.getOrDefault(row.process(), row.pid())))
+        .map(
+            row ->
+                pids.containsKey(row.process())
+                    ? row.started(
+                        pids.get(row.process()), processes.log(names(rows, row.process()).get(0)))
+                    : row)
         .toList();
   }
 

@@ -5,6 +5,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.server.runtime.Address;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.NodeAddresses;
 import io.tidemark.server.runtime.NodeEntry;
 import io.tidemark.server.runtime.Security;
 import io.tidemark.server.runtime.SetupException;
@@ -16,7 +17,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
@@ -38,34 +41,40 @@ final class LocalPlan {
 
   /** Call it while the cluster is stopped, because it checks that the ports are free. */
   ClusterFile file() throws IOException {
-    List<NodeEntry> nodes = nodes(firstPort());
+    List<NodeEntry> nodes = keepsPorts() ? sameNodes() : nodes(firstPort());
     Security security = before == null ? null : before.security();
     if (security == null && spec.secure) {
-      security = new Credentials(dir).create(cluster, nodes);
+      security = new Credentials(dir).create(listed(), nodes);
     }
     String id = before == null ? UUID.randomUUID().toString() : before.id();
     boolean wan = spec.wan != null ? spec.wan : before != null && before.wan();
-    return new ClusterFile(id, cluster, nodes, true, wan, 0, security);
+    return before == null
+        ? new ClusterFile(id, cluster, nodes, true, wan, 0, security)
+        : new ClusterFile(
+            id, cluster, before.joined(), before.removed(), nodes, true, wan, 0, security);
   }
 
   /** For each node, its process. A process fills up from one region, so its end is survivable. */
-  int[] processes() {
-    int[] processOf = new int[cluster.size()];
-    int[] sharing =
-        IntStream.range(0, cluster.size())
-            .filter(node -> !spec.alone.contains(node))
-            .boxed()
+  static SortedMap<Integer, Integer> group(
+      Cluster cluster, List<Integer> nodes, Set<Integer> alone, int perProcess, int firstProcess) {
+    SortedMap<Integer, Integer> processOf = new TreeMap<>();
+    nodes.stream()
+        .filter(alone::contains)
+        .forEach(node -> processOf.put(node, firstProcess + processOf.size()));
+    int next = firstProcess + processOf.size();
+    List<Integer> sharing =
+        nodes.stream()
+            .filter(node -> !alone.contains(node))
             .sorted(Comparator.comparingInt(cluster::region))
-            .mapToInt(node -> node)
-            .toArray();
-    int next = 0;
-    for (int node : new TreeSet<>(spec.alone)) {
-      processOf[node] = next++;
-    }
-    for (int i = 0; i < sharing.length; i++) {
-      processOf[sharing[i]] = next + i / Math.max(1, spec.perProcess);
+            .toList();
+    for (int i = 0; i < sharing.size(); i++) {
+      processOf.put(sharing.get(i), next + i / Math.max(1, perProcess));
     }
     return processOf;
+  }
+
+  private Cluster listed() {
+    return before == null ? cluster : before.listed();
   }
 
   private Cluster newCluster() {
@@ -84,7 +93,7 @@ final class LocalPlan {
       throw new SetupException(
           dir + " describes a real cluster. Run its nodes with `tidemark node`.");
     }
-    if (spec.nodes != 0 && spec.nodes != old.size()) {
+    if (spec.nodes != 0 && spec.nodes != old.size() && spec.nodes != before.present().size()) {
       throw differs("--nodes", spec.nodes, old.size());
     }
     Map<String, String> values = old.settings().toMap();
@@ -107,33 +116,53 @@ final class LocalPlan {
             .formatted(what, now, dir, was));
   }
 
+  private boolean keepsPorts() {
+    return before != null && (spec.port == 0 || spec.port == before.node(0).client().port());
+  }
+
+  private List<NodeEntry> sameNodes() {
+    for (int node : before.present()) {
+      Ports.requireFree(before.node(node).client().port(), 1);
+      Ports.requireFree(before.node(node).peer().port(), 1);
+    }
+    return IntStream.range(0, listed().size())
+        .mapToObj(node -> entry(node, before.node(node).addresses()))
+        .toList();
+  }
+
   private int firstPort() {
-    int count = 2 * cluster.size();
-    if (spec.port == 0 && before == null) {
+    int count = 2 * listed().size();
+    if (spec.port == 0) {
       return Ports.findFree(count);
     }
-    int first = spec.port != 0 ? spec.port : before.node(0).client().port();
-    Ports.requireFree(first, count);
-    return first;
+    Ports.requireFree(spec.port, count);
+    return spec.port;
   }
 
   private List<NodeEntry> nodes(int port) {
-    int size = cluster.size();
-    List<ClockSpec> clocks =
-        spec.clocks != null
-            ? spec.clocks
-            : before == null
-                ? ClockSpec.standard(size)
-                : before.nodes().stream().map(NodeEntry::simulatedClock).toList();
+    int size = listed().size();
     return IntStream.range(0, size)
         .mapToObj(
             node ->
-                new NodeEntry(
-                    Address.loopback(port + size + node),
-                    Address.loopback(port + node),
-                    null,
-                    dir.resolve("data").resolve(cluster.name(node)),
-                    clocks.get(node)))
+                entry(
+                    node,
+                    new NodeAddresses(
+                        Address.loopback(port + size + node), Address.loopback(port + node))))
         .toList();
+  }
+
+  private NodeEntry entry(int node, NodeAddresses addresses) {
+    ClockSpec clock =
+        spec.clocks != null
+            ? spec.clocks.get(node)
+            : before == null
+                ? ClockSpec.standard(cluster.size()).get(node)
+                : before.node(node).simulatedClock();
+    return new NodeEntry(
+        addresses.peer(),
+        addresses.client(),
+        null,
+        dir.resolve("data").resolve(listed().name(node)),
+        clock);
   }
 }

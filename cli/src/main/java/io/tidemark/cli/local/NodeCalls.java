@@ -2,7 +2,6 @@ package io.tidemark.cli.local;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.tidemark.server.runtime.ClusterFile;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -11,18 +10,19 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import javax.net.ssl.SSLContext;
 
 /** The few HTTP calls that run a local cluster. */
 final class NodeCalls {
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  private final ClusterFile file;
+  private final IntFunction<String> addressOf;
   private final String token;
   private final HttpClient http;
 
-  NodeCalls(ClusterFile file, String token, SSLContext tls) {
-    this.file = file;
+  NodeCalls(IntFunction<String> addressOf, String token, SSLContext tls) {
+    this.addressOf = addressOf;
     this.token = token;
     var builder =
         HttpClient.newBuilder()
@@ -59,7 +59,7 @@ final class NodeCalls {
 
   private HttpRequest.Builder request(int node, String path) {
     var request =
-        HttpRequest.newBuilder(URI.create(file.clientUrl(node) + path))
+        HttpRequest.newBuilder(URI.create(addressOf.apply(node) + path))
             .timeout(Duration.ofSeconds(10));
     return token == null ? request : request.header("Authorization", "Bearer " + token);
   }

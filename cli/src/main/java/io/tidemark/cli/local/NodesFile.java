@@ -15,14 +15,14 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** {@code nodes.json}: where a local cluster's nodes are, for scripts and for later commands. */
 final class NodesFile {
   /** Nodes with the same {@code process} start and end together. A stopped node keeps its pid. */
-  record Row(String name, String region, String http, long pid, String data, int process) {
-    Row withPid(long started) {
-      return new Row(name, region, http, started, data, process);
+  record Row(
+      String name, String region, String http, long pid, String data, int process, String log) {
+    Row started(long newPid, Path newLog) {
+      return new Row(name, region, http, newPid, data, process, newLog.toString());
     }
   }
 
@@ -38,19 +38,16 @@ final class NodesFile {
     path = dir.resolve("nodes.json");
   }
 
-  static List<Row> describe(ClusterFile file, int[] processOf) {
-    Cluster cluster = file.cluster();
-    return IntStream.range(0, cluster.size())
-        .mapToObj(
-            node ->
-                new Row(
-                    cluster.name(node),
-                    cluster.regions().names().get(cluster.region(node)),
-                    file.clientUrl(node),
-                    0,
-                    file.node(node).data().toString(),
-                    processOf[node]))
-        .toList();
+  static Row describe(ClusterFile file, int node, int process) {
+    Cluster cluster = file.listed();
+    return new Row(
+        cluster.name(node),
+        cluster.regions().names().get(cluster.region(node)),
+        file.clientUrl(node),
+        0,
+        file.node(node).data().toString(),
+        process,
+        "");
   }
 
   /** Empty if the cluster has never run. */
@@ -65,7 +62,8 @@ final class NodesFile {
                 row.path("http").asText(),
                 row.path("pid").asLong(),
                 row.path("data").asText(),
-                row.path("process").asInt()));
+                row.path("process").asInt(),
+                row.path("log").asText()));
       }
       return rows;
     } catch (NoSuchFileException e) {
@@ -101,6 +99,7 @@ final class NodesFile {
         .put("pid", row.pid)
         .put("data", row.data)
         .put("process", row.process)
+        .put("log", row.log)
         .toString();
   }
 }

@@ -27,6 +27,10 @@ public final class Ports {
         "Found no " + count + " free ports in a row. Name the first with --port.");
   }
 
+  static boolean areFree(int first, int count) {
+    return first + count <= 65_536 && firstTaken(first, count) < 0;
+  }
+
   static void requireFree(int first, int count) {
     int last = first + count - 1;
     if (last > 65_535) {
@@ -36,8 +40,8 @@ public final class Ports {
     int taken = firstTaken(first, count);
     if (taken >= 0) {
       throw new SetupException(
-          "Port %d is in use, and the cluster needs %d to %d. Stop what uses it, or choose another --port."
-              .formatted(taken, first, last));
+          "Port %d is in use, and the cluster needs %s. Stop what uses it, or choose another --port."
+              .formatted(taken, count == 1 ? "it" : first + " to " + last));
     }
   }
 

@@ -1,14 +1,18 @@
 package io.tidemark.cli.local;
 
+import io.tidemark.server.runtime.RemovalMark;
 import io.tidemark.server.runtime.SetupException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -21,7 +25,7 @@ final class Readiness {
 
   Readiness(LocalCluster local, Collection<Integer> nodes) {
     this.local = local;
-    this.nodes = nodes;
+    this.nodes = new ArrayList<>(nodes);
   }
 
   void await(Duration limit, IntConsumer progress) {
@@ -29,7 +33,11 @@ final class Readiness {
     Map<Integer, String> waiting = ask(nodes);
     while (!waiting.isEmpty()) {
       progress.accept(nodes.size() - waiting.size());
-      local.firstStopped(waiting.keySet()).ifPresent(this::failAsStopped);
+      Optional<Integer> stopped = local.firstStopped(waiting.keySet());
+      if (forgetRemoved(waiting.keySet())) {
+        continue;
+      }
+      stopped.ifPresent(this::failAsStopped);
       if (System.nanoTime() > deadline) {
         int node = waiting.keySet().iterator().next();
         throw new SetupException(
@@ -52,6 +60,17 @@ final class Readiness {
     progress.accept(nodes.size());
   }
 
+  /**
+   * A removal that was interrupted leaves such nodes in the cluster file. Returns whether it did.
+   */
+  private boolean forgetRemoved(Set<Integer> waiting) {
+    List<Integer> removed =
+        waiting.stream().filter(node -> RemovalMark.isIn(local.dataFolder(node))).toList();
+    local.forget(removed.stream().map(local.cluster()::name).toList());
+    nodes.removeAll(removed);
+    return waiting.removeAll(removed);
+  }
+
   /** Those that are not ready, and why. */
   private Map<Integer, String> ask(Collection<Integer> asked) {
     Map<Integer, CompletableFuture<String>> answers = new TreeMap<>();
@@ -62,6 +81,11 @@ final class Readiness {
   }
 
   private void failAsStopped(int node) {
+    throw stopped(local, node);
+  }
+
+  /** Says that a node has stopped, with the end of its log. */
+  static SetupException stopped(LocalCluster local, int node) {
     Path log = local.log(node);
     String ending;
     try {
@@ -70,7 +94,7 @@ final class Readiness {
     } catch (IOException e) {
       ending = e.toString();
     }
-    throw new SetupException(
+    return new SetupException(
         local.cluster().name(node) + " has stopped. " + log + " ends:\n" + ending);
   }
 }

@@ -64,7 +64,7 @@ public final class UpCommand implements Callable<Integer> {
     long started = System.nanoTime();
     LocalCluster local = LocalCluster.start(spec());
     try {
-      local.awaitReady(new Progress(err, local.cluster().size(), started));
+      local.awaitReady(new Progress(err, local.nodes().size(), started));
     } catch (SetupException e) {
       local.stop();
       throw e;
@@ -90,8 +90,8 @@ public final class UpCommand implements Callable<Integer> {
   }
 
   private void describe(LocalCluster local, PrintWriter err) {
-    int size = local.cluster().size();
-    for (int node = 0; node < Math.min(size, LISTED); node++) {
+    int size = local.nodes().size();
+    for (int node : local.nodes().subList(0, Math.min(size, LISTED))) {
       err.printf("  %-14s %s%n", local.cluster().name(node), local.address(node));
     }
     if (size > LISTED) {
@@ -104,7 +104,7 @@ public final class UpCommand implements Callable<Integer> {
             : "--cacert %s --oauth2-bearer $(cat %s) "
                 .formatted(
                     security.authority(), new Credentials(local.dir()).tokenFile(Right.READ));
-    err.printf("Try:  curl %s%s/v1/status%n", credentials, local.address(0));
+    err.printf("Try:  curl %s%s/v1/status%n", credentials, local.addresses().get(0));
     err.println(detach ? "Stop: ./tidemark down --dir " + dir.path : "Stop: Ctrl-C");
   }
 }

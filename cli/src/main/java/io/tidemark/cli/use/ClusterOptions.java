@@ -5,6 +5,7 @@ import io.tidemark.server.security.Credentials;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
@@ -53,6 +54,16 @@ final class ClusterOptions {
       throw misspelt("Say which cluster: --dir D for a local one, or --url http://HOST:PORT.");
     }
     return new Access(urls.stream().map(this::normal).toList(), token, tls);
+  }
+
+  /** Empty if the cluster was named by its address. */
+  Optional<Path> dir() {
+    return Optional.ofNullable(dir);
+  }
+
+  /** The authority's certificate, if one was named. */
+  Optional<Path> authority() {
+    return Optional.ofNullable(authority);
   }
 
   NodeHttp connect() {

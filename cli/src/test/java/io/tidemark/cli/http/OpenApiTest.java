@@ -97,6 +97,9 @@ class OpenApiTest {
       case "placeHold" -> "{\"from\": " + (Clusters.now() + 60 * Micros.SECOND) + "}";
       case "moveNode" ->
           "{\"peer\": \"%s\", \"client\": \"%s\"}".formatted(peer.peer(), peer.client());
+      case "addMembers" ->
+          "{\"dry_run\": true, \"nodes\": [{\"name\": \"n\", \"region\": \"tokyo\", \"peer\": \"h:2\", \"client\": \"h:1\"}]}";
+      case "removeMembers" -> "{\"dry_run\": true, \"nodes\": [\"london-0\"]}";
       case "breakClock" -> "{\"jump_ms\": 0}";
       case "cutNodes" -> "{\"nodes\": []}";
       case "slowNode", "passFaultOn" -> "{\"ms\": 0}";

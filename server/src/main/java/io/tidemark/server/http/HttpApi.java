@@ -18,6 +18,7 @@ import io.tidemark.server.http.connection.Route;
 import io.tidemark.server.http.connection.Router;
 import io.tidemark.server.http.ingest.IngestCalls;
 import io.tidemark.server.http.operate.AdminCalls;
+import io.tidemark.server.http.operate.MemberCalls;
 import io.tidemark.server.http.operate.Metrics;
 import io.tidemark.server.http.operate.StatusCalls;
 import io.tidemark.server.http.operate.TimeToFinal;
@@ -74,6 +75,7 @@ public final class HttpApi {
     ReadCalls read = new ReadCalls(engine);
     StatusCalls status = new StatusCalls(node, engine, timeToFinal);
     AdminCalls admin = new AdminCalls(node);
+    MemberCalls members = new MemberCalls(node, engine);
     return List.of(
         Route.of("POST /v1/events", SEND, ingest::events).withLargeBody(),
         Route.of("PUT /v1/holds/{name}", HOLD, ingest::placeHold),
@@ -94,6 +96,9 @@ public final class HttpApi {
         Route.of("GET /metrics", READ, new Metrics(node, engine, timeToFinal)::scrape),
         Route.open("GET /healthz", status::health),
         Route.open("GET /readyz", status::readiness),
+        Route.of("GET /v1/members", READ, members::list),
+        Route.of("POST /v1/members/add", ADMINISTER, members::add),
+        Route.of("POST /v1/members/remove", ADMINISTER, members::remove),
         Route.of("PUT /v1/nodes/{name}/address", ADMINISTER, admin::move),
         Route.of("POST /v1/nodes/{name}/faults/{fault}", ADMINISTER, admin::passOn),
         Route.of("POST /v1/clock/accept", ADMINISTER, status::acceptClockJump),

@@ -1,14 +1,23 @@
 package io.tidemark.server.launch;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.lane.store.SavedCluster;
+import io.tidemark.lane.store.UnusableFolderException;
+import io.tidemark.membership.SavedChanges;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.server.runtime.NodeAddresses;
 import io.tidemark.server.runtime.NodeEntry;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.security.Tls;
 import io.tidemark.server.transport.LayoutRequest;
-import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,9 +44,6 @@ record Identity(Layout layout, int self, NodeEntry entry) {
 
   /** A name that neither the file nor the cluster knows after this long is taken as a mistake. */
   private static final Duration UNLISTED_PATIENCE = Duration.ofSeconds(20);
-
-  /** For a node that was added to a simulated cluster without an entry in its file. */
-  private static final ClockSpec EXACT_CLOCK = new ClockSpec(0, Micros.MILLI, 0, 0);
 
   /** Blocks until the node is known to be a member. Fails by {@link SetupException}. */
   static Identity find(Neighbourhood shared, String name) {
@@ -68,7 +74,27 @@ record Identity(Layout layout, int self, NodeEntry entry) {
   }
 
   private static Layout saved(Neighbourhood shared, String name) {
-    return shared.founding();
+    Path folder = shared.file().dataFolderFor(name);
+    try {
+      Disk disk = FolderDisk.forReading(folder);
+      // Another cluster's changes must not reach our peers. The engine refuses such a folder.
+      boolean ours =
+          Files.isDirectory(folder)
+              && SavedCluster.read(disk)
+                  .filter(saved -> saved.clusterId().equals(shared.file().id()))
+                  .isPresent();
+      return (ours ? SavedChanges.read(disk) : Optional.<SavedChanges>empty())
+          .filter(
+              saved ->
+                  saved.layout().founding().members().equals(shared.file().cluster().members()))
+          .map(saved -> shared.founding().upTo(saved.layout().history()))
+          .orElse(shared.founding());
+    } catch (IOException
+        | DiskUnavailableException
+        | UnusableFolderException
+        | MalformedException e) {
+      throw new SetupException("Refusing to start from " + folder + ". " + e.getMessage(), e);
+    }
   }
 
   private static Layout awaitMembership(
@@ -130,6 +156,6 @@ record Identity(Layout layout, int self, NodeEntry entry) {
         addresses.client(),
         null,
         file.dataFolderFor(name),
-        file.simulated() ? EXACT_CLOCK : null);
+        file.simulated() ? ClockSpec.EXACT : null);
   }
 }

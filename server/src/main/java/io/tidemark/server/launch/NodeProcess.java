@@ -7,6 +7,7 @@ import io.tidemark.server.limits.Capacity;
 import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.CutFile;
+import io.tidemark.server.runtime.RemovalMark;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.runtime.Threads;
 import io.tidemark.time.Micros;
@@ -107,11 +108,12 @@ public final class NodeProcess {
 
   private CompletableFuture<?> start(Neighbourhood shared, String name, Identity identity) {
     if (identity.isRemoved()) {
-      removed(name);
+      identity.entry().data().toFile().mkdirs();
+      removed(shared.file(), name);
       return CompletableFuture.completedFuture(null);
     }
     var node = new RunningNode(shared, identity, (reason, cause) -> halt(name, reason, cause));
-    node.removed().thenRun(() -> removed(name));
+    node.removed().thenRun(() -> removed(shared.file(), name));
     nodes.add(node);
     if (shared.file().simulated()) {
       followCut(List.of(node));
@@ -119,7 +121,12 @@ public final class NodeProcess {
     return node.start();
   }
 
-  private void removed(String name) {
+  private void removed(ClusterFile file, String name) {
+    try {
+      RemovalMark.write(file.dataFolderFor(name));
+    } catch (IOException e) {
+      LOG.warn("{}: Can't note its removal in its folder: {}", name, e.toString());
+    }
     LOG.warn(
         "{}: This node has been removed from the cluster, and stops for good. Its folder can be deleted. To use the machine again, add it under a new name.",
         name);

@@ -12,6 +12,9 @@ import java.util.SplittableRandom;
  * @param maxOffset where its drift stops
  */
 public record ClockSpec(long offset, long bound, long driftPpm, long maxOffset) {
+  /** For a node that is added to a simulated cluster without a clock of its own choosing. */
+  public static final ClockSpec EXACT = new ClockSpec(0, Micros.MILLI, 0, 0);
+
   /**
    * Clocks as {@code workloads/README.md} draws them: node 0 is the fastest, node 5 the slowest.
    */

@@ -205,7 +205,11 @@ class PeerNetworkTest {
     Peer removed =
         rig.start(file, after.after(new Proposal(3, 3, new Change.Join(List.of(accomplice)))), 3);
 
-    until(() -> member.counters.get(Counter.MESSAGES_SENT) > 1);
+    until(
+        () -> {
+          removed.send(0, "hear me");
+          return member.counters.get(Counter.MESSAGES_SENT) > 1;
+        });
     removed.stop();
     until(() -> member.network.connections() == 0);
     assertThat(member.layout.get().version()).isEqualTo(2);

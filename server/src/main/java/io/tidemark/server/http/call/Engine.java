@@ -1,5 +1,7 @@
 package io.tidemark.server.http.call;
 
+import io.tidemark.cluster.Change;
+import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.EventWriter;
@@ -97,6 +99,10 @@ public final class Engine {
 
   public CompletableFuture<Receipts> submit(EventWriter run) {
     return await((service, done) -> service.submit(run.array(), 0, run.size(), done));
+  }
+
+  public CompletableFuture<ChangeOutcome> propose(Change change) {
+    return await((service, done) -> service.propose(change, done));
   }
 
   public CompletableFuture<List<Sighting>> survey() {

@@ -4,6 +4,7 @@ import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidemark.cluster.MemberState;
 import io.tidemark.event.Refusal;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
@@ -22,7 +23,9 @@ import java.io.UncheckedIOException;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /** {@code /metrics}. Each node has its own registry, because many may share a process. */
 public final class Metrics {
@@ -96,6 +99,23 @@ public final class Metrics {
   private void registerGauges() {
     gauge("ready", "1 if this node takes events and its lanes vote.", s -> s.ready() ? 1 : 0);
     gauge(
+        "whole",
+        "1 if this node is ready, and has all the history that it should hold.",
+        s -> s.whole() ? 1 : 0);
+    gauge(
+        "missing_copies",
+        "Lanes and partitions of which this node lacks history that it should hold.",
+        s -> s.copies().missing().size());
+    gauge(
+        "replicas",
+        "How many copies each lane and partition should have.",
+        s -> engine.layout().cluster().replicas());
+    gauge(
+        "members_version",
+        "Changes to the members that this node knows of.",
+        s -> s.copies().layoutVersion());
+    registerCopies();
+    gauge(
         "owner_caught_up", "1 if this node answers for its keys.", s -> s.ownerCaughtUp() ? 1 : 0);
     gauge(
         "clock_trusted", "1 if this node stamps by its own clock.", s -> s.clockTrusted() ? 1 : 0);
@@ -128,6 +148,46 @@ public final class Metrics {
               + ".",
           s -> usualDelay(milestone));
     }
+  }
+
+  /** Summed over all nodes, these show which failure would stall finals: see {@code alerts.yml}. */
+  private void registerCopies() {
+    labelled(
+        "lane_votes",
+        "1 for each open lane in which this node votes.",
+        "lane",
+        value ->
+            status.copies().lanes().stream()
+                .filter(
+                    copy ->
+                        copy.votes() && engine.layout().state(copy.lane()) == MemberState.ACTIVE)
+                .forEach(copy -> value.call(1, engine.name(copy.lane()))));
+    labelled(
+        "partition_owned",
+        "1 for each partition whose finals this node gives.",
+        "partition",
+        value ->
+            status.copies().partitions().forEach(partition -> value.call(1, partition.toString())));
+    labelled(
+        "members",
+        "Nodes in each state, as known here.",
+        "state",
+        value ->
+            Stream.of(MemberState.values())
+                .forEach(
+                    state ->
+                        value.call(
+                            engine.layout().nodes(state).length, MembersReport.label(state))));
+  }
+
+  private void labelled(
+      String name, String help, String label, Consumer<GaugeWithCallback.Callback> values) {
+    GaugeWithCallback.builder()
+        .name(PREFIX + name)
+        .help(help)
+        .labelNames(label)
+        .callback(values)
+        .register(registry);
   }
 
   private void gauge(String name, String help, ToDoubleFunction<Status> reading) {

@@ -3,7 +3,6 @@ package io.tidemark.server.http.operate;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cluster.Cluster;
-import io.tidemark.cluster.Layout;
 import io.tidemark.event.Refusal;
 import io.tidemark.node.Service;
 import io.tidemark.node.Sighting;
@@ -15,11 +14,8 @@ import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.http.call.Reply;
 import io.tidemark.server.http.call.Workers;
 import io.tidemark.server.runtime.NodeContext;
-import io.tidemark.time.Stamp;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 
 /** How this node and the cluster are. */
 public final class StatusCalls {
@@ -75,6 +71,8 @@ public final class StatusCalls {
             .put("node", status.node())
             .put("region", regionOf(node.host().self()))
             .put("ready", status.ready())
+            .put("whole", status.whole())
+            .put("state", MembersReport.label(engine.layout().state(engine.self())))
             .put("frontier", known(status.frontier()))
             .put("now", known(status.now()))
             .put("clock_jump", status.clockJumpMicros())
@@ -82,7 +80,8 @@ public final class StatusCalls {
             .put("simulated", node.faults() != null);
     json.set("held_back_by", Json.tree(status.heldBackBy()));
     json.set("not_ready", Json.tree(status.notReady()));
-    json.set("clock", toJson(status.clock(), status.clockTrusted()));
+    json.set("missing", Json.tree(status.copies().missing()));
+    json.set("clock", MembersReport.toJson(status.clock(), status.clockTrusted()));
     ObjectNode holds = json.putObject("holds");
     ObjectNode placedBy = json.putObject("holds_placed_by");
     status.holds().forEach((name, hold) -> holds.put(name, hold.from()));
@@ -104,35 +103,10 @@ public final class StatusCalls {
   }
 
   private ObjectNode toJson(List<Sighting> sightings, List<TimeToFinal.Sample> samples) {
-    Layout layout = engine.layout();
-    ObjectNode json = Json.object().put("window", layout.settings().window());
-    ArrayNode nodes = json.putArray("nodes");
-    Map<Integer, Sighting> seen =
-        sightings.stream().collect(Collectors.toMap(Sighting::node, one -> one));
-    for (int number : layout.members()) {
-      Sighting sighting = seen.get(number);
-      ObjectNode row =
-          nodes
-              .addObject()
-              .put("name", engine.name(number))
-              .put("region", regionOf(number))
-              .put("http", node.clientAddress(number))
-              .put("answered", sighting != null);
-      if (sighting != null) {
-        row.put("ready", sighting.ready())
-            .put("saved", sighting.saved())
-            .put("refused", sighting.refused())
-            .set("clock", toJson(sighting.clock(), sighting.clockTrusted()));
-      }
-    }
-    return json.set("time_to_final", Json.tree(samples));
-  }
-
-  private static ObjectNode toJson(Stamp clock, boolean trusted) {
-    return Json.object()
-        .put("earliest", clock == null ? null : (Long) clock.earliest())
-        .put("latest", clock == null ? null : (Long) clock.latest())
-        .put("trusted", trusted);
+    return new MembersReport(node, sightings)
+        .toJson()
+        .put("window", engine.settings().window())
+        .set("time_to_final", Json.tree(samples));
   }
 
   private String regionOf(int number) {

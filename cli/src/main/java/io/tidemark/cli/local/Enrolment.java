@@ -1,0 +1,40 @@
+package io.tidemark.cli.local;
+
+import io.tidemark.cluster.Member;
+import io.tidemark.server.runtime.ClockSpec;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.NodeAddresses;
+import io.tidemark.server.runtime.NodeEntry;
+import io.tidemark.server.runtime.Security;
+import io.tidemark.server.security.Authority;
+import java.io.IOException;
+import java.nio.file.Files;
+
+/** Enters a new node in a cluster's file, and gives it a certificate if the cluster needs one. */
+public final class Enrolment {
+  private Enrolment() {}
+
+  /** Does nothing for a node that the file has. {@code clock} is null unless it is simulated. */
+  public static ClusterFile enter(
+      ClusterFile file, Member member, NodeAddresses addresses, ClockSpec clock)
+      throws IOException {
+    if (file.entry(member.name()).isPresent()) {
+      return file;
+    }
+    if (file.security() != null) {
+      certify(file.security(), member.name(), addresses.client().host());
+    }
+    return file.withJoined(
+        member,
+        new NodeEntry(
+            addresses.peer(), addresses.client(), null, file.dataFolderFor(member.name()), clock));
+  }
+
+  /** Returns whether the node has a certificate now. Making one takes the authority's key. */
+  public static boolean certify(Security security, String name, String host) throws IOException {
+    if (!Files.exists(security.certificate(name)) && Files.exists(security.key("ca"))) {
+      Authority.load(security).issue(name, host);
+    }
+    return Files.exists(security.certificate(name));
+  }
+}

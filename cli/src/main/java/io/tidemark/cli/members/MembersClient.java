@@ -1,0 +1,156 @@
+package io.tidemark.cli.members;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidemark.server.runtime.SetupException;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import javax.net.ssl.SSLContext;
+
+/**
+ * The HTTP calls behind {@code members}. It stays with one node until that fails, and learns the
+ * addresses of the others, since the node that it was given may be the one that is removed.
+ */
+public final class MembersClient {
+  /** No node could do it now, as during a stall. Trying again later may help. */
+  static final class Unavailable extends RuntimeException {
+    Unavailable(String detail) {
+      super(detail);
+    }
+  }
+
+  static final ObjectMapper JSON = new ObjectMapper();
+
+  private static final Duration CONNECT_PATIENCE = Duration.ofSeconds(2);
+  private static final Duration READ_PATIENCE = Duration.ofSeconds(5);
+  private static final Duration CHANGE_PATIENCE = Duration.ofSeconds(30);
+
+  /** So many nodes are asked, at most, in the hope of one that is not cut off from the rest. */
+  private static final int MOST_OPINIONS = 4;
+
+  private final List<String> urls;
+  private final String token;
+  private final HttpClient http;
+  private int current;
+
+  /** {@code token} and {@code tls} may be null. */
+  public MembersClient(List<String> urls, String token, SSLContext tls) {
+    this.urls = new ArrayList<>(urls);
+    this.token = token;
+    var builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .connectTimeout(CONNECT_PATIENCE);
+    http = (tls == null ? builder : builder.sslContext(tls)).build();
+  }
+
+  /** The members, if possible as seen by a node that hears most of them. */
+  public Members list() {
+    Members best = null;
+    for (int opinions = 0; opinions < MOST_OPINIONS; opinions++, moveOn()) {
+      Members seen;
+      try {
+        seen =
+            new Members(anyNode(url -> request(url, "/v1/members").timeout(READ_PATIENCE), true));
+      } catch (Unavailable e) {
+        throw new SetupException("No node could answer. Is the cluster running? " + e.getMessage());
+      }
+      seen.urls().stream().filter(url -> !urls.contains(url)).forEach(urls::add);
+      best = best == null || seen.answering().size() > best.answering().size() ? seen : best;
+      if (2 * seen.answering().size() > seen.urls().size()) {
+        break;
+      }
+    }
+    return best;
+  }
+
+  /** Fails by {@link Unavailable} if the first node that answers can't do it now. */
+  JsonNode post(String path, JsonNode body) {
+    return anyNode(url -> posting(url, path, body), false);
+  }
+
+  /** Calls all these nodes at once. Those that can't be reached are left out of the answers. */
+  List<JsonNode> postToAll(List<String> nodeUrls, String path, JsonNode body) {
+    List<CompletableFuture<HttpResponse<String>>> calls =
+        nodeUrls.stream()
+            .map(
+                url ->
+                    http.sendAsync(
+                            posting(url, path, body).timeout(READ_PATIENCE).build(),
+                            HttpResponse.BodyHandlers.ofString())
+                        .exceptionally(failure -> null))
+            .toList();
+    return calls.stream()
+        .map(CompletableFuture::join)
+        .filter(response -> response != null && response.statusCode() < 500)
+        .map(MembersClient::bodyOf)
+        .toList();
+  }
+
+  private JsonNode anyNode(
+      Function<String, HttpRequest.Builder> request, boolean passOverBusyNodes) {
+    String firstTrouble = null;
+    for (int tried = 0; tried < urls.size(); tried++, moveOn()) {
+      String url = urls.get(current);
+      try {
+        return bodyOf(http.send(request.apply(url).build(), HttpResponse.BodyHandlers.ofString()));
+      } catch (Unavailable e) {
+        if (!passOverBusyNodes) {
+          moveOn();
+          throw e;
+        }
+        firstTrouble = firstTrouble != null ? firstTrouble : url + ": " + e.getMessage();
+      } catch (IOException e) {
+        firstTrouble = firstTrouble != null ? firstTrouble : url + ": " + e;
+      } catch (InterruptedException e) {
+        throw Waiting.interrupted();
+      }
+    }
+    throw new Unavailable(firstTrouble);
+  }
+
+  private void moveOn() {
+    current = (current + 1) % urls.size();
+  }
+
+  private HttpRequest.Builder posting(String url, String path, JsonNode body) {
+    return request(url, path)
+        .timeout(CHANGE_PATIENCE)
+        .header("Content-Type", "application/json")
+        .POST(HttpRequest.BodyPublishers.ofString(body.toString()));
+  }
+
+  private HttpRequest.Builder request(String url, String path) {
+    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + path));
+    return token == null ? request : request.header("Authorization", "Bearer " + token);
+  }
+
+  /** A refusal that every node would repeat fails by {@link SetupException}. */
+  private static JsonNode bodyOf(HttpResponse<String> response) {
+    JsonNode body;
+    try {
+      body = JSON.readTree(response.body());
+    } catch (IOException e) {
+      throw new Unavailable(
+          "It answered " + response.statusCode() + ", and not as a Tidemark node would.");
+    }
+    if (response.statusCode() >= 500) {
+      throw new Unavailable(body.path("detail").asText());
+    } else if (response.statusCode() == 401) {
+      throw new SetupException(
+          "This cluster wants a valid token. Give --token, or set TIDEMARK_TOKEN.");
+    } else if (response.statusCode() != 200) {
+      throw new SetupException(body.path("detail").asText());
+    }
+    return body;
+  }
+}

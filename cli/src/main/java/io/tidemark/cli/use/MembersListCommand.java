@@ -1,0 +1,86 @@
+package io.tidemark.cli.use;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.cli.members.Members;
+import java.io.PrintWriter;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "list",
+    description =
+        "Shows each node's state, the copies that are missing, the work under way, and which single failure would now stall finals.",
+    footer = {"%nExample:", "  tidemark members list --dir /tmp/six"})
+final class MembersListCommand implements Runnable {
+  private static final String ROW = "%-16s %-12s %-8s %-10s %5s %10s  %s%n";
+  private static final int MOST_LINES = 20;
+
+  @Mixin private ClusterOptions options;
+
+  @Option(names = "--all", description = "Prints long lists in full.")
+  private boolean all;
+
+  @Override
+  public void run() {
+    Members members = MembersCommand.connect(options).list();
+    PrintWriter out = options.out();
+    if (options.json) {
+      out.println(members.json());
+    } else {
+      out.printf(ROW, "NODE", "REGION", "STATE", "HEALTH", "LANES", "PARTITIONS", "ADDRESS");
+      for (JsonNode node : members.nodes()) {
+        out.printf(
+            ROW,
+            node.get("name").asText(),
+            node.get("region").asText(),
+            node.get("state").asText(),
+            healthOf(node),
+            node.path("lanes").asText(),
+            node.path("partitions").asText(),
+            node.get("http").asText());
+      }
+      printFindings(members);
+    }
+    out.flush();
+  }
+
+  private void printFindings(Members members) {
+    JsonNode json = members.json();
+    section("Removed:", members.removed(), null);
+    section("Finals are stalled:", Members.texts(json.get("stalls")), null);
+    section("Missing copies:", Members.texts(json.get("missing_copies")), "No copy is missing.");
+    section("Work under way:", members.work(), null);
+    section(
+        "One failure would now stall finals:",
+        json.get("single_points_of_failure")
+            .valueStream()
+            .map(point -> point.get("node").asText() + ": " + point.get("reasons").get(0).asText())
+            .toList(),
+        json.get("stalls").isEmpty() ? "No single failure would stall finals." : null);
+  }
+
+  private void section(String title, List<String> lines, String otherwise) {
+    PrintWriter out = options.out();
+    if (!lines.isEmpty()) {
+      int shown = all ? lines.size() : Math.min(lines.size(), MOST_LINES);
+      out.printf("%n%s%n", title);
+      lines.subList(0, shown).forEach(line -> out.println("  " + line));
+      if (shown < lines.size()) {
+        out.printf("  and %d more, which --all shows%n", lines.size() - shown);
+      }
+    } else if (otherwise != null) {
+      out.printf("%n%s%n", otherwise);
+    }
+  }
+
+  private static String healthOf(JsonNode node) {
+    if (!node.get("answered").asBoolean()) {
+      return "no answer";
+    }
+    return node.get("whole").asBoolean()
+        ? "whole"
+        : node.get("ready").asBoolean() ? "ready" : "not ready";
+  }
+}

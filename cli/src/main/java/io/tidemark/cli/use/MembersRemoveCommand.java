@@ -1,0 +1,39 @@
+package io.tidemark.cli.use;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.cli.members.MembersClient;
+import io.tidemark.cli.members.Removal;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "remove",
+    description =
+        "Moves the work and history of nodes to others, and then retires them. If it is interrupted, run it again.",
+    footer = {"%nExamples:", "  tidemark members remove --dir /tmp/six london-0"})
+final class MembersRemoveCommand implements Runnable {
+  @Mixin private ClusterOptions options;
+
+  @Parameters(paramLabel = "NODE", arity = "1..*", split = ",", description = "The nodes' names.")
+  private List<String> names;
+
+  @Option(names = "--dry-run", description = "Only says what would be done.")
+  private boolean dryRun;
+
+  @Override
+  public void run() {
+    MembersClient client = MembersCommand.connect(options);
+    // Fails at once if no node answers, and finds the other nodes before the first one leaves.
+    client.list();
+    var removal = new Removal(client, names, options.err());
+    ObjectNode outcome = dryRun ? removal.rehearse() : removal.remove();
+    if (!dryRun) {
+      options.dir().map(LocalCluster::open).ifPresent(local -> local.forget(names));
+    }
+    MembersCommand.print(options, "remove", names, outcome);
+  }
+}

@@ -1,0 +1,118 @@
+package io.tidemark.cli.operate;
+
+import static io.tidemark.cli.operate.Calls.succeed;
+import static io.tidemark.cli.operate.Calls.tidemark;
+import static io.tidemark.cli.operate.Calls.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.cli.local.Folders;
+import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.cli.local.LocalSpec;
+import io.tidemark.cli.members.MembersClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Real processes join and leave, as an operator would have them. */
+@Tag("slow")
+@Timeout(600)
+class MembersTest {
+  @TempDir private Path dir;
+
+  @AfterEach
+  void stop() {
+    tidemark("down", "--dir", dir);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodesJoinAndLeaveUnderLoadAndThePastStaysReadable(boolean secure) throws Exception {
+    LocalCluster.start(
+            new LocalSpec(dir)
+                .nodes(4)
+                .perProcess(secure ? 1 : 2)
+                .secure(secure)
+                .settings(SteadyLoad.SETTINGS)
+                .detached(true))
+        .awaitReady();
+    List<Long> foundersProcesses = LocalCluster.open(dir).pids();
+    Path removedFolder = LocalCluster.open(dir).dataFolder(0);
+    SteadyLoad load = new SteadyLoad(LocalCluster.open(dir));
+    try (load) {
+      load.awaitSavedAt(0);
+      succeed("members", "add", "--dir", dir, "--count", 2);
+      assertThat(listed()).endsWith("singapore-0", "tokyo-0").hasSize(6);
+      assertThat(LocalCluster.open(dir).pids()).containsAll(foundersProcesses);
+      load.awaitSavedAt(5);
+
+      succeed("members", "remove", "--dir", dir, "virginia-0");
+      assertThat(listed()).hasSize(5).doesNotContain("virginia-0");
+      Folders.delete(removedFolder);
+      load.awaitSavedAt(4);
+    }
+    load.assertEveryNodeCountsWhatWasSaved(LocalCluster.open(dir));
+
+    // The changed cluster starts again, with the disk of a node that joined lost meanwhile.
+    succeed("down", "--dir", dir);
+    Folders.delete(LocalCluster.open(dir).dataFolder(5));
+    succeed("up", "--dir", dir, "--detach");
+    until(() -> members().get("whole").asBoolean());
+    load.assertEveryNodeCountsWhatWasSaved(LocalCluster.open(dir));
+    succeed("fault", "--dir", dir, "clock", "tokyo-0", "--reset");
+    assertThat(tidemark("start", "--dir", dir, "virginia-0").err()).contains("has been removed");
+    succeed("down", "--dir", dir);
+    succeed("audit", "--dir", dir);
+  }
+
+  @Test
+  void commandsThatAreInterruptedOrRaceLeaveOneOutcome() throws Exception {
+    succeed("up", "--dir", dir, "--nodes", 3, "--detach");
+    assertThat(tidemark("members", "remove", "--dir", dir, "london-0").err())
+        .contains("Add nodes first");
+    succeed("members", "add", "--dir", dir, "--dry-run");
+    assertThat(members().get("version").asInt()).isZero();
+
+    Thread interrupted = new Thread(() -> tidemark("members", "add", "--dir", dir));
+    interrupted.start();
+    until(() -> listed().size() == 4);
+    interrupted.interrupt();
+    interrupted.join();
+    succeed("members", "add", "--dir", dir);
+    assertThat(members().get("nodes")).hasSize(4);
+
+    // Either removal alone is allowed, but not both.
+    var first =
+        CompletableFuture.supplyAsync(
+            () -> removeBy(0, "london-0"), task -> new Thread(task).start());
+    int second = removeBy(1, "frankfurt-0");
+    assertThat(List.of(first.get(), second)).containsExactlyInAnyOrder(0, 1);
+    assertThat(members().get("removed")).hasSize(1);
+
+    // Those commands did not know the folder, so the removed node is started again, and stops.
+    succeed("up", "--dir", dir, "--detach");
+    assertThat(listed()).hasSize(3);
+  }
+
+  private int removeBy(int node, String name) {
+    return tidemark("members", "remove", "--url", LocalCluster.open(dir).address(node), name)
+        .exit();
+  }
+
+  private JsonNode members() {
+    LocalCluster local = LocalCluster.open(dir);
+    return new MembersClient(local.addresses(), local.token(), local.sslContext()).list().json();
+  }
+
+  private List<String> listed() throws IOException {
+    return Calls.JSON.readTree(dir.resolve("nodes.json").toFile()).findValuesAsText("name");
+  }
+}

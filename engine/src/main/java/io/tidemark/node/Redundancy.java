@@ -1,0 +1,203 @@
+package io.tidemark.node;
+
+import io.tidemark.clock.Seats;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * What a survey says of the cluster's safety margin: which copies are missing, and which single
+ * failure would now stall finals. A node that did not answer counts as down.
+ *
+ * <p>Finals need three things: a voting majority of every open lane's holders, an owner of every
+ * partition, and a running clock in a majority of the seats.
+ */
+public final class Redundancy {
+  private final Layout layout;
+  private final Map<Integer, Sighting> seen = new TreeMap<>();
+  private final Map<Integer, Map<Integer, Copies.LaneCopy>> copiesByLane = new TreeMap<>();
+  private final List<String> missingCopies = new ArrayList<>();
+  private final List<String> stalls = new ArrayList<>();
+  private final SortedMap<Integer, List<String>> singlePoints = new TreeMap<>();
+
+  public Redundancy(Layout layout, Collection<Sighting> sightings) {
+    this.layout = layout;
+    for (Sighting one : sightings) {
+      if (layout.isMember(one.node())) {
+        seen.put(one.node(), one);
+        one.copies()
+            .lanes()
+            .forEach(
+                copy ->
+                    copiesByLane
+                        .computeIfAbsent(copy.lane(), lane -> new TreeMap<>())
+                        .put(one.node(), copy));
+      }
+    }
+    IntStream.of(layout.nodes(MemberState.ACTIVE)).forEach(this::judgeLane);
+    judgePartitions();
+    judgeClocks();
+    seen.forEach(
+        (node, one) ->
+            one.copies().missing().forEach(what -> missingCopies.add(name(node) + ": " + what)));
+    IntStream.of(layout.nodes(MemberState.ACTIVE))
+        .filter(node -> !seen.containsKey(node))
+        .forEach(
+            node ->
+                missingCopies.add(
+                    name(node)
+                        + " does not answer, so the history that it holds is a copy short."));
+  }
+
+  /** In words. Empty if every lane and partition has all its copies, and they are complete. */
+  public List<String> missingCopies() {
+    return missingCopies;
+  }
+
+  /** Why finals stand still already, in words; empty if nothing here stops them. */
+  public List<String> stalls() {
+    return stalls;
+  }
+
+  /** The nodes whose failure alone would stall finals, each with the reasons. */
+  public SortedMap<Integer, List<String>> singlePointsOfFailure() {
+    return singlePoints;
+  }
+
+  /** The open lanes of which a majority of holders is among {@code gone}. */
+  public List<Integer> lanesLosingMajority(Set<Integer> gone) {
+    return IntStream.of(layout.members())
+        .filter(lane -> layout.state(lane) != MemberState.JOINING)
+        .filter(
+            lane ->
+                holders(lane).stream().filter(node -> !gone.contains(node)).count()
+                    < majorityOf(holders(lane).size()))
+        .boxed()
+        .toList();
+  }
+
+  private void judgeLane(int lane) {
+    List<Integer> holders = holders(lane);
+    List<Integer> voters = holders.stream().filter(node -> votes(node, lane)).toList();
+    if (voters.size() < layout.cluster().replicas()) {
+      List<Integer> absent = holders.stream().filter(node -> !voters.contains(node)).toList();
+      missingCopies.add(
+          "The lane of %s has %d of %d copies%s."
+              .formatted(
+                  name(lane),
+                  voters.size(),
+                  layout.cluster().replicas(),
+                  absent.isEmpty() ? "" : ", and none on " + names(absent)));
+    }
+    judge(
+        voters,
+        majorityOf(holders.size()),
+        "The lane of " + name(lane) + " has no majority.",
+        "The lane of " + name(lane) + " would lose its majority.");
+  }
+
+  private void judgePartitions() {
+    Map<Integer, List<Integer>> owners = new TreeMap<>();
+    seen.forEach(
+        (node, one) ->
+            one.copies()
+                .partitions()
+                .forEach(
+                    partition ->
+                        owners.computeIfAbsent(partition, key -> new ArrayList<>()).add(node)));
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      List<Integer> computing = owners.getOrDefault(partition, List.of());
+      if (computing.size() < layout.cluster().replicas()) {
+        missingCopies.add(
+            "Partition %d has %d of %d owners."
+                .formatted(partition, computing.size(), layout.cluster().replicas()));
+      }
+      judge(
+          computing,
+          1,
+          "Partition " + partition + " has no owner.",
+          "Partition " + partition + " would have no owner until a spare has caught up.");
+    }
+  }
+
+  private void judgeClocks() {
+    Seats seats = new Seats(layout);
+    List<List<Integer>> heard =
+        IntStream.range(0, seats.count())
+            .mapToObj(
+                seat -> IntStream.of(seats.nodes(seat)).filter(seen::containsKey).boxed().toList())
+            .filter(nodes -> !nodes.isEmpty())
+            .toList();
+    if (heard.size() < majorityOf(seats.count())) {
+      stalls.add(
+          "Only %d of %d regions are there to agree on the time."
+              .formatted(heard.size(), seats.count()));
+    } else if (heard.size() == majorityOf(seats.count())) {
+      heard.stream()
+          .filter(nodes -> nodes.size() == 1)
+          .forEach(
+              nodes -> blame(nodes.get(0), "Too few regions would be left to agree on the time."));
+    }
+  }
+
+  private void judge(List<Integer> working, int needed, String stall, String risk) {
+    if (working.size() < needed) {
+      stalls.add(stall);
+    } else if (working.size() == needed) {
+      working.forEach(node -> blame(node, risk));
+    }
+  }
+
+  private void blame(int node, String risk) {
+    singlePoints.computeIfAbsent(node, key -> new ArrayList<>()).add(risk);
+  }
+
+  /**
+   * Holders may disagree for a moment, and a former one for longer, so the best-supported set
+   * counts.
+   */
+  private List<Integer> holders(int lane) {
+    return copiesByLane.getOrDefault(lane, Map.of()).values().stream()
+        .map(Copies.LaneCopy::holders)
+        .filter(
+            holders ->
+                !holders.isEmpty()
+                    && holders.stream().allMatch(node -> node < layout.cluster().size()))
+        .max(
+            Comparator.comparingLong(
+                holders ->
+                    holders.stream()
+                        .filter(
+                            node ->
+                                votes(node, lane)
+                                    && copiesByLane.get(lane).get(node).holders().equals(holders))
+                        .count()))
+        .orElseGet(() -> IntStream.of(layout.holders(lane)).boxed().toList());
+  }
+
+  private boolean votes(int node, int lane) {
+    Copies.LaneCopy copy = copiesByLane.getOrDefault(lane, Map.of()).get(node);
+    return copy != null && copy.votes();
+  }
+
+  private static int majorityOf(int count) {
+    return count / 2 + 1;
+  }
+
+  private String names(List<Integer> nodes) {
+    return nodes.stream().map(this::name).collect(Collectors.joining(" or "));
+  }
+
+  private String name(int node) {
+    return layout.cluster().name(node);
+  }
+}

@@ -1,0 +1,92 @@
+package io.tidemark.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RedundancyTest {
+  private final Layout layout = new Layout(Cluster.standard(12, Settings.DEFAULTS));
+
+  @Test
+  void aClusterWithAllItsCopiesHasNoSinglePointOfFailure() {
+    Redundancy all = without();
+
+    assertThat(all.missingCopies()).isEmpty();
+    assertThat(all.stalls()).isEmpty();
+    assertThat(all.singlePointsOfFailure()).isEmpty();
+  }
+
+  /** The claim is checked against what the failure of each further node really leaves. */
+  @Test
+  void theNodesThatAreNamedAreExactlyThoseWhoseFailureWouldStall() {
+    for (int down = 0; down < 12; down++) {
+      int first = down;
+      List<Integer> fatal =
+          IntStream.range(0, 12)
+              .filter(second -> second != first && shareALane(first, second))
+              .boxed()
+              .toList();
+
+      assertThat(without(first).singlePointsOfFailure().keySet()).containsExactlyElementsOf(fatal);
+      assertThat(without(first).stalls()).isEmpty();
+      assertThat(without(first, fatal.get(0)).stalls())
+          .anyMatch(why -> why.contains("has no majority"));
+    }
+  }
+
+  @Test
+  void aLaneThatHasReplacedAHolderIsSafeAgain() {
+    int[] usual = layout.holders(0);
+    IntPredicate up = node -> node != usual[1];
+    List<Sighting> seen =
+        IntStream.range(0, 12).filter(up).mapToObj(node -> sighting(node, up)).toList();
+
+    var replaced = new Redundancy(layout, seen);
+    assertThat(replaced.singlePointsOfFailure()).isEmpty();
+    assertThat(replaced.missingCopies()).singleElement().asString().contains("does not answer");
+    assertThat(replaced.lanesLosingMajority(Set.of(usual[0], usual[1]))).doesNotContain(0);
+    assertThat(without().lanesLosingMajority(Set.of(usual[0], usual[1]))).contains(0);
+  }
+
+  private boolean shareALane(int one, int other) {
+    return IntStream.of(layout.lanesHeldBy(one)).anyMatch(lane -> has(layout.holders(lane), other));
+  }
+
+  private Redundancy without(int... down) {
+    return new Redundancy(
+        layout,
+        IntStream.range(0, 12)
+            .filter(node -> !has(down, node))
+            .mapToObj(node -> sighting(node, any -> true))
+            .toList());
+  }
+
+  private Sighting sighting(int node, IntPredicate available) {
+    List<Copies.LaneCopy> lanes =
+        IntStream.range(0, 12)
+            .filter(lane -> has(layout.holders(lane, available), node))
+            .mapToObj(
+                lane ->
+                    new Copies.LaneCopy(
+                        lane, true, IntStream.of(layout.holders(lane, available)).boxed().toList()))
+            .toList();
+    List<Integer> partitions =
+        IntStream.range(0, layout.partitions())
+            .filter(partition -> has(layout.owners(partition, available), node))
+            .boxed()
+            .toList();
+    return new Sighting(
+        node, null, true, 0, 0, new Copies(0, lanes, partitions, List.of(), List.of()));
+  }
+
+  private static boolean has(int[] nodes, int node) {
+    return IntStream.of(nodes).anyMatch(one -> one == node);
+  }
+}

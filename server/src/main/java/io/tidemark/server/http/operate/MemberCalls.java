@@ -1,0 +1,237 @@
+package io.tidemark.server.http.operate;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.cluster.Change;
+import io.tidemark.cluster.ChangeOutcome;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.cluster.Proposal;
+import io.tidemark.event.Refusal;
+import io.tidemark.server.http.call.Call;
+import io.tidemark.server.http.call.Engine;
+import io.tidemark.server.http.call.Json;
+import io.tidemark.server.http.call.Problem;
+import io.tidemark.server.http.call.Reply;
+import io.tidemark.server.http.call.Workers;
+import io.tidemark.server.runtime.Address;
+import io.tidemark.server.runtime.NodeAddresses;
+import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.server.runtime.SystemTime;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Lists, adds and removes nodes. A call that changes the members returns once the change is agreed,
+ * while the work that follows goes on. Repeating a call is always safe, at any node.
+ */
+public final class MemberCalls {
+  private static final String JOIN_EXAMPLE =
+      "{\"nodes\": [{\"name\": \"tokyo-1\", \"region\": \"tokyo\", \"peer\": \"10.0.0.7:7401\", \"client\": \"10.0.0.7:7400\"}]}";
+  private static final String NAMES_EXAMPLE = "{\"nodes\": [\"tokyo-1\"]}";
+
+  private final NodeContext node;
+  private final Engine engine;
+
+  public MemberCalls(NodeContext node, Engine engine) {
+    this.node = node;
+    this.engine = engine;
+  }
+
+  public CompletableFuture<Reply> list(Call call) {
+    return engine
+        .survey()
+        .thenApplyAsync(seen -> Reply.json(new MembersReport(node, seen).toJson()), Workers.POOL);
+  }
+
+  public CompletableFuture<Reply> add(Call call) {
+    JsonNode body = bodyOf(call, JOIN_EXAMPLE, "dry_run");
+    List<Change.Joiner> wanted = body.get("nodes").valueStream().map(this::joinerOf).toList();
+    return change(
+        body,
+        layout -> {
+          List<Change.Joiner> left =
+              wanted.stream().filter(one -> !hasJoined(layout, one)).toList();
+          requireFreeAddresses(layout, left);
+          return left.isEmpty() ? Optional.empty() : Optional.of(new Change.Join(left));
+        });
+  }
+
+  public CompletableFuture<Reply> remove(Call call) {
+    JsonNode body = bodyOf(call, NAMES_EXAMPLE, "dry_run");
+    Set<Integer> wanted = numbersIn(body);
+    return change(
+        body,
+        layout -> {
+          List<Integer> left =
+              wanted.stream()
+                  .filter(one -> layout.state(one).compareTo(MemberState.LEAVING) < 0)
+                  .toList();
+          return left.isEmpty() ? Optional.empty() : Optional.of(new Change.Leave(left));
+        });
+  }
+
+  /** {@code remaining} gives what is left to do in a layout: nothing, if an earlier call did it. */
+  private CompletableFuture<Reply> change(
+      JsonNode body, Function<Layout, Optional<Change>> remaining) {
+    Layout before = engine.layout();
+    Optional<Change> change = remaining.apply(before);
+    change
+        .flatMap(before::objection)
+        .ifPresent(
+            why -> {
+              throw objection(why);
+            });
+    Reply effect = Reply.json(effect(before, change).put("dry_run", flag(body, "dry_run")));
+    if (change.isEmpty() || flag(body, "dry_run")) {
+      return effect.now();
+    }
+    return engine
+        .propose(change.get())
+        .thenApply(
+            outcome -> {
+              if (outcome instanceof ChangeOutcome.Unknown unknown) {
+                throw Problem.refused(Refusal.UNAVAILABLE, unknown.detail());
+              } else if (outcome instanceof ChangeOutcome.Rejected rejected) {
+                // Another change came first. It may have done all of this one, or some.
+                Optional<Change> left = remaining.apply(engine.layout());
+                if (left.equals(change)) {
+                  throw objection(rejected.detail());
+                }
+                if (left.isPresent()) {
+                  throw Problem.refused(
+                      Refusal.UNAVAILABLE, "Another change came first. Ask again.");
+                }
+              }
+              return effect;
+            });
+  }
+
+  /** How many copies the change gives to other nodes, once joiners are active. */
+  private static ObjectNode effect(Layout before, Optional<Change> change) {
+    Layout after = change.map(one -> after(before, one)).orElse(before);
+    List<Integer> joiners =
+        IntStream.range(before.cluster().size(), after.cluster().size()).boxed().toList();
+    Layout settled = joiners.isEmpty() ? after : after(after, new Change.Activate(joiners));
+    return Json.object()
+        .put("partition_copies", before.partitions() * before.cluster().replicas())
+        .put("partition_copies_moved", moved(before.partitions(), before::owners, settled::owners))
+        .put(
+            "lane_copies_moved", moved(before.cluster().size(), before::holders, settled::holders));
+  }
+
+  private static Layout after(Layout layout, Change change) {
+    return layout.after(new Proposal(SystemTime.micros(), 0, change));
+  }
+
+  private static long moved(int count, IntFunction<int[]> before, IntFunction<int[]> after) {
+    return IntStream.range(0, count)
+        .mapToLong(
+            item ->
+                IntStream.of(after.apply(item))
+                    .filter(now -> IntStream.of(before.apply(item)).noneMatch(was -> was == now))
+                    .count())
+        .sum();
+  }
+
+  private static boolean hasJoined(Layout layout, Change.Joiner joiner) {
+    int number = layout.cluster().numberOf(joiner.name());
+    return number >= 0
+        && layout.state(number).compareTo(MemberState.LEAVING) < 0
+        && layout.cluster().region(number) == joiner.region()
+        && layout.details(number).equals(joiner.details());
+  }
+
+  private void requireFreeAddresses(Layout layout, List<Change.Joiner> joiners) {
+    Map<Address, String> users = new HashMap<>();
+    IntStream.of(layout.members())
+        .forEach(
+            one -> users.put(Address.parse(node.clientAddress(one)), layout.cluster().name(one)));
+    for (Change.Joiner joiner : joiners) {
+      NodeAddresses addresses = NodeAddresses.of(joiner.details());
+      for (Address address : List.of(addresses.peer(), addresses.client())) {
+        String user = users.put(address, joiner.name());
+        if (user != null) {
+          throw objection(
+              "%s is the address of %s. Each node needs two ports of its own."
+                  .formatted(address, user));
+        }
+      }
+    }
+  }
+
+  private Change.Joiner joinerOf(JsonNode json) {
+    requireOnly(json, List.of("name", "region", "peer", "client"));
+    List<String> regions = engine.layout().cluster().regions().names();
+    int region = regions.indexOf(text(json, "region"));
+    if (region < 0) {
+      throw Problem.malformed("region", "'region' must be one of " + regions + ".");
+    }
+    try {
+      var addresses =
+          new NodeAddresses(Address.parse(text(json, "peer")), Address.parse(text(json, "client")));
+      return new Change.Joiner(text(json, "name"), region, addresses.toDetails());
+    } catch (IllegalArgumentException e) {
+      throw Problem.malformed(null, e.getMessage());
+    }
+  }
+
+  private Set<Integer> numbersIn(JsonNode body) {
+    Set<Integer> numbers = new TreeSet<>();
+    for (JsonNode name : body.get("nodes")) {
+      int number = engine.layout().cluster().numberOf(name.asText());
+      if (number < 0) {
+        throw Problem.notFound(
+            "There is no node '" + name.asText() + "'. `members list` shows them.");
+      }
+      numbers.add(number);
+    }
+    return numbers;
+  }
+
+  private static JsonNode bodyOf(Call call, String example, String... flags) {
+    JsonNode body = call.object(example);
+    requireOnly(body, Stream.concat(Stream.of("nodes"), Stream.of(flags)).toList());
+    if (!body.path("nodes").isArray() || body.get("nodes").isEmpty()) {
+      throw Problem.malformed(
+          "nodes", "'nodes' must be an array of at least one, as in " + example + ".");
+    }
+    return body;
+  }
+
+  private static void requireOnly(JsonNode object, List<String> allowed) {
+    for (Map.Entry<String, JsonNode> member : object.properties()) {
+      if (!allowed.contains(member.getKey())) {
+        throw Problem.malformed(
+            null, "The body has an unknown member. Those allowed are " + allowed + ".");
+      }
+    }
+  }
+
+  private static boolean flag(JsonNode body, String field) {
+    if (body.has(field) && !body.get(field).isBoolean()) {
+      throw Problem.malformed(field, "'" + field + "' must be true or false.");
+    }
+    return body.path(field).booleanValue();
+  }
+
+  private static String text(JsonNode object, String field) {
+    if (!object.path(field).isTextual()) {
+      throw Problem.malformed(field, "Each node needs '" + field + "', as text.");
+    }
+    return object.get(field).textValue();
+  }
+
+  private static Problem objection(String why) {
+    return new Problem(409, "refused", why);
+  }
+}
