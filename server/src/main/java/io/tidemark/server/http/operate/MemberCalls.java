@@ -28,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Lists, adds and removes nodes. A call that changes the members returns once the change is agreed,
@@ -199,8 +198,7 @@ public final class MemberCalls {
   }
 
   private static JsonNode bodyOf(Call call, String example, String... flags) {
-    JsonNode body = call.object(example);
-    requireOnly(body, Stream.concat(Stream.of("nodes"), Stream.of(flags)).toList());
+    JsonNode body = call.object(example, flags);
     if (!body.path("nodes").isArray() || body.get("nodes").isEmpty()) {
       throw Problem.malformed(
           "nodes", "'nodes' must be an array of at least one, as in " + example + ".");
