@@ -555,6 +555,7 @@ components:
               leads: {type: boolean}
               caught_up: {type: boolean}
               committed: {type: integer, format: int64}
+              holders: {type: array, items: {type: string}, description: The nodes that vote in the lane now.}
 
     Members:
       type: object

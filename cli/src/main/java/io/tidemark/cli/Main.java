@@ -6,7 +6,6 @@ import io.tidemark.cli.operate.DownCommand;
 import io.tidemark.cli.operate.FaultCommand;
 import io.tidemark.cli.operate.InitCommand;
 import io.tidemark.cli.operate.NodeCommand;
-import io.tidemark.cli.operate.SalvageCommand;
 import io.tidemark.cli.operate.StartCommand;
 import io.tidemark.cli.operate.UpCommand;
 import io.tidemark.cli.use.ClockCommand;
@@ -35,7 +34,6 @@ import picocli.CommandLine.ScopeType;
       DownCommand.class,
       FaultCommand.class,
       MembersCommand.class,
-      SalvageCommand.class,
       AuditCommand.class,
       SendCommand.class,
       TailCommand.class,

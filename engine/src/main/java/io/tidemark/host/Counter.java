@@ -10,6 +10,7 @@ public enum Counter {
   DIGEST_MISMATCHES(
       "Comparisons in which this owner's finals differed from another's. Must stay 0."),
   LANE_TAKEOVERS("Times that this node began to lead a lane."),
+  LANE_HOLDER_CHANGES("Times that this node, as a lane's leader, began to change its holders."),
   LANE_MESSAGES_PASSED_ON("Messages passed on between holders that do not hear each other."),
   ENTRIES_REPAIRED("Damaged lane entries that were fetched again from a replica."),
   DISK_ERRORS("Calls to the disk that failed, and were put off or repeated."),

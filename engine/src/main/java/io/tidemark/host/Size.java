@@ -15,6 +15,7 @@ public enum Size {
   /** What a lane's leader may send a follower before the follower has synced it. */
   REPLICATION_WINDOW_BYTES(16 << 20, 256 << 10),
   REPLICATION_BATCH_BYTES(1 << 20, 256),
+
   JOURNAL_CACHE_BYTES(32 << 20, 1),
   JOURNAL_WRITE_BYTES(1 << 20, 1),
   JOURNAL_SEGMENT_RECORDS(1 << 14, 16),

@@ -41,6 +41,10 @@ public final class Ingest {
   private static final Receipt.Refused LEAVING =
       new Receipt.Refused(
           Refusal.UNAVAILABLE, "This node is leaving the cluster. Send to another node.");
+  private static final Receipt.Refused TOO_FEW_HOLDERS =
+      new Receipt.Refused(
+          Refusal.UNAVAILABLE,
+          "This node's lane has too few holders to save events safely. Send to another node, or add one.");
   private static final Receipt.Refused OVERLOADED =
       new Receipt.Refused(
           Refusal.OVERLOADED,
@@ -75,16 +79,17 @@ public final class Ingest {
     draft = new Draft(host.layout().partitions());
     writer = new LaneWriter(host, clock, home, draft, this::wantedFrontier);
     throttle = new Throttle(host.loop(), host.layout().cluster().size(), this::congestion);
-    for (Lane lane : lanes.all()) {
-      if (lane != home) {
-        new LaneWriter(
-            host,
-            clock,
-            lane,
-            new Draft(0),
-            () -> isLeaving(lane.id()) ? Micros.NEVER : clock.passed() - settings.grace());
-      }
-    }
+    lanes.onOpen(
+        lane -> {
+          if (lane != home) {
+            new LaneWriter(
+                host,
+                clock,
+                lane,
+                new Draft(0),
+                () -> isLeaving(lane.id()) ? Micros.NEVER : clock.passed() - settings.grace());
+          }
+        });
   }
 
   public int submit(byte[] events, int offset, int length, Consumer<Receipts> done) {
@@ -212,6 +217,9 @@ public final class Ingest {
     }
     if (home.promised() > now.earliest() && !vouchesForFrontier(now)) {
       return FRONTIER_AHEAD;
+    }
+    if (home.hasTooFewHolders()) {
+      return TOO_FEW_HOLDERS;
     }
     return lanes.diskFull() ? DISK_FULL : null;
   }

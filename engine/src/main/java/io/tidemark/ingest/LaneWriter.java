@@ -113,7 +113,7 @@ final class LaneWriter {
     if (!lane.leads() || draft.lowestEarliest() < lane.promised()) {
       draft.clear().forEach(waiting -> waiting.submission().finish(NOT_LEADING));
     }
-    if (!lane.leads()) {
+    if (!lane.leads() || lane.promised() == Micros.NEVER) {
       return;
     }
     long wanted = wantedFrontier.getAsLong();

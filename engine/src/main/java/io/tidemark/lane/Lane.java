@@ -17,6 +17,15 @@ public interface Lane {
   /** The home node's number. */
   int id();
 
+  /** The nodes that hold the lane and vote in it, as far as is known here. Empty until it is. */
+  int[] holders();
+
+  /**
+   * The other holders that are silent, or have not caught up since they started. A stand-in whose
+   * disk was emptied does not know that it is missed, so the others must say so.
+   */
+  int[] laggingHolders();
+
   /** Whether {@link #append} may be called now. False while handing the lane over. */
   boolean leads();
 
@@ -29,6 +38,11 @@ public interface Lane {
   /** Whether this copy can never catch up by itself, because most of the lane's disks are lost. */
   boolean stranded();
 
+  /** Whether an entry would be saved on fewer disks than is promised, after an operator's word. */
+  boolean hasTooFewHolders();
+
+  Loss loss();
+
   /** While leading: the frontier of the log's last entry, committed or not. */
   long promised();
 
@@ -36,8 +50,8 @@ public interface Lane {
   long reach();
 
   /**
-   * Calls back once: with true when the entry is synced on a majority, or with false when this node
-   * stops leading before it knows.
+   * Calls back once: with true when the entry is synced on a majority, or with false if it was
+   * dropped, or this node can no longer find out.
    */
   void append(Entry entry, Consumer<Boolean> committed);
 
@@ -72,4 +86,15 @@ public interface Lane {
    *     another copy may know a much later start
    */
   record Start(long after, long frontier, long reach, boolean unbroken) {}
+
+  /**
+   * The last time that the lane went on without a majority of its disks.
+   *
+   * @param count how often that has happened
+   * @param keptEntries the entries after this number were replaced by others
+   * @param resumeAt a frontier beyond any that the lost disks can have promised
+   */
+  record Loss(int count, long keptEntries, long resumeAt) {
+    public static final Loss NONE = new Loss(0, 0, Micros.BEGINNING);
+  }
 }

@@ -3,13 +3,31 @@ package io.tidemark.lane;
 import io.tidemark.host.Topic;
 import io.tidemark.wire.Reader;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /** All the lane copies that a node holds. */
 public interface Lanes {
+  /** The lanes that need this node: those in which it votes, or ought to. They come and go. */
   List<Lane> all();
 
-  /** The copy of that lane, or null if this node holds none. */
+  /** The copy of that lane, or null if this node has never had to do with it. */
   Lane get(int lane);
+
+  /** Calls the listener with every copy that is open now, and each that is opened later. */
+  void onOpen(Consumer<Lane> listener);
+
+  /**
+   * Takes an operator's word that those nodes' disks are lost, for the lanes that this node holds.
+   * It may be repeated. A node that is running and is heard is judged by the disk that it has now.
+   *
+   * @return the names of the lanes that have lost a majority. If there are any and the loss is not
+   *     accepted, nothing has changed
+   */
+  List<String> declareGone(Set<Integer> nodes, boolean acceptLoss);
+
+  /** Passes on every lane that this node leads. Calls back when others lead, or after 3 s. */
+  void handOver(Runnable done);
 
   /** Takes a message of topic {@code LANE} or {@code LANE_REPAIR}. */
   void receive(Topic topic, int from, Reader message);

@@ -5,6 +5,7 @@ import io.tidemark.clock.Seats;
 import io.tidemark.cluster.Change;
 import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Receipt;
@@ -36,6 +37,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -89,7 +91,13 @@ public final class Node implements Service {
     progress = new Progress(host.layout());
     clock = new CheckedClock(host, seats);
     gossip = new Gossip(host, seats, clock, progress, changes);
-    lanes = new FencedLanes(PacedHost.of(host), store, this::knowsTheTime, longAbsence);
+    lanes =
+        new FencedLanes(
+            PacedHost.of(host),
+            store,
+            this::knowsTheTime,
+            gossip.liveness()::isAvailable,
+            longAbsence);
     store.takeHints(progress::storedBefore, gossip.liveness()::isAway);
     routes = new Routes(PacedHost.of(host), clock, lanes, progress, gossip.liveness(), changes);
 
@@ -203,7 +211,11 @@ public final class Node implements Service {
             .map(
                 lane ->
                     new Status.LaneStatus(
-                        name(lane.id()), lane.leads(), lane.caughtUp(), lane.committed()))
+                        name(lane.id()),
+                        lane.leads(),
+                        lane.caughtUp(),
+                        lane.committed(),
+                        Arrays.stream(lane.holders()).mapToObj(this::name).toList()))
             .toList(),
         ingest.holds().byName());
   }
@@ -223,6 +235,11 @@ public final class Node implements Service {
                   new ChangeOutcome.Unknown(
                       "This node's lane takes nothing now. Ask another node.")));
     }
+  }
+
+  @Override
+  public List<String> declareGone(Set<Integer> nodes, boolean acceptLoss) {
+    return lanes.declareGone(nodes, acceptLoss);
   }
 
   private Change avoidingAbsentNodes(Change change) {
@@ -275,7 +292,8 @@ public final class Node implements Service {
     for (Lane lane : lanes.all()) {
       if (lane.stranded()) {
         reasons.add(
-            name(lane.id()) + "'s lane has lost most of its disks. See 'tidemark salvage --help'.");
+            name(lane.id())
+                + "'s lane has lost most of its disks. See 'tidemark members remove --help'.");
       } else if (!lane.caughtUp()) {
         reasons.add(
             "Its copy of "
@@ -298,6 +316,18 @@ public final class Node implements Service {
       }
     }
     reasons.addAll(lanes.missingHistory());
+    for (Lane lane : lanes.all()) {
+      for (int holder : lane.laggingHolders()) {
+        reasons.add(
+            name(holder) + " is not known to have caught up in " + name(lane.id()) + "'s lane.");
+      }
+      for (int holder : lane.holders()) {
+        if (host.layout().state(holder).compareTo(MemberState.LEAVING) >= 0) {
+          reasons.add(
+              name(holder) + " is leaving, but still holds " + name(lane.id()) + "'s lane.");
+        }
+      }
+    }
     return reasons;
   }
 

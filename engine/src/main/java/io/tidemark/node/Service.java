@@ -6,6 +6,7 @@ import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.query.Asker;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** What a node offers its clients. Call it on the node's loop; it calls back there too. */
@@ -44,6 +45,9 @@ public interface Service {
   Asker asker();
 
   Status status();
+
+  /** As {@link io.tidemark.lane.Lanes#declareGone}. Call it on every node that answers. */
+  List<String> declareGone(Set<Integer> nodes, boolean acceptLoss);
 
   /**
    * Why a subscriber that has waited so long for a window's finals should go to another node. Null

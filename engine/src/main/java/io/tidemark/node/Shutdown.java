@@ -55,7 +55,8 @@ public final class Shutdown {
     if (ingest.owesReceipts() && loop.now() < deadline) {
       loop.schedule(POLL_MICROS, () -> awaitReceipts(deadline));
     } else {
-      linger();
+      loop.schedule(HAND_OVER_LIMIT_MICROS, this::linger);
+      lanes.handOver(this::linger);
     }
   }
 

@@ -25,7 +25,12 @@ public record Status(
     List<LaneStatus> lanes,
     Map<String, Holds.Hold> holds) {
 
-  public record LaneStatus(String lane, boolean leads, boolean caughtUp, long committed) {}
+  /**
+   * @param caughtUp whether this node's copy has caught up, and votes
+   * @param holders the nodes that vote in the lane now; during a change, the old and the new
+   */
+  public record LaneStatus(
+      String lane, boolean leads, boolean caughtUp, long committed, List<String> holders) {}
 
   public boolean ready() {
     return copies.ready();

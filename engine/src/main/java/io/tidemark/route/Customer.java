@@ -76,7 +76,8 @@ final class Customer implements Outlet.Filler, Merge.Drain {
               current,
               round.mark().stale(),
               round.mark().rest(),
-              round.mark().laggards()));
+              round.mark().laggards(),
+              Mark.NOBODY));
     }
   }
 

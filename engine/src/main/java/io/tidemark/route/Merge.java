@@ -2,9 +2,11 @@ package io.tidemark.route;
 
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
+import io.tidemark.gossip.Liveness;
 import io.tidemark.host.Host;
 import io.tidemark.host.Size;
 import io.tidemark.lane.Lane;
@@ -22,6 +24,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Follows all the lanes of a row, and turns them into rounds that carry the row's lowest frontier.
@@ -29,6 +32,7 @@ import java.util.stream.IntStream;
 final class Merge {
 
   private static final long FAR_BEHIND = Micros.SECOND;
+  private static final long SEARCH_AFTER_MICROS = 1_500 * Micros.MILLI;
   private static final byte[] EMPTY = {};
 
   /** Where the rounds go. */
@@ -49,6 +53,7 @@ final class Merge {
   private final long from;
   private final Drain drain;
   private final Streams streams;
+  private final Liveness liveness;
   private final List<Source> sources = new ArrayList<>();
   private final Writer[] pending;
   private final Writer pendingProposals = new Writer(0);
@@ -69,6 +74,7 @@ final class Merge {
       Host host,
       Clock clock,
       Streams streams,
+      Liveness liveness,
       int[] lanes,
       PartitionSet partitions,
       long from,
@@ -80,6 +86,7 @@ final class Merge {
     this.from = from;
     this.drain = drain;
     this.streams = streams;
+    this.liveness = liveness;
     pending =
         IntStream.range(partitions.first(), partitions.end())
             .mapToObj(i -> new Writer())
@@ -91,9 +98,7 @@ final class Merge {
       Source source = new Source(lanes[i], positions[i]);
       source.follower =
           streams.follow(
-              source,
-              () -> nearestFirst(host.layout().speakers(source.lane)),
-              Pace.windowBytes(host, drain.peers() * lanes.length));
+              source, source::servers, Pace.windowBytes(host, drain.peers() * lanes.length));
       sources.add(source);
     }
     alarm.ringBy(openedAt + Lane.IDLE_PERIOD);
@@ -227,7 +232,8 @@ final class Merge {
         current,
         stale,
         rest,
-        laggards);
+        laggards,
+        Mark.NOBODY);
   }
 
   /** One lane, from whichever of its holders. */
@@ -240,9 +246,36 @@ final class Merge {
     private boolean current;
     private long rest;
 
+    /** The lane's holders, as one that is up to date last gave them; and when that was. */
+    private int[] holders;
+
+    private long holdersAt;
+
     Source(int lane, long position) {
       this.lane = lane;
       this.position = position;
+      holders = host.layout().holders(lane, liveness::isAvailable);
+      holdersAt = host.loop().now();
+    }
+
+    /** If its holders fall silent, the lane has probably moved to where the layout puts it. */
+    int[] servers() {
+      int[] known = nearestFirst(Layout.orderSpeakers(holders));
+      if (host.loop().now() - holdersAt < SEARCH_AFTER_MICROS) {
+        return known;
+      }
+      Layout layout = host.layout();
+      return Stream.of(known, layout.holders(lane, liveness::isAvailable), layout.holders(lane))
+          .flatMapToInt(IntStream::of)
+          .distinct()
+          .toArray();
+    }
+
+    private void noteHolders(Mark mark) {
+      if (!mark.stale() && IntStream.of(mark.holders()).allMatch(host.layout()::isMember)) {
+        holders = mark.holders().length == 0 ? host.layout().holders(lane) : mark.holders();
+        holdersAt = host.loop().now();
+      }
     }
 
     /** Whether the lane has promised never to save anything again, and all of it has come. */
@@ -262,11 +295,14 @@ final class Merge {
         skippedReach = Math.max(skippedReach, first.reach());
       }
       // Two holders that were asked for a time may start at different entries.
-      return first.position() <= position || first.removedBefore() != Micros.BEGINNING;
+      return first.position() <= position
+          || Tap.losses(first.position()) > Tap.losses(position)
+          || first.removedBefore() != Micros.BEGINNING;
     }
 
     @Override
     public void take(Mark mark, Sections events) {
+      noteHolders(mark);
       if (mark.position() < position) {
         return;
       }

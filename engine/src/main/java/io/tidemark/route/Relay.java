@@ -2,6 +2,7 @@ package io.tidemark.route;
 
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.PartitionSet;
+import io.tidemark.gossip.Liveness;
 import io.tidemark.gossip.Progress;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
@@ -39,6 +40,7 @@ final class Relay implements Merge.Drain {
   private final Clock clock;
   private final Streams streams;
   private final Progress progress;
+  private final Liveness liveness;
   private final int row;
   private final int[] lanes;
   private final int column;
@@ -58,6 +60,7 @@ final class Relay implements Merge.Drain {
       Clock clock,
       Streams streams,
       Progress progress,
+      Liveness liveness,
       int row,
       int[] lanes,
       int column,
@@ -67,6 +70,7 @@ final class Relay implements Merge.Drain {
     this.clock = clock;
     this.streams = streams;
     this.progress = progress;
+    this.liveness = liveness;
     this.row = row;
     this.lanes = lanes;
     this.column = column;
@@ -156,7 +160,7 @@ final class Relay implements Merge.Drain {
   }
 
   Merge merge(PartitionSet partitions, long from, long[] positions, Merge.Drain drain) {
-    return new Merge(host, clock, streams, lanes, partitions, from, positions, drain);
+    return new Merge(host, clock, streams, liveness, lanes, partitions, from, positions, drain);
   }
 
   void remove(Customer customer) {

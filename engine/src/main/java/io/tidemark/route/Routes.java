@@ -60,7 +60,7 @@ public final class Routes implements Feeds.Opener {
     this.relief = new Relief(host);
     this.streams = new Streams(host, this::serve);
     host.loop().every(SCAN_STEP_MICROS, this::scanForChanges);
-    lanes.all().forEach(lane -> taps.put(lane.id(), new Taps(host, lane, relief)));
+    lanes.onOpen(lane -> taps.put(lane.id(), new Taps(host, lane, relief)));
   }
 
   @Override
@@ -141,6 +141,7 @@ public final class Routes implements Feeds.Opener {
                     clock,
                     streams,
                     progress,
+                    liveness,
                     at.row(),
                     at.lanes().stream().mapToInt(lane -> lane).toArray(),
                     at.column(),

@@ -21,10 +21,17 @@ final class Tap implements Outlet.Filler {
   /** When the disk takes longer than this to give an entry, the relay should ask another holder. */
   private static final long SLOW_READ_MICROS = 300 * Micros.MILLI;
 
+  /**
+   * A lane that goes on after an accepted loss uses some entry numbers again. So a position in a
+   * stream is an entry's number, and above those bits the count of such losses.
+   */
+  private static final int NUMBER_BITS = 48;
+
   private final Taps taps;
   private final Lane lane;
   private final Follow request;
   private final Outlet outlet;
+  private int losses;
   private long position = Follow.NOWHERE;
   private long frontier = Micros.BEGINNING;
   private long completeAsOf = Micros.BEGINNING;
@@ -48,6 +55,10 @@ final class Tap implements Outlet.Filler {
     this.outlet = outlet;
   }
 
+  static long losses(long streamPosition) {
+    return streamPosition >> NUMBER_BITS;
+  }
+
   /** Sends all that is committed and allowed. */
   void pump() {
     // A copy that is still catching up would take its own short log for the present.
@@ -56,6 +67,9 @@ final class Tap implements Outlet.Filler {
     }
     if (position == Follow.NOWHERE && !closed) {
       start();
+    }
+    if (!closed && losses != lane.loss().count()) {
+      end();
     }
     pumping = true;
     refused = false;
@@ -81,11 +95,15 @@ final class Tap implements Outlet.Filler {
 
   private void start() {
     Lane.Start oldest = lane.seek(Micros.BEGINNING);
-    boolean byTime = request.after() == Follow.NOWHERE;
+    losses = lane.loss().count();
+    long missedLosses = losses - losses(request.after());
+    boolean byTime = request.after() == Follow.NOWHERE || missedLosses > 1;
+    long after = request.after() & (1L << NUMBER_BITS) - 1;
+    after = missedLosses == 1 ? Math.min(after, lane.loss().keptEntries()) : after;
     Lane.Start start =
         byTime
             ? lane.seek(request.from())
-            : new Lane.Start(request.after(), Micros.BEGINNING, Micros.BEGINNING, true);
+            : new Lane.Start(after, Micros.BEGINNING, Micros.BEGINNING, true);
     // One entry more than is needed, so that even a stuck lane tells its frontier.
     boolean stepsBack = lane.has(start.after()) || start.after() > lane.committed();
     position = Math.max(oldest.after(), start.after() - (stepsBack ? 1 : 0));
@@ -119,7 +137,7 @@ final class Tap implements Outlet.Filler {
 
   private void send(List<Entry> entries) {
     reading = false;
-    if (closed) {
+    if (closed || losses != lane.loss().count()) {
       return;
     }
     if (entries.isEmpty()) {
@@ -158,13 +176,14 @@ final class Tap implements Outlet.Filler {
     return new Mark(
         frontier,
         completeAsOf,
-        position,
+        (long) losses << NUMBER_BITS | position,
         reach,
         removedBefore,
         position >= lane.committed(),
         refused || taps.now() - readingSince > SLOW_READ_MICROS || taps.isStale(),
         taps.rest(),
-        Mark.NOBODY);
+        Mark.NOBODY,
+        taps.movedHolders());
   }
 
   boolean isStrained() {

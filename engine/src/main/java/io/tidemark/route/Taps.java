@@ -6,11 +6,13 @@ import io.tidemark.host.Size;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
 import io.tidemark.route.stream.Follow;
+import io.tidemark.route.stream.Mark;
 import io.tidemark.route.stream.Outlet;
 import io.tidemark.time.Alarm;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Writer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The taps on one lane copy. They run together: each tick, and when a window's end is promised. */
@@ -96,6 +98,12 @@ final class Taps {
 
   int readBytes() {
     return host.tuning().get(Size.LANE_READ_BYTES);
+  }
+
+  /** The lane's holders, or none if they are those that the layout gives. */
+  int[] movedHolders() {
+    int[] holders = lane.holders();
+    return Arrays.equals(holders, host.layout().holders(lane.id())) ? Mark.NOBODY : holders;
   }
 
   long rest() {

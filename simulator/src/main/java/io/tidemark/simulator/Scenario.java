@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * @param tolerable whether the faults come one at a time in one region, so that finals must go on
  * @param memoryBudget of each node's owner
  * @param batchGap the mean time between batches, over the whole cluster
- * @param longAbsence after which two holders pledge to do without the third
+ * @param longAbsence after which a lane that has no spare goes on with fewer holders
  */
 record Scenario(
     Cluster cluster,
@@ -104,7 +104,7 @@ record Scenario(
         0,
         1,
         Settings.DEFAULTS.partitions(),
-        Settings.DEFAULTS.awayAfter(),
+        dice.pick(1_000, 1_000, 2_000, 5_000) * Micros.MILLI,
         Settings.DEFAULTS.copyBytesPerSecond(),
         Settings.DEFAULTS.copyDelayMicros());
   }

@@ -1,87 +1,120 @@
 package io.tidemark.lane.fenced;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
- * The rule for a disk that may be old or empty, which is every disk at every start. A holder takes
- * no part until it has heard from all the others, or from one that holds its {@link Pledge}. Their
- * best log is its floor: until it has caught up, it backs no log below that.
+ * The rule for a disk that may be old or empty, which is every disk at every start. A process takes
+ * no part until every other voter, in the newest configuration that any of them knows, has saved
+ * its incarnation and reported. Their best log is its floor: until it has caught up, it backs no
+ * log below that.
  *
  * <p>The rule covers one lost disk. If a majority is blank while the lane has a history, entries
- * that only they held are gone, so the blank ones stay out until an operator allows a salvage.
+ * that only they held are gone, so the blank ones stay out until an operator accepts the loss.
  */
 final class Admission {
-  private final Holders holders;
-  private final Replica replica;
-  private final Pledge pledge;
-  private final long salvageAt;
-  private boolean admitted;
-  private boolean stranded;
-  private boolean caughtUp;
-
-  /** {@code salvageAt} is the frontier in this folder's {@link SalvageMark}, or 0. */
-  Admission(Holders holders, Replica replica, Pledge pledge, long salvageAt) {
-    this.holders = holders;
-    this.replica = replica;
-    this.pledge = pledge;
-    this.salvageAt = salvageAt;
+  enum Phase {
+    /** It asks the voters for the configuration, and for the node's earlier incarnations. */
+    DISCOVERING,
+    /** It has taken an incarnation, and waits for each voter's report. */
+    CLAIMING,
+    /** Its disk is blank, and so are most of the lane's. */
+    STRANDED,
+    CATCHING_UP,
+    CAUGHT_UP
   }
 
-  /** To be called when the copy or a peer's report has changed. */
+  private final Holders holders;
+  private final Replica replica;
+
+  /** The voters whose reports admitted this process. */
+  private final List<Peer> witnesses = new ArrayList<>();
+
+  private Phase phase = Phase.DISCOVERING;
+
+  Admission(Holders holders, Replica replica) {
+    this.holders = holders;
+    this.replica = replica;
+  }
+
+  Phase phase() {
+    return phase;
+  }
+
+  /** Whether every voter has said what it knows of the membership. */
+  boolean hasDiscovered() {
+    return phase != Phase.DISCOVERING
+        || holders.configuration().exists() && awaited().stream().allMatch(Peer::answeredHello);
+  }
+
+  /** For a voter or a learner, when the copy, the membership or a peer's report has changed. */
   void review() {
-    if (caughtUp || !(holders.allHeardFrom() || pledge.vouchedFor())) {
-      return;
+    if (phase == Phase.DISCOVERING && hasDiscovered()) {
+      claimAbove(Incarnation.NONE);
     }
-    boolean blank = replica.state().blank();
-    stranded =
-        blank
-            && holders.count(report -> report.is(Report.BLANK)) + 1 >= holders.majority
-            && holders.count(report -> report.end().number() > 0) > 0
-            && holders.count(report -> report.is(Report.SALVAGED)) == 0
-            && !salvaged();
-    admitted = !stranded;
-    if (admitted && blank && replica.end().covers(holders.floor())) {
-      replica.markWhole();
+    if (phase == Phase.CLAIMING && holders.maySpeak() && allHaveReported()) {
+      witnesses.addAll(awaited());
+      phase = Phase.CATCHING_UP;
     }
-    caughtUp =
-        admitted
-            && replica.saved().abreast()
-            && !replica.saved().blank()
-            && replica.end().covers(holders.floor());
+    if (phase == Phase.CATCHING_UP || phase == Phase.STRANDED) {
+      phase = progress();
+    }
+  }
+
+  /** Starts again with a higher incarnation, since another process has taken this one's number. */
+  void claimAbove(Incarnation rival) {
+    witnesses.clear();
+    phase = Phase.CLAIMING;
+    holders.reincarnateAbove(rival);
+  }
+
+  /** After a forced change of holders, nobody waits for entries that only the others had. */
+  void forgetFormerVoters() {
+    witnesses.removeIf(peer -> !holders.configuration().hasVoter(peer.node));
   }
 
   /** Whether it may take entries. */
   boolean admitted() {
-    return admitted;
+    return phase == Phase.CATCHING_UP || phase == Phase.CAUGHT_UP;
   }
 
   /** A new lane's first voters must not look blank afterwards, or it could strand itself. */
   boolean votes() {
-    return admitted && replica.state().blank() == replica.saved().blank();
+    return admitted() && replica.state().blank() == replica.saved().blank();
   }
 
-  boolean stranded() {
-    return stranded;
-  }
-
-  boolean caughtUp() {
-    return caughtUp;
-  }
-
+  /** Whatever the node acknowledged before this process started is in a log that this covers. */
   Position floor() {
-    return caughtUp ? Position.START : holders.floor();
+    Position floor = Position.START;
+    for (Peer peer : witnesses) {
+      floor = holders.isGone(peer.node) ? floor : floor.max(peer.firstEnd());
+    }
+    return floor;
   }
 
-  /** Whether this folder's mark is in force. It is spent once the lane has gone on from it. */
-  boolean salvaged() {
-    return isAhead(salvageAt);
+  private boolean allHaveReported() {
+    return awaited().stream().allMatch(peer -> peer.current() != null);
   }
 
-  /** The frontier that any holder's mark demands and the lane has not yet reached, or 0. */
-  long resumeAt() {
-    long frontier = Math.max(salvageAt, holders.highest(Report::resumeAt));
-    return isAhead(frontier) ? frontier : 0;
+  private List<Peer> awaited() {
+    return holders.otherVoters().stream().filter(peer -> !holders.isGone(peer.node)).toList();
   }
 
-  private boolean isAhead(long frontier) {
-    return frontier > 0 && frontier > replica.log.frontierAt(replica.log.committed());
+  private Phase progress() {
+    boolean blank = replica.state().blank();
+    if (blank && holders.configuration().includesMajority(holders::isLost) && holders.hasLived()) {
+      return Phase.STRANDED;
+    }
+    if (!replica.end().covers(floor())) {
+      return Phase.CATCHING_UP;
+    }
+    if (blank) {
+      replica.markWhole();
+    }
+    if (!replica.saved().abreast() || replica.saved().blank()) {
+      return Phase.CATCHING_UP;
+    }
+    witnesses.clear();
+    return Phase.CAUGHT_UP;
   }
 }

@@ -10,10 +10,10 @@ import java.util.List;
 /**
  * A stretch of the leader's log, perhaps empty.
  *
- * @param synced how much of its log the leader has on its own disk
+ * @param synced how much of its log the leader has on its own disk, if that and the receiver's are
+ *     a quorum; else 0
  * @param after the entry before the first
- * @param skipTo if a follower that lacks {@code after} should go on from there, that entry's
- *     header; else null
+ * @param skipTo if the receiver may skip all up to {@code after}, that entry's header; else null
  */
 record Append(
     long term,
@@ -24,7 +24,7 @@ record Append(
     long[] terms,
     List<Entry> entries) {
   static Append read(Reader in) {
-    long term = Position.natural(in);
+    long term = Terms.read(in);
     long committed = Position.natural(in);
     long synced = Position.natural(in);
     Position after = Position.read(in);
@@ -32,21 +32,21 @@ record Append(
     long[] terms = new long[in.count()];
     List<Entry> entries = new ArrayList<>();
     for (int i = 0; i < terms.length; i++) {
-      terms[i] = Position.natural(in);
+      terms[i] = Terms.read(in);
       entries.add(entry(in));
     }
     return new Append(term, committed, synced, after, skipTo, terms, entries);
   }
 
   Writer writeTo(Writer out) {
-    after.writeTo(out.varint(term).varint(committed).varint(synced));
+    after.writeTo(Terms.write(out, term).varint(committed).varint(synced));
     out.bool(skipTo != null);
     if (skipTo != null) {
       out.bytes(skipTo.bytes());
     }
     out.varint(terms.length);
     for (int i = 0; i < terms.length; i++) {
-      out.varint(terms[i]).bytes(entries.get(i).bytes());
+      Terms.write(out, terms[i]).bytes(entries.get(i).bytes());
     }
     return out;
   }

@@ -1,75 +1,106 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
+import io.tidemark.host.ReplacedException;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.fenced.Admission.Phase;
 import io.tidemark.lane.store.LaneLog;
 import io.tidemark.lane.store.LaneStore;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One holder's part in one lane: it follows, drifts when the leader is silent, votes, or leads. */
+/**
+ * One node's part in one lane, as {@code docs/lane-protocol.md} describes it. The node is a voter
+ * while the configuration names it, a learner while the leader invites it, and otherwise a former
+ * holder that only answers hellos.
+ */
 final class FencedLane implements Lane {
   private static final Logger LOG = LoggerFactory.getLogger(FencedLane.class);
-  private static final long REPORT_PERIOD = 150 * Micros.MILLI;
-  private static final long WARN_PERIOD = 10 * Micros.SECOND;
+  private static final long REPORT_PERIOD_MICROS = 150 * Micros.MILLI;
+  private static final long WARN_PERIOD_MICROS = 10 * Micros.SECOND;
 
-  private final Host host;
-  private final LaneStore store;
-  private final AwakeClock clock;
-  private final BooleanSupplier knowsTime;
-  private final int id;
-  private final Patience patience;
-  private final Holders holders;
-  private final Replica replica;
-  private final Pledge pledge;
-  private final Admission admission;
-  private final LaneLog log;
-  private final List<Runnable> leadListeners = new ArrayList<>();
-  private Leader leader;
+  /** A learner stays one for this long after the leader's last message. */
+  private static final long INVITED_FOR_MICROS = 2 * Micros.SECOND;
 
-  /** This node may have led in any term up to this one, and never leads twice in a term. */
-  private long spentTerm = Micros.NEVER;
+  /** A node that is no voter gets reports for this long after its own last message. */
+  private static final long GUEST_FOR_MICROS = Micros.SECOND;
 
-  /** Until then only the home is told, or the news could reach it through another, too soon. */
-  private long handingOverUntil;
+  private static final long SEARCH_AFTER_MICROS = Micros.SECOND;
+  private static final long FORCE_AFTER_MICROS = 2 * Micros.SECOND;
 
-  private long adriftAt;
-  private long abstainUntil;
-  private Report announced;
-  private boolean settleDue;
-  private boolean prompt;
-  private boolean timeless = true;
-  private long warnAt;
-
-  FencedLane(
+  /** What all of a node's lanes have in common. */
+  record Shared(
       Host host,
       LaneStore store,
       AwakeClock clock,
       BooleanSupplier knowsTime,
-      int id,
-      long salvageAt,
-      long longAbsence) {
-    this.host = host;
-    this.store = store;
-    this.clock = clock;
-    this.knowsTime = knowsTime;
+      IntPredicate available,
+      long longAbsenceMicros) {}
+
+  /** For a moment only the successor is told, or the news could overtake the last entries. */
+  private record HandOver(int successor, long quietUntil) {}
+
+  final ForcedChange forcedChange;
+  private final Shared shared;
+  private final Host host;
+  private final AwakeClock clock;
+  private final int id;
+  private final Patience patience;
+  private final Replica replica;
+  private final LaneLog log;
+  private final Holders holders;
+  private final Admission admission;
+  private final Discovery discovery;
+  private final Steering steering;
+  private final Unconfirmed unconfirmed;
+  private final List<Runnable> leadListeners = new ArrayList<>();
+  private Role role = Role.Starting.STARTING;
+  private HandOver handOver = new HandOver(-1, Micros.BEGINNING);
+
+  /** This node may have led in any term up to this one, and never leads twice in a term. */
+  private long spentTerm;
+
+  private long invitedUntil = Micros.BEGINNING;
+  private long leaderSeenAt;
+  private Report announced;
+  private long announcedMembershipAt;
+  private List<Integer> storeWasTold = List.of();
+  private boolean settleDue;
+  private boolean prompt;
+  private boolean timeless = true;
+  private boolean stopping;
+  private long warnAt;
+
+  FencedLane(Shared shared, int id) {
+    this.shared = shared;
     this.id = id;
+    host = shared.host();
+    clock = shared.clock();
     patience = new Patience(clock);
-    holders = new Holders(host, clock, id, host.random().nextLong() | 1);
-    replica = new Replica(store, id, clock, this::settleSoon);
-    pledge = new Pledge(holders, replica, clock, longAbsence);
-    admission = new Admission(holders, replica, pledge, salvageAt);
+    replica = new Replica(shared.store(), id, clock, this::settleSoon);
     log = replica.log;
-    log.heldBy(host.layout().holders(id));
+    holders = new Holders(host, clock, replica, id);
+    admission = new Admission(holders, replica);
+    discovery = new Discovery(host, holders, shared.available());
+    steering =
+        new Steering(host, holders, patience, shared.available(), shared.longAbsenceMicros());
+    forcedChange = new ForcedChange(host, holders, replica, clock);
+    unconfirmed = new Unconfirmed(clock);
+    replica.onCommit(() -> unconfirmed.confirm(log));
+    leaderSeenAt = clock.now();
+    tellStore();
+    host.loop().execute(this::discover);
     settleSoon();
   }
 
@@ -79,8 +110,25 @@ final class FencedLane implements Lane {
   }
 
   @Override
+  public int[] holders() {
+    return holders.configuration().voters().stream().mapToInt(node -> node).toArray();
+  }
+
+  @Override
+  public int[] laggingHolders() {
+    return holders.otherVoters().stream()
+        .filter(
+            peer ->
+                !peer.inTouch(patience.commit())
+                    || peer.current() == null
+                    || !peer.current().isCaughtUp())
+        .mapToInt(peer -> peer.node)
+        .toArray();
+  }
+
+  @Override
   public boolean leads() {
-    return leader != null;
+    return role instanceof Leader;
   }
 
   @Override
@@ -90,18 +138,27 @@ final class FencedLane implements Lane {
 
   @Override
   public boolean caughtUp() {
-    return admission.caughtUp();
+    return admission.phase() == Phase.CAUGHT_UP && holders.isVoter();
   }
 
   @Override
   public boolean stranded() {
-    return admission.stranded();
+    return admission.phase() == Phase.STRANDED && holders.isVoter();
+  }
+
+  @Override
+  public boolean hasTooFewHolders() {
+    return holders.configuration().holders().size() < holders.promisedCopies();
+  }
+
+  @Override
+  public Loss loss() {
+    return holders.configuration().loss();
   }
 
   @Override
   public long promised() {
-    long resumeAt = admission.resumeAt();
-    return Math.max(log.frontierAt(log.last()), resumeAt > 0 ? resumeAt : Micros.BEGINNING);
+    return Math.max(log.frontierAt(log.last()), loss().resumeAt());
   }
 
   @Override
@@ -111,7 +168,8 @@ final class FencedLane implements Lane {
 
   @Override
   public void append(Entry entry, Consumer<Boolean> committed) {
-    leader.append(entry, committed);
+    unconfirmed.add(new Position(log.term(), log.last() + 1), committed);
+    ((Leader) role).append(entry);
   }
 
   @Override
@@ -126,9 +184,9 @@ final class FencedLane implements Lane {
 
   @Override
   public boolean lags() {
+    Peer leader = holders.owner(log.term());
     return !ownsTerm()
-        && (replica.isBehind()
-            || !holders.peer(holders.ownerOf(log.term())).inTouch(patience.contact()));
+        && (replica.isBehind() || leader == null || !leader.inTouch(patience.contact()));
   }
 
   @Override
@@ -146,9 +204,28 @@ final class FencedLane implements Lane {
     return log.seek(time);
   }
 
+  /** Whether the lane needs this node: it votes, or may yet turn out to, or no other stands in. */
+  boolean isHeld() {
+    List<Integer> usual = holders.usual();
+    if (holders.isVoter() || !usual.contains(host.self())) {
+      return holders.isVoter();
+    }
+    if (!holders.configuration().exists()) {
+      return id == host.self() || host.layout().state(id) != MemberState.JOINING;
+    }
+    return id == host.self()
+        || !admission.hasDiscovered()
+        || holders.configuration().holders().size() < usual.size();
+  }
+
+  /** After a crash, the saved membership may name nodes that the saved layout does not yet have. */
+  boolean isAheadOfLayout() {
+    return replica.membership().namesNodeBeyond(host.layout().cluster().size());
+  }
+
   /** Whether a holder that this node is sending entries to is short of room. */
   boolean peerDiskFull() {
-    return holders.peers.stream()
+    return holders.otherVoters().stream()
         .anyMatch(
             peer ->
                 peer.current() != null
@@ -156,62 +233,226 @@ final class FencedLane implements Lane {
                     && peer.inTouch(patience.contact()));
   }
 
-  void receive(Address address, int hop, Reader in) {
-    Peer peer = holders.peer(address.sender());
-    if (peer == null) {
-      throw new MalformedException("Node " + address.sender() + " does not hold lane " + id + ".");
+  /** From now on this node leads only while no other can. */
+  void prepareToStop() {
+    stopping = true;
+    if (role instanceof Leader leader) {
+      handOverIfDue(leader);
     }
-    Peer.Arrival arrival = peer.open(hop, in);
-    if (arrival == Peer.Arrival.RESTARTED) {
-      send(peer, report());
-    } else if (arrival == Peer.Arrival.CURRENT && !address.append()) {
-      onReport(peer, Report.read(in));
-    } else if (arrival == Peer.Arrival.CURRENT) {
-      onAppend(peer, Append.read(in));
+    settle();
+  }
+
+  /** Whether another node leads, and has committed an entry since it began to. */
+  boolean isHandedOver() {
+    return !leads()
+        && (!takesPart()
+            || handOver.successor() < 0
+            || !ownsTerm() && log.termAt(log.committed()) == log.term());
+  }
+
+  void receive(Address address, int hop, Reader in) {
+    switch (address.kind()) {
+      case REPORT, APPEND -> onSessionMessage(address, hop, Envelope.read(in), in);
+      case HELLO, INVITATION, HELLO_REPLY -> onHello(address, hop, Hello.read(in));
     }
   }
 
   void tick() {
+    discover();
+    tellStore();
+    if (!leads() && unconfirmed.longestWait() > patience.contact() + holders.longestRoundTrip()) {
+      unconfirmed.abandon();
+    }
+    forceIfDue();
+    if (!takesPart()) {
+      return;
+    }
     long delay = holders.delay();
     patience.tick(delay);
     prompt = delay < patience.contact() / 2;
-    timeless = timeless && !knowsTime.getAsBoolean();
-    if (admission.admitted()) {
-      pledge.review(patience.contact());
-    }
-    if (leader != null && (leader.isFailing() || timeless && leader.couldBeRelieved())) {
-      LOG.warn("Lane {} can't go on from here. This node stops leading it.", name());
-      // Its log is the longest, so it would be chosen again.
-      abstainUntil = clock.now() + patience.contact();
-      // It may well be, and under overload it must then be more patient than this time.
-      patience.noteElection();
-      stopLeading();
-    } else if (leader != null && host.self() != id && leader.homeIsReady()) {
-      // The vote follows the last entries down the same way, so the home can lead on arrival.
-      handingOverUntil = clock.now() + holders.peer(id).roundTrip() / 2;
-      fence(holders.nextTermOf(id, log.term()));
-    } else if (leader != null) {
-      leader.tick();
+    timeless = timeless && !shared.knowsTime().getAsBoolean();
+    if (role instanceof Leader leader) {
+      tickAsLeader(leader);
     }
     settle();
-    for (Peer peer : holders.peers) {
-      if (peer.sinceOwnReport() >= REPORT_PERIOD) {
+    for (Peer peer : holders.peers()) {
+      if (peer.sinceOwnReport() >= REPORT_PERIOD_MICROS && getsReports(peer)) {
         send(peer, announced);
       }
     }
     warnIfStranded();
   }
 
+  private void tickAsLeader(Leader leader) {
+    leaderSeenAt = clock.now();
+    if (leader.isFailing(unconfirmed.longestWait()) || timeless && leader.couldBeRelieved()) {
+      LOG.warn("Lane {} can't go on from here. This node stops leading it.", name());
+      // Its log is the longest, so it would be chosen again.
+      role = new Role.Follower(clock.now(), clock.now() + patience.contact());
+      // It may well be, and under overload it must then be more patient than this time.
+      patience.noteElection();
+      unconfirmed.abandon();
+    } else if (!handOverIfDue(leader)) {
+      steering.steer(leader);
+      for (int node : leader.learners()) {
+        Peer learner = holders.peer(node);
+        if (!learner.inTouch(patience.homeLag())
+            && learner.sinceOwnHello() >= REPORT_PERIOD_MICROS) {
+          learner.sendHello(Address.Kind.INVITATION);
+        }
+      }
+      leader.tick();
+    }
+  }
+
+  /** The vote follows the last entries down the same way, so the successor can lead on arrival. */
+  private boolean handOverIfDue(Leader leader) {
+    int successor = leader.successor(stopping);
+    if (successor >= 0) {
+      handOver = new HandOver(successor, clock.now() + holders.peer(successor).roundTrip() / 2);
+      invitedUntil = clock.now() + INVITED_FOR_MICROS;
+      fence(Terms.next(log.term(), successor, id));
+    }
+    return successor >= 0;
+  }
+
+  private void discover() {
+    if (isAheadOfLayout()) {
+      return;
+    }
+    if (!takesPart() && !isHeld()) {
+      if (!admission.hasDiscovered() || log.last() > log.removed()) {
+        discovery.keepTrack();
+      }
+      return;
+    }
+    if (!admission.hasDiscovered()) {
+      discovery.foundIfNew();
+      discovery.askUnanswered(REPORT_PERIOD_MICROS);
+    }
+    if (clock.now() - leaderSeenAt > SEARCH_AFTER_MICROS) {
+      discovery.search();
+    }
+  }
+
+  private void forceIfDue() {
+    boolean informed =
+        holders.isVoter() ? admission.admitted() || stranded() : discovery.hasAskedAround();
+    if (clock.now() - leaderSeenAt < FORCE_AFTER_MICROS || !informed) {
+      return;
+    }
+    Configuration forced = forcedChange.due();
+    if (forced.exists()) {
+      LOG.warn("Lane {} has no quorum left, and goes on with its survivors.", name());
+      replica.markWhole();
+      learn(LaneMembership.NONE.with(forced));
+    }
+  }
+
+  private void onHello(Address address, int hop, Hello hello) {
+    if (!learn(hello.membership())) {
+      return;
+    }
+    if (address.kind() != Address.Kind.HELLO_REPLY) {
+      new Hello(hello.nonce(), replica.saved().membership()).replyTo(address, hop, host);
+    } else if (holders.answers(hello)) {
+      holders.peer(address.sender()).noteHelloReply();
+    }
+    if (address.kind() == Address.Kind.INVITATION) {
+      invitedUntil = clock.now() + INVITED_FOR_MICROS;
+    }
+    discover();
+    settle();
+  }
+
+  private void onSessionMessage(Address address, int hop, Envelope envelope, Reader in) {
+    int sender = address.sender();
+    boolean nothingNew =
+        envelope.membership() == LaneMembership.NONE
+            && envelope.sender().equals(replica.membership().incarnationOf(sender));
+    if (!nothingNew && !learn(envelope.membership().with(sender, envelope.sender()))) {
+      return;
+    }
+    boolean replaced = !envelope.sender().equals(replica.membership().incarnationOf(sender));
+    if (!replaced && address.kind() == Address.Kind.APPEND) {
+      invitedUntil = clock.now() + INVITED_FOR_MICROS;
+    }
+    if (replaced || !takesPart()) {
+      // The sender is out of date. This tells it that it was replaced, or who holds the lane now.
+      new Hello(0, replica.saved().membership()).replyTo(address, hop, host);
+      return;
+    }
+    Peer peer = holders.peer(sender);
+    if (!peer.open(hop, envelope)) {
+      settle();
+    } else if (address.kind() == Address.Kind.REPORT) {
+      onReport(peer, Report.read(in));
+    } else {
+      onAppend(peer, Append.read(in));
+    }
+  }
+
+  /** Merges what another node knows of the membership. Returns false to drop its message. */
+  private boolean learn(LaneMembership theirs) {
+    if (theirs.namesNodeBeyond(host.layout().cluster().size()) || isAheadOfLayout()) {
+      return false;
+    }
+    Incarnation own = holders.own();
+    Incarnation rival = theirs.incarnationOf(host.self());
+    if (own.number() > 0 && rival.number() >= own.number() && !rival.equals(own)) {
+      if (admission.admitted() && rival.supersedes(own)) {
+        haltAsReplaced(rival);
+        return false;
+      }
+      role = Role.Starting.STARTING;
+      admission.claimAbove(rival);
+    }
+    Configuration before = holders.configuration();
+    dropWhatWasLost(before.loss(), theirs.configuration());
+    holders.adopt(replica.membership().merge(theirs));
+    if (holders.configuration() != before) {
+      onForeignConfiguration(before, holders.configuration());
+    }
+    return true;
+  }
+
+  /** After an accepted loss, this copy may have entries that the lane has gone on without. */
+  private void dropWhatWasLost(Loss before, Configuration now) {
+    int missed = now.loss().count() - before.count();
+    if (missed > 0 && !now.hasVoter(host.self())) {
+      replica.dropAfter(missed == 1 ? now.loss().keptEntries() : 0);
+    }
+  }
+
+  private void onForeignConfiguration(Configuration before, Configuration now) {
+    if (now.generation() > before.generation()) {
+      admission.forgetFormerVoters();
+    }
+
+    if (now.term() > log.term()) {
+      fence(now.term());
+    } else if (leads()) {
+      role = new Role.Follower(clock.now(), clock.now());
+    }
+    tellStore();
+  }
+
+  private void haltAsReplaced(Incarnation rival) {
+    String reason =
+        rival.isGone()
+            ? "An operator has declared this node's disk lost, so this process is no longer listened to."
+            : "Another process has started under this node's name, and has replaced this one. Do not start this one again while that runs.";
+    host.halt(reason, new ReplacedException(reason));
+  }
+
   private void onReport(Peer from, Report report) {
     boolean greeting = from.current() == null;
-    boolean first = from.lastKnown() == null;
     if (!from.take(report)) {
       return;
     }
-    pledge.onReport(from, report, first);
     if (report.term() > log.term()) {
       fence(report.term());
-    } else if (leader != null) {
+    } else if (role instanceof Leader leader) {
       leader.onReport(from, report);
     }
     settle();
@@ -221,15 +462,16 @@ final class FencedLane implements Lane {
   }
 
   private void onAppend(Peer from, Append append) {
-    if (!admission.admitted() || from.isMuted() || append.term() < log.term()) {
+    if (!admission.admitted() || append.term() < log.term()) {
       return;
     }
     if (append.term() > log.term()) {
       fence(append.term());
     }
-    adriftAt = clock.now() + patience.silence();
+    leaderSeenAt = clock.now();
+    waitForLeaderUntil(clock.now() + patience.silence());
     replica.accept(append);
-    commitWithLeader();
+    replica.commitWithLeader();
     admission.review();
     if (replica.hasGap()) {
       send(from, report());
@@ -241,19 +483,20 @@ final class FencedLane implements Lane {
       patience.noteElection();
     }
     replica.fence(term);
+    if (leads()) {
+      role = new Role.Follower(clock.now(), clock.now());
+    }
     awaitLeader();
-    stopLeading();
   }
 
   private void awaitLeader() {
-    adriftAt = clock.now() + patience.silence() + holders.longestRoundTrip() + replica.syncTime();
+    waitForLeaderUntil(
+        clock.now() + patience.silence() + holders.longestRoundTrip() + replica.syncTime());
   }
 
-  private void stopLeading() {
-    Leader stopped = leader;
-    leader = null;
-    if (stopped != null) {
-      stopped.stop();
+  private void waitForLeaderUntil(long time) {
+    if (role instanceof Role.Follower follower) {
+      role = follower.waitingUntil(time);
     }
   }
 
@@ -272,71 +515,90 @@ final class FencedLane implements Lane {
 
   /** Does whatever the present state calls for, and tells those who need to know. */
   private void settle() {
+    if (!takesPart() || isAheadOfLayout()) {
+      return;
+    }
     admission.review();
-    if (admission.admitted() && spentTerm == Micros.NEVER) {
+    if (role == Role.Starting.STARTING && admission.admitted()) {
       spentTerm = log.term();
+      role = new Role.Follower(clock.now(), clock.now());
       awaitLeader();
     }
-    if (leader != null) {
+    if (role instanceof Leader leader) {
       leader.commit();
     } else if (replica.saved().term() < log.term()) {
       awaitLeader();
     } else {
-      commitWithLeader();
+      replica.commitWithLeader();
       seekLeader(report());
     }
     announce(report());
   }
 
-  private void commitWithLeader() {
-    if (holders.majority == 2) {
-      replica.commitWithLeader();
-    }
-  }
-
   private void seekLeader(Report own) {
     if (ownsTerm() && log.term() > spentTerm && holders.elect(own)) {
       spentTerm = log.term();
-      leader = new Leader(host, replica, holders, clock, patience);
+      unconfirmed.abandon();
+      Leader leader = new Leader(host, replica, holders, clock, patience);
+      role = leader;
       host.counters().add(Counter.LANE_TAKEOVERS, 1);
-      LOG.debug("This node leads lane {} in term {}.", name(), spentTerm);
+      LOG.debug("This node leads lane {} in term {}.", name(), Terms.text(spentTerm));
+      leader.sealIfClosed();
       leadListeners.forEach(Runnable::run);
-    } else if (own.is(Report.ADRIFT)) {
+    } else if (own.is(Report.ADRIFT) && holders.isVoter()) {
       int successor = holders.successor(own, patience.contact() + holders.delay());
       if (successor >= 0) {
         announce(own);
-        fence(holders.nextTermOf(successor, log.term()));
+        fence(Terms.next(log.term(), successor, id));
       }
     }
   }
 
   private void announce(Report own) {
-    if (own.isNewsAfter(announced)) {
-      holders.peers.forEach(peer -> send(peer, own));
-    } else if (own.synced() > announced.synced() && !ownsTerm()) {
-      send(holders.peer(holders.ownerOf(log.term())), own);
+    if (own.isNewsAfter(announced) || announcedMembershipAt != replica.membershipSavedAt()) {
+      for (Peer peer : holders.peers()) {
+        if (getsReports(peer)) {
+          send(peer, own);
+        }
+      }
+    } else if (own.synced() > announced.synced() && holders.owner(log.term()) != null) {
+      send(holders.owner(log.term()), own);
     }
     announced = own;
+    announcedMembershipAt = replica.membershipSavedAt();
   }
 
   private void send(Peer peer, Report own) {
-    if (peer.node == id || clock.now() >= handingOverUntil) {
-      peer.send(own.with(pledge.flagsFor(peer)));
+    if (holders.maySpeak()
+        && (peer.node == handOver.successor() || clock.now() >= handOver.quietUntil())) {
+      peer.send(own);
     }
+  }
+
+  private boolean getsReports(Peer peer) {
+    return holders.configuration().hasVoter(peer.node)
+        || peer.sinceHeard() < GUEST_FOR_MICROS
+            && (holders.isVoter() || leads() || peer == holders.owner(log.term()));
+  }
+
+  private boolean takesPart() {
+    return holders.isVoter() || leads() || clock.now() < invitedUntil;
   }
 
   private Report report() {
     Replica.State saved = replica.saved();
     boolean fenced = saved.term() == log.term();
+    boolean abstains = role instanceof Role.Follower one && clock.now() < one.abstainUntil();
+    boolean votes = admission.votes() && role != Role.Starting.STARTING;
     int flags =
-        (admission.votes() && clock.now() >= abstainUntil ? Report.VOTES : 0)
-            | (fenced && isAdrift() ? Report.ADRIFT : 0)
+        (votes && !abstains ? Report.VOTES : 0)
+            | (votes && fenced && isAdrift() ? Report.ADRIFT : 0)
             | (fenced && replica.hasGap() ? Report.GAP : 0)
             | (prompt ? Report.PROMPT : 0)
             | (timeless ? Report.TIMELESS : 0)
+            | (stopping ? Report.STOPPING : 0)
             | (saved.blank() ? Report.BLANK : 0)
-            | (store.diskFull() ? Report.DISK_FULL : 0)
-            | (admission.salvaged() ? Report.SALVAGED : 0);
+            | (shared.store().diskFull() ? Report.DISK_FULL : 0);
     return new Report(
         saved.term(),
         flags,
@@ -344,25 +606,38 @@ final class FencedLane implements Lane {
         admission.floor(),
         saved.matched(),
         replica.state().matched(),
-        admission.resumeAt());
+        saved.installed());
   }
 
   private boolean isAdrift() {
     boolean hopeless = ownsTerm() ? log.term() <= spentTerm : holders.ownerGaveUp(log.term());
-    return leader == null && admission.votes() && (hopeless || clock.now() >= adriftAt);
+    return role instanceof Role.Follower follower
+        && (hopeless || clock.now() >= follower.adriftAt());
   }
 
   private boolean ownsTerm() {
     return holders.ownerOf(log.term()) == host.self();
   }
 
+  /** The store copies history to and from the holders, and frees a copy that is not one of them. */
+  private void tellStore() {
+    List<Integer> nodes = holders.configuration().voters();
+    if (takesPart() && !holders.isVoter()) {
+      nodes = Stream.concat(nodes.stream(), Stream.of(host.self())).toList();
+    }
+    if (holders.configuration().exists() && !nodes.equals(storeWasTold)) {
+      storeWasTold = nodes;
+      log.heldBy(nodes.stream().mapToInt(node -> node).toArray());
+    }
+  }
+
   private void warnIfStranded() {
-    if (!admission.stranded()) {
+    if (!stranded()) {
       warnAt = clock.now() + 2 * Micros.SECOND;
     } else if (clock.now() >= warnAt) {
-      warnAt = clock.now() + WARN_PERIOD;
+      warnAt = clock.now() + WARN_PERIOD_MICROS;
       LOG.error(
-          "Lane {} has lost most of its disks and stays stopped, so finals wait. Bring one of those disks back, or see 'tidemark salvage --help'.",
+          "Lane {} has lost most of its disks and stays stopped, so finals wait. Bring one of those disks back, or see 'tidemark members remove --help'.",
           name());
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.cluster.Layout;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Topic;
@@ -10,57 +11,67 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** A node's lane copies. All of it runs on the node's loop. */
 public final class FencedLanes implements Lanes {
-  /** How long a holder is away before the other two make a {@link Pledge}. */
+  /** How long a holder is away before a lane that has no spare goes on with fewer holders. */
   public static final long LONG_ABSENCE = 30 * Micros.SECOND;
+
+  private static final long HAND_OVER_LIMIT_MICROS = 3 * Micros.SECOND;
+  private static final long HAND_OVER_POLL_MICROS = 10 * Micros.MILLI;
 
   private final Host host;
   private final LaneStore store;
-  private final AwakeClock clock;
-  private final Map<Integer, FencedLane> byNumber = new LinkedHashMap<>();
-  private final List<Lane> all;
+  private final FencedLane.Shared shared;
+  private final Map<Integer, FencedLane> byNumber = new TreeMap<>();
+  private final List<Consumer<Lane>> openListeners = new ArrayList<>();
   private final FencedLane home;
+  private int layoutVersion = -1;
   private boolean replicaDiskFull;
+  private boolean stopping;
 
   /**
-   * Blocks while it looks for salvage marks.
-   *
    * @param knowsTime whether this node could move a frontier. Once true, it stays so
+   * @param available the failure detector's verdict on a node, for choosing stand-ins
    */
-  public FencedLanes(Host host, LaneStore store, BooleanSupplier knowsTime, long longAbsence) {
+  public FencedLanes(
+      Host host,
+      LaneStore store,
+      BooleanSupplier knowsTime,
+      IntPredicate available,
+      long longAbsenceMicros) {
     this.host = host;
     this.store = store;
-    clock = new AwakeClock(host.loop());
-    try {
-      for (int lane : host.layout().lanesHeldBy(host.self())) {
-        long salvageAt = SalvageMark.read(host.disk(), lane);
-        byNumber.put(
-            lane, new FencedLane(host, store, clock, knowsTime, lane, salvageAt, longAbsence));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    all = List.copyOf(byNumber.values());
-    home = byNumber.get(host.self());
+    AwakeClock clock = new AwakeClock(host.loop());
+    shared = new FencedLane.Shared(host, store, clock, knowsTime, available, longAbsenceMicros);
+    home = open(host.self());
+    followLayout();
     host.loop().every(AwakeClock.TICK, this::tick);
   }
 
   @Override
   public List<Lane> all() {
-    return all;
+    return byNumber.values().stream().filter(FencedLane::isHeld).map(Lane.class::cast).toList();
   }
 
   @Override
   public Lane get(int lane) {
     return byNumber.get(lane);
+  }
+
+  @Override
+  public void onOpen(Consumer<Lane> listener) {
+    openListeners.add(listener);
+    byNumber.values().forEach(listener);
   }
 
   @Override
@@ -73,16 +84,21 @@ public final class FencedLanes implements Lanes {
       store.receive(from, message);
       return;
     }
-    Address address = Address.read(message, host.layout().cluster().size());
-    if (address.receiver() != host.self()) {
-      passOn(from, address, message);
+    Address address = Address.read(message);
+    Layout layout = host.layout();
+    if (address.namesNodeBeyond(layout.cluster().size()) || !layout.isMember(address.sender())) {
       return;
     }
-    FencedLane lane = byNumber.get(address.lane());
-    if (lane == null) {
-      throw new MalformedException("This node holds no copy of lane " + address.lane() + ".");
+    if (address.sender() == host.self()) {
+      throw new MalformedException("Node " + from + " sent a message in this node's name.");
     }
-    lane.receive(address, from, message);
+    if (address.receiver() != host.self()) {
+      passOn(from, address, message);
+    } else if (byNumber.containsKey(address.lane()) || concernsThisNode(address, message)) {
+      open(address.lane()).receive(address, from, message);
+    } else if (address.kind() == Address.Kind.HELLO) {
+      new Hello(Hello.read(message).nonce(), LaneMembership.NONE).replyTo(address, from, host);
+    }
   }
 
   /** A replica's disk counts too: this node's events would use up its reserve. */
@@ -106,20 +122,104 @@ public final class FencedLanes implements Lanes {
     store.removeBefore(time);
   }
 
-  /** For two holders that can't reach each other: see {@link Ways}. */
+  @Override
+  public List<String> declareGone(Set<Integer> nodes, boolean acceptLoss) {
+    Layout layout = host.layout();
+    for (int lane = 0; lane < layout.cluster().size(); lane++) {
+      // If all of a lane's holders are gone, its first stand-in answers for it.
+      int[] left = layout.holders(lane, node -> !nodes.contains(node));
+      if (IntStream.of(layout.holders(lane)).allMatch(nodes::contains)
+          && left.length > 0
+          && left[0] == host.self()) {
+        open(lane);
+      }
+    }
+    List<String> atRisk =
+        byNumber.values().stream()
+            .filter(lane -> lane.forcedChange.risksLossWithout(nodes))
+            .map(lane -> layout.cluster().name(lane.id()))
+            .toList();
+    if (atRisk.isEmpty() || acceptLoss) {
+      byNumber.values().forEach(lane -> lane.forcedChange.declareGone(nodes, acceptLoss));
+    }
+    return atRisk;
+  }
+
+  @Override
+  public void handOver(Runnable done) {
+    stopping = true;
+    List.copyOf(byNumber.values()).forEach(FencedLane::prepareToStop);
+    awaitHandOver(host.loop().now() + HAND_OVER_LIMIT_MICROS, done);
+  }
+
+  private void awaitHandOver(long deadline, Runnable done) {
+    if (host.loop().now() >= deadline
+        || host.layout().settings().replicas() == 1
+        || byNumber.values().stream().allMatch(FencedLane::isHandedOver)) {
+      done.run();
+    } else {
+      host.loop().schedule(HAND_OVER_POLL_MICROS, () -> awaitHandOver(deadline, done));
+    }
+  }
+
+  /** For a lane that is not open here: only its voters and learners are sent more than hellos. */
+  private boolean concernsThisNode(Address address, Reader message) {
+    return switch (address.kind()) {
+      case REPORT, APPEND, INVITATION -> true;
+      case HELLO_REPLY -> false;
+      case HELLO ->
+          Hello.read(new Reader(message.array(), message.position(), message.remaining()))
+              .membership()
+              .configuration()
+              .hasVoter(host.self());
+    };
+  }
+
+  private FencedLane open(int number) {
+    FencedLane lane = byNumber.get(number);
+    if (lane == null) {
+      lane = new FencedLane(shared, number);
+      byNumber.put(number, lane);
+      for (Consumer<Lane> listener : openListeners) {
+        listener.accept(lane);
+      }
+      if (stopping) {
+        lane.prepareToStop();
+      }
+    }
+    return lane;
+  }
+
+  private void followLayout() {
+    Layout layout = host.layout();
+    if (layout.version() != layoutVersion) {
+      layoutVersion = layout.version();
+      IntStream.concat(IntStream.of(layout.lanesHeldBy(host.self())), IntStream.of(store.lanes()))
+          .filter(lane -> lane < layout.cluster().size())
+          .forEach(this::open);
+    }
+  }
+
+  /** For two holders that can't reach each other: see {@link Detours}. */
   private void passOn(int from, Address address, Reader rest) {
     if (from != address.sender()) {
       throw new MalformedException("Node " + from + " passed on a message to the wrong node.");
     }
     int length = rest.remaining();
     Writer out = address.message(length + 32).raw(rest.array(), rest.position(), length);
-    host.network().send(address.receiver(), out.toBytes(), address.append() ? length : 0);
+    int payloadBytes = address.kind() == Address.Kind.APPEND ? length : 0;
+    host.network().send(address.receiver(), out.toBytes(), payloadBytes);
     host.counters().add(Counter.LANE_MESSAGES_PASSED_ON, 1);
   }
 
   private void tick() {
-    clock.tick();
-    byNumber.values().forEach(FencedLane::tick);
+    shared.clock().tick();
+    followLayout();
+    for (FencedLane lane : byNumber.values()) {
+      if (!lane.isAheadOfLayout()) {
+        lane.tick();
+      }
+    }
     replicaDiskFull = home.peerDiskFull();
   }
 }

@@ -1,133 +1,210 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * A lane's holders as this node sees them, and the rules for who may lead.
+ * The nodes that take part in a lane, as this node sees them, and the rules for who may lead.
  *
- * <p>Each term belongs to one holder, so votes can't be split. A holder votes by fencing its log at
- * that term. The term's owner leads once a majority has done so, if its log covers all of theirs.
+ * <p>A holder votes by fencing its log at a term. The term's owner leads once a quorum has done so,
+ * if its log covers all of theirs.
  */
 final class Holders {
-  final List<Peer> peers = new ArrayList<>();
-  final int majority;
+  final int lane;
+  final int self;
+  private final Host host;
+  private final AwakeClock clock;
+  private final Replica replica;
+  private final Map<Integer, Peer> peers = new TreeMap<>();
+  private final long helloNonce;
+  private Incarnation own = Incarnation.NONE;
 
-  /** The holder that feeds the relays while all are well. */
-  final int speaker;
-
-  private final int[] nodes;
-  private final int self;
-
-  Holders(Host host, AwakeClock clock, int lane, long boot) {
-    nodes = host.layout().holders(lane);
-    speaker = host.layout().speakers(lane)[0];
+  Holders(Host host, AwakeClock clock, Replica replica, int lane) {
+    this.host = host;
+    this.clock = clock;
+    this.replica = replica;
+    this.lane = lane;
     self = host.self();
-    majority = nodes.length / 2 + 1;
-    for (int node : nodes) {
-      if (node != self) {
-        peers.add(new Peer(host, clock, lane, node, boot));
-      }
+    helloNonce = host.random().nextLong() | 1;
+    refreshPeers();
+  }
+
+  Configuration configuration() {
+    return replica.membership().configuration();
+  }
+
+  Replica.State saved() {
+    return replica.saved();
+  }
+
+  long membershipSavedAt() {
+    return replica.membershipSavedAt();
+  }
+
+  /** This process's incarnation, or {@code NONE} before it has taken one. */
+  Incarnation own() {
+    return own;
+  }
+
+  /** Takes an incarnation above that one and all that are known here, and ends every session. */
+  void reincarnateAbove(Incarnation rival) {
+    LaneMembership known = replica.membership().with(self, rival);
+    own = known.incarnationOf(self).next(host.random());
+    peers.values().forEach(Peer::endSession);
+    adopt(known.with(self, own));
+  }
+
+  /** Whether this process's incarnation is on its disk, so that it may send reports. */
+  boolean maySpeak() {
+    return own.number() > 0 && saved().membership().incarnationOf(self).equals(own);
+  }
+
+  void adopt(LaneMembership membership) {
+    if (membership != replica.membership()) {
+      replica.save(membership);
+      refreshPeers();
     }
   }
 
-  /** Null for this node, and for one that is no holder. */
+  void adopt(Configuration configuration) {
+    adopt(replica.membership().with(configuration));
+  }
+
+  /** For any node but this one. */
   Peer peer(int node) {
-    for (Peer peer : peers) {
-      if (peer.node == node) {
-        return peer;
+    Peer peer = peers.get(node);
+    if (peer == null) {
+      peer = new Peer(this, new Detours(host, clock, node, this::goBetweens), clock, node);
+      peer.expect(replica.membership().incarnationOf(node));
+      peers.put(node, peer);
+    }
+    return peer;
+  }
+
+  /** All that this process has had to do with. */
+  Collection<Peer> peers() {
+    return peers.values();
+  }
+
+  List<Peer> otherVoters() {
+    List<Peer> others = new ArrayList<>();
+    for (int node : configuration().voters()) {
+      if (node != self) {
+        others.add(peer(node));
       }
     }
-    return null;
+    return others;
+  }
+
+  boolean isVoter() {
+    return configuration().hasVoter(self);
+  }
+
+  boolean isGone(int node) {
+    return replica.membership().incarnationOf(node).isGone();
+  }
+
+  /** Whether a node's disk is known to lack what it once acknowledged. */
+  boolean isLost(int node) {
+    if (node == self) {
+      return replica.state().blank();
+    }
+    Report report = peer(node).lastKnown();
+    return isGone(node) || report != null && report.is(Report.BLANK);
+  }
+
+  /** Whether the lane has ever had a leader, as far as is known here. */
+  boolean hasLived() {
+    return configuration().term() > 0
+        || replica.end().number() > 0
+        || otherVoters().stream()
+            .anyMatch(peer -> peer.lastKnown() != null && peer.lastKnown().end().number() > 0);
+  }
+
+  /** On how many disks an entry is committed, even while the lane has fewer holders than usual. */
+  int promisedCopies() {
+    return host.layout().holders(lane).length / 2 + 1;
+  }
+
+  /** The holders that the layout gives when all are well. */
+  List<Integer> usual() {
+    return Configuration.listOf(host.layout().holders(lane));
+  }
+
+  /** The nodes that would stand in first, and so would know of a lane that has moved away. */
+  List<Integer> firstStandIns() {
+    List<Integer> usual = usual();
+    return placed(node -> !usual.contains(node));
+  }
+
+  List<Integer> placed(IntPredicate available) {
+    return Configuration.listOf(host.layout().holders(lane, available));
+  }
+
+  Hello hello() {
+    return new Hello(helloNonce, saved().membership());
+  }
+
+  boolean answers(Hello reply) {
+    return reply.nonce() == helloNonce;
+  }
+
+  Address address(int to, Address.Kind kind) {
+    return new Address(lane, self, to, kind);
   }
 
   int ownerOf(long term) {
-    return nodes[(int) (term % nodes.length)];
+    return Terms.ownerOf(term, lane);
   }
 
-  long nextTermOf(int node, long term) {
-    long next = (term / nodes.length + 1) * nodes.length;
-    while (ownerOf(next) != node) {
-      next++;
-    }
-    return next;
+  /** The peer that a term belongs to; null if it is this node, or one that was never heard of. */
+  Peer owner(long term) {
+    return peers.get(ownerOf(term));
   }
 
   long longestRoundTrip() {
-    return peers.stream().mapToLong(Peer::roundTrip).max().orElse(0);
+    return otherVoters().stream().mapToLong(Peer::roundTrip).max().orElse(0);
   }
 
-  /** The delay within which a majority last answered. */
+  /** The delay within which a quorum last answered. */
   long delay() {
-    return majority == 1
-        ? 0
-        : peers.stream().mapToLong(Peer::delay).sorted().toArray()[majority - 2];
+    return -configuration().reachedByQuorum(node -> node == self ? 0 : -peer(node).delay());
   }
 
-  boolean allHeardFrom() {
-    return peers.stream().allMatch(peer -> peer.lastKnown() != null);
-  }
-
-  /** Whatever this node acknowledged before it started is in a log that this covers. */
-  Position floor() {
-    return peers.stream()
-        .map(Peer::firstEnd)
-        .filter(Objects::nonNull)
-        .reduce(Position.START, Position::max);
-  }
-
-  int count(Predicate<Report> test) {
-    int count = 0;
-    for (Peer peer : peers) {
-      count += peer.lastKnown() != null && test.test(peer.lastKnown()) ? 1 : 0;
-    }
-    return count;
-  }
-
-  long highest(ToLongFunction<Report> value) {
-    long highest = 0;
-    for (Peer peer : peers) {
-      highest =
-          peer.lastKnown() == null
-              ? highest
-              : Math.max(highest, value.applyAsLong(peer.lastKnown()));
-    }
-    return highest;
-  }
-
-  /** Whether the holder that the term belongs to has said that it will not lead in it. */
+  /** Whether the node that the term belongs to has said that it will not lead in it. */
   boolean ownerGaveUp(long term) {
-    Peer owner = peer(ownerOf(term));
-    Report report = owner == null ? null : owner.current();
+    Report report = owner(term) == null ? null : owner(term).current();
     return report != null && report.term() == term && report.is(Report.ADRIFT);
   }
 
-  /** Whether a majority, this node among them, has fenced at its term and backs its log. */
+  /** Whether a quorum, this node among them, has fenced at its term and backs its log. */
   boolean elect(Report own) {
-    long others =
-        peers.stream()
-            .map(Peer::current)
-            .filter(
-                report -> report != null && report.term() == own.term() && report.backs(own.end()))
-            .count();
+    IntPredicate backs =
+        node -> {
+          Report report = node == self ? own : peer(node).current();
+          return report != null && report.term() == own.term() && report.backs(own.end());
+        };
     // A holder that missed a lane's birth would later pass for a lost disk, and use up the slack.
-    boolean premature = own.end().number() == 0 && count(report -> report.is(Report.BLANK)) > 0;
-    return own.backs(own.end()) && others + 1 >= majority && !premature;
+    boolean premature = own.end().number() == 0 && !otherVoters().stream().allMatch(this::isBorn);
+    return isVoter() && backs.test(self) && configuration().isQuorum(backs) && !premature;
   }
 
   /**
-   * Who should lead next, or -1 unless a majority is adrift: the best log, and among equals the
+   * Who should lead next, or -1 unless a quorum is adrift: the best log, and among equals the
    * nearest to home. All who see the same reports choose alike, and vote without being asked.
    */
   int successor(Report own, long slack) {
     Map<Integer, Report> adrift = new LinkedHashMap<>();
-    for (int node : nodes) {
+    for (int node : configuration().voters()) {
       Report report = node == self ? own : peer(node).inTouch(slack) ? peer(node).current() : null;
       if (report != null && report.term() == own.term() && report.is(Report.ADRIFT)) {
         adrift.put(node, report);
@@ -135,11 +212,29 @@ final class Holders {
     }
     Position best = adrift.values().stream().map(Report::end).reduce(Position.START, Position::max);
     adrift.values().removeIf(report -> !report.backs(best));
-    return adrift.size() < majority
+    return !configuration().isQuorum(adrift::containsKey)
         ? -1
         : adrift.keySet().stream()
             .filter(node -> adrift.get(node).end().equals(best))
             .findFirst()
             .orElse(-1);
+  }
+
+  private boolean isBorn(Peer peer) {
+    return isGone(peer.node) || peer.current() != null && !peer.current().is(Report.BLANK);
+  }
+
+  private void refreshPeers() {
+    otherVoters();
+    peers.values().forEach(peer -> peer.expect(replica.membership().incarnationOf(peer.node)));
+  }
+
+  private List<Integer> goBetweens() {
+    Layout layout = host.layout();
+    return Stream.concat(
+            configuration().voters().stream(), IntStream.of(layout.goBetweens(lane)).boxed())
+        .distinct()
+        .filter(layout::isMember)
+        .toList();
   }
 }

@@ -5,30 +5,29 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
 import io.tidemark.lane.Entry;
 import io.tidemark.time.Micros;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** One term of leading: appends, counts acknowledgements, and knows when to stop. */
-final class Leader {
-  private record Pending(long number, long since, Consumer<Boolean> done) {}
-
+/** One term of leading: appends, counts acknowledgements, changes holders, knows when to stop. */
+final class Leader implements Role {
   /** An entry that came this long after the last is likely to be left alone for as long. */
-  private static final long LULL = 50 * Micros.MILLI;
+  private static final long LULL_MICROS = 50 * Micros.MILLI;
 
   private final Host host;
   private final Replica replica;
   private final Holders holders;
   private final AwakeClock clock;
   private final Patience patience;
-  private final List<Pipe> pipes = new ArrayList<>();
-  private final Deque<Pending> pending = new ArrayDeque<>();
+  private final Map<Integer, Pipe> pipes = new TreeMap<>();
   private final long inherited;
   private final long since;
+  private List<Integer> learners = List.of();
+
+  /** The configuration may change again only once a quorum of it has this entry. */
+  private long barrier;
+
   private long homeWellSince;
   private long appendedAt;
 
@@ -43,115 +42,212 @@ final class Leader {
     this.holders = holders;
     this.clock = clock;
     this.patience = patience;
-    holders.peers.forEach(peer -> pipes.add(new Pipe(peer, replica, clock, host.tuning())));
     inherited = replica.log.last();
     since = clock.now();
     homeWellSince = since;
+    install(holders.configuration().adoptedIn(replica.log.term()));
   }
 
-  void append(Entry entry, Consumer<Boolean> done) {
+  void append(Entry entry) {
     Settings settings = host.layout().settings();
     boolean endsWindow =
         settings.endsWindow(replica.log.frontierAt(replica.log.last()), entry.frontier());
     replica.append(entry);
-    pending.add(new Pending(replica.log.last(), clock.now(), done));
-    pipes.forEach(Pipe::pump);
+    pipes.values().forEach(Pipe::pump);
     if (endsWindow) {
       urgentWindowEnd = settings.windowOf(entry.frontier());
       host.reached(Milestone.PROMISED, urgentWindowEnd);
     }
-    if (endsWindow || clock.now() - appendedAt > LULL) {
+    if (endsWindow || clock.now() - appendedAt > LULL_MICROS) {
       urgent = replica.log.last();
     }
     appendedAt = clock.now();
   }
 
+  /** Nobody appends to a closed lane, but each of its leaders needs one entry of its own. */
+  void sealIfClosed() {
+    if (replica.log.frontierAt(inherited) >= Micros.NEVER) {
+      append(new Entry(Entry.header(Micros.NEVER, replica.log.reachAt(inherited), 0).toBytes()));
+    }
+  }
+
+  /** Tells the follower that feeds the relays. While the home leads, that is the nearest. */
   private void announceSync() {
     urgent = 0;
     if (urgentWindowEnd != 0) {
       host.reached(Milestone.SYNCED, urgentWindowEnd);
       urgentWindowEnd = 0;
     }
-    pipes.stream().filter(pipe -> pipe.peer.node == holders.speaker).forEach(Pipe::probe);
-  }
-
-  void onReport(Peer from, Report report) {
-    pipes.get(holders.peers.indexOf(from)).onReport(report);
-  }
-
-  void tick() {
-    pipes.forEach(Pipe::tick);
-  }
-
-  /** Commits what a majority has synced. The leader's own disk is just one of them. */
-  void commit() {
-    if (urgent > 0 && replica.saved().matched() >= urgent) {
-      announceSync();
-    }
-    long[] synced = new long[pipes.size() + 1];
-    Arrays.setAll(
-        synced, i -> i < pipes.size() ? pipes.get(i).synced() : replica.saved().matched());
-    Arrays.sort(synced);
-    long number = synced[synced.length - holders.majority];
-    // An inherited entry could still lose to a later term's, until one of this term seals it.
-    if (number > inherited) {
-      replica.commit(number);
-      while (!pending.isEmpty() && pending.peek().number() <= number) {
-        pending.poll().done().accept(true);
+    List<Integer> order = holders.configuration().holders();
+    for (Pipe pipe : pipes.values()) {
+      if (order.get(0) != holders.self || order.indexOf(pipe.peer.node) == 1) {
+        pipe.announceSync();
       }
     }
   }
 
-  /**
-   * Whether it hears no majority, has long been unable to commit, or lags while others don't. If
-   * all lag, the cause is load, and an election would only add to it.
-   */
-  boolean isFailing() {
-    long limit = patience.contact();
-    boolean deaf = !withMajority(peer -> peer.silence() < peer.roundTrip() + limit);
-    boolean lags =
-        !withMajority(peer -> peer.inTouch(limit))
-            && holders.count(report -> report.is(Report.PROMPT)) >= holders.majority;
-    boolean stuck = !pending.isEmpty() && clock.now() - pending.peek().since() > patience.commit();
-    return clock.now() - since > limit && (deaf || lags || stuck);
+  void onReport(Peer from, Report report) {
+    if (pipes.containsKey(from.node)) {
+      pipes.get(from.node).onReport(report);
+    }
   }
 
-  /** Whether it has led for long, and most holders would know the time. */
+  void tick() {
+    pipes.values().forEach(Pipe::tick);
+  }
+
+  /** Commits what a quorum has synced. The leader's own disk is just one of them. */
+  void commit() {
+    if (urgent > 0 && replica.saved().matched() >= urgent) {
+      announceSync();
+    }
+    long number = syncedByQuorum();
+    // An inherited entry could still lose to a later term's, until one of this term seals it.
+    if (number > inherited) {
+      replica.commit(number);
+    }
+    if (holders.configuration().isJoint() && isSettled()) {
+      install(holders.configuration().changed());
+    }
+  }
+
+  /** Whether a quorum has saved the configuration, and all entries from before it. */
+  boolean isSettled() {
+    Configuration configuration = holders.configuration();
+    return syncedByQuorum() >= barrier
+        && configuration.isQuorum(node -> installedOn(node) == configuration.version());
+  }
+
+  /** Starts a change of holders. The present configuration must be settled, and not joint. */
+  void changeTo(List<Integer> next) {
+    install(holders.configuration().changingTo(next));
+  }
+
+  /** Learners get entries as the voters do, but their acknowledgements don't count. */
+  void teach(List<Integer> nodes) {
+    if (!nodes.equals(learners)) {
+      learners = nodes;
+      fitPipes();
+    }
+  }
+
+  List<Integer> learners() {
+    return learners;
+  }
+
+  /** Whether a follower votes or could, and has all but the newest entries. */
+  boolean keepsUp(int node) {
+    Pipe pipe = pipes.get(node);
+    Report report = pipe == null ? null : pipe.peer.current();
+    // When every disk is slow, that follower's is no worse than this one.
+    return report != null
+        && report.is(Report.VOTES)
+        && !report.is(Report.BLANK)
+        && pipe.synced() > inherited
+        && pipe.lag() <= pipe.peer.roundTrip() + patience.homeLag() + 2 * replica.syncTime();
+  }
+
+  /**
+   * Whether it hears no quorum, has long been unable to commit, or lags while others don't. If all
+   * lag, the cause is load, and an election would only add to it.
+   */
+  boolean isFailing(long longestWait) {
+    long limit = patience.contact();
+    boolean deaf = !withQuorum(peer -> peer.silence() < peer.roundTrip() + limit);
+    boolean lags =
+        !withQuorum(peer -> peer.inTouch(limit))
+            && withoutThisNode(
+                peer -> peer.lastKnown() != null && peer.lastKnown().is(Report.PROMPT));
+    return clock.now() - since > limit && (deaf || lags || longestWait > patience.commit());
+  }
+
+  /** Whether it has led for long, and a quorum of others would know the time. */
   boolean couldBeRelieved() {
     return clock.now() - since > patience.commit()
-        && holders.peers.stream()
-                .filter(peer -> peer.inTouch(patience.contact()) && peer.current() != null)
-                .filter(
-                    peer -> peer.current().is(Report.VOTES) && !peer.current().is(Report.TIMELESS))
-                .count()
-            >= holders.majority;
+        && withoutThisNode(
+            peer ->
+                peer.inTouch(patience.contact())
+                    && peer.current() != null
+                    && peer.current().is(Report.VOTES)
+                    && !peer.current().is(Report.TIMELESS));
   }
 
-  /** For a stand-in, at every tick: whether the home has kept up long enough to lead again. */
-  boolean homeIsReady() {
-    Pipe home = pipes.get(0);
-    Report report = home.peer.current();
-    // When every disk is slow, the home's is no worse than this one.
-    long allowed = home.peer.roundTrip() + patience.homeLag() + 2 * replica.syncTime();
-    if (report == null
-        || !report.is(Report.VOTES)
-        || report.is(Report.TIMELESS)
-        || home.synced() <= inherited
-        || home.lag() > allowed) {
+  /**
+   * At every tick: the holder to hand the lane over to now, or -1. That is the home, once it has
+   * kept up for a while; or any that keeps up, if this node is stopping or holds the lane no more.
+   */
+  int successor(boolean stopping) {
+    int home = holders.lane;
+    if (!couldLead(home)) {
       homeWellSince = clock.now();
     }
-    return clock.now() - homeWellSince > patience.probation()
-        && home.hasSentAll()
-        && home.peer.inTouch(patience.homeLag());
-  }
-
-  void stop() {
-    while (!pending.isEmpty()) {
-      pending.poll().done().accept(false);
+    if (stopping || !holders.isVoter()) {
+      return holders.configuration().voters().stream()
+          .filter(node -> couldLead(node) && couldLeadAtOnce(node))
+          .findFirst()
+          .orElse(-1);
     }
+    boolean ready =
+        clock.now() - homeWellSince > patience.probation()
+            && holders.configuration().holders().contains(home)
+            && couldLeadAtOnce(home);
+    return ready ? home : -1;
   }
 
-  private boolean withMajority(Predicate<Peer> test) {
-    return holders.peers.stream().filter(test).count() + 1 >= holders.majority;
+  private boolean couldLead(int node) {
+    return keepsUp(node) && !holders.peer(node).current().is(Report.TIMELESS | Report.STOPPING);
+  }
+
+  private boolean couldLeadAtOnce(int node) {
+    return pipes.get(node).hasSentAll() && holders.peer(node).inTouch(patience.homeLag());
+  }
+
+  private void install(Configuration configuration) {
+    holders.adopt(configuration);
+    barrier = Math.max(replica.log.last(), inherited + 1);
+    fitPipes();
+  }
+
+  private void fitPipes() {
+    Configuration configuration = holders.configuration();
+    pipes.keySet().removeIf(node -> !configuration.hasVoter(node) && !learners.contains(node));
+    holders.otherVoters().forEach(this::openPipe);
+    learners.forEach(node -> openPipe(holders.peer(node)));
+  }
+
+  private void openPipe(Peer peer) {
+    pipes.computeIfAbsent(
+        peer.node, node -> new Pipe(peer, replica, holders, clock, host.tuning()));
+  }
+
+  private long syncedByQuorum() {
+    Configuration configuration = holders.configuration();
+    return Math.min(
+        configuration.reachedByQuorum(this::syncedOn),
+        configuration.reachedBy(holders.promisedCopies(), this::syncedOn));
+  }
+
+  private long syncedOn(int node) {
+    return node == holders.self ? replica.saved().matched() : pipes.get(node).synced();
+  }
+
+  private long installedOn(int node) {
+    if (node == holders.self) {
+      return replica.saved().installed();
+    }
+    Report report = holders.peer(node).current();
+    return report != null && report.term() == replica.log.term() ? report.installed() : 0;
+  }
+
+  private boolean withQuorum(Predicate<Peer> test) {
+    return holders
+        .configuration()
+        .isQuorum(node -> node == holders.self || test.test(holders.peer(node)));
+  }
+
+  private boolean withoutThisNode(Predicate<Peer> test) {
+    return holders
+        .configuration()
+        .isQuorum(node -> node != holders.self && test.test(holders.peer(node)));
   }
 }

@@ -1,100 +1,99 @@
 package io.tidemark.lane.fenced;
 
-import io.tidemark.host.Host;
 import io.tidemark.lane.Entry;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 
 /**
- * Another holder of one lane, and the session with it. Every message names the sender's boot and
- * time, and echoes the receiver's. The echo measures the link, and proves that the message is from
- * this session: nothing that either end said before it restarted is believed.
+ * Another node that takes part in one lane, and the session with it. A session is between two
+ * incarnations: every message names both, and nothing that either end said in an earlier session is
+ * believed. Messages also echo the receiver's time, which measures the link.
  */
 final class Peer {
-
-  /** What {@link #open} found. */
-  enum Arrival {
-    CURRENT,
-    STALE,
-    /** The first sign of a new boot. Its content is not believed. */
-    RESTARTED
-  }
+  /** After so long without a message to it, its earlier silence is no longer held against it. */
+  private static final long FORGIVE_AFTER_MICROS = 5 * Micros.SECOND;
 
   final int node;
-  private final int self;
-  private final Ways ways;
+  private final Holders holders;
+  private final Detours detours;
   private final AwakeClock clock;
-  private final int lane;
-  private final long ownBoot;
-  private long boot;
-  private long sessionStart;
+  private Incarnation incarnation = Incarnation.NONE;
   private long theirStamp;
   private long echoed = Micros.BEGINNING;
-  private long answeredAt = Micros.BEGINNING;
+  private long answeredAt;
+  private long unansweredSince = Micros.NEVER;
+  private long heardAt = Micros.BEGINNING;
   private long delay;
   private boolean newest;
+  private boolean answeredHello;
   private Report report;
   private boolean reportIsCurrent;
-  private boolean muted;
-  private Position firstEnd;
+  private Position firstEnd = Position.START;
   private long reportedAt = Micros.BEGINNING;
+  private long helloAt = Micros.BEGINNING;
 
-  Peer(Host host, AwakeClock clock, int lane, int node, long ownBoot) {
-
+  Peer(Holders holders, Detours detours, AwakeClock clock, int node) {
+    this.holders = holders;
+    this.detours = detours;
     this.clock = clock;
-    this.lane = lane;
     this.node = node;
-    this.ownBoot = ownBoot;
-    self = host.self();
-    ways = new Ways(host, clock, lane, node);
+    answeredAt = clock.now();
+  }
+
+  void sendHello(Address.Kind kind) {
+    noteAsked();
+    helloAt = clock.now();
+    detours.probe(holders.hello().toBytes(holders.address(node, kind)));
   }
 
   void send(Report own) {
+    noteAsked();
     reportedAt = clock.now();
-    Report told = muted ? own.muted() : own;
-    ways.probe(told.writeTo(envelope(false, 80)).toBytes());
+    detours.probe(own.writeTo(envelope(Address.Kind.REPORT, 96)).toBytes());
   }
 
   void send(Append append) {
-    if (muted) {
-      return;
-    }
     int bytes = append.entryBytes();
     int count = append.entries().size();
-    Writer out = append.writeTo(envelope(true, 144 + bytes + 20 * count));
-    ways.send(out.toBytes(), bytes - count * Entry.HEADER_BYTES);
+    Writer out = append.writeTo(envelope(Address.Kind.APPEND, 160 + bytes + 20 * count));
+    detours.send(out.toBytes(), bytes - count * Entry.HEADER_BYTES);
   }
 
-  /** Reads the envelope of a message that came from {@code hop}. */
-  Arrival open(int hop, Reader in) {
-    long senderBoot = in.int64();
-    long stamp = Position.natural(in);
-    long echoedBoot = in.int64();
-    long echo = Position.natural(in);
-    int heardBy = in.natural();
-    ways.arrivedFrom(hop);
-    // A straggler from an older boot also starts a session, which the next message replaces.
-    boolean unknown = senderBoot != boot;
-    if (unknown && boot != 0) {
-      sessionStart = clock.stamp();
+  /** Starts a new session if that is not the incarnation that this one is with. */
+  void expect(Incarnation newestKnown) {
+    if (!newestKnown.equals(incarnation)) {
+      incarnation = newestKnown;
       theirStamp = 0;
-      echoed = Micros.BEGINNING;
-      reportIsCurrent = false;
+      endSession();
     }
-    boot = senderBoot;
-    newest = stamp > theirStamp;
+  }
+
+  void endSession() {
+    echoed = Micros.BEGINNING;
+    reportIsCurrent = false;
+  }
+
+  /**
+   * Takes the envelope of a message that came from {@code hop}, from the expected incarnation.
+   * Returns whether the message belongs to this session.
+   */
+  boolean open(int hop, Envelope envelope) {
+    detours.arrivedFrom(hop);
+    heardAt = clock.now();
+    newest = envelope.stamp() > theirStamp;
     if (newest) {
-      theirStamp = stamp;
-      ways.setOutward(heardBy);
+      theirStamp = envelope.stamp();
+      detours.setOutward(envelope.heardBy());
     }
-    if (echoedBoot != ownBoot || echo < sessionStart) {
-      return unknown ? Arrival.RESTARTED : Arrival.STALE;
+    if (!envelope.receiver().equals(holders.own())) {
+      return false;
     }
-    answeredAt = echo > echoed ? clock.now() : answeredAt;
-    echoed = Math.max(echoed, echo);
+    if (envelope.echo() > echoed) {
+      echoed = envelope.echo();
+      noteAnswer();
+    }
     delay = Math.max(0, clock.now() - echoed - roundTrip());
-    return Arrival.CURRENT;
+    return true;
   }
 
   /** Takes the report in the message just opened, unless a later message has overtaken it. */
@@ -107,23 +106,19 @@ final class Peer {
     return newest;
   }
 
+  void noteHelloReply() {
+    answeredHello = true;
+    noteAnswer();
+  }
+
+  /** Whether it has told this process what it knows of the lane's membership. */
+  boolean answeredHello() {
+    return answeredHello;
+  }
+
   /** Its latest report in this session, or null. */
   Report current() {
-    return !reportIsCurrent ? null : muted ? report.muted() : report;
-  }
-
-  /** While it is muted, no vote, entry or acknowledgement passes either way. */
-  void mute(boolean muted) {
-    this.muted = muted;
-    reportSoon();
-  }
-
-  boolean isMuted() {
-    return muted;
-  }
-
-  void reportSoon() {
-    reportedAt = Micros.BEGINNING;
+    return reportIsCurrent ? report : null;
   }
 
   /** Its latest report in any session, or null. */
@@ -147,7 +142,7 @@ final class Peer {
   }
 
   long roundTrip() {
-    return ways.roundTrip();
+    return detours.roundTrip();
   }
 
   /** How much longer than the round trip the latest answer took. */
@@ -160,13 +155,45 @@ final class Peer {
     return clock.now() - answeredAt;
   }
 
+  /** For how long it has been sent messages and has not answered; 0 if none was sent lately. */
+  long unansweredFor() {
+    return isForgiven() ? 0 : Math.max(0, clock.now() - unansweredSince);
+  }
+
+  long sinceHeard() {
+    return clock.now() - heardAt;
+  }
+
   long sinceOwnReport() {
     return clock.now() - reportedAt;
   }
 
-  private Writer envelope(boolean append, int capacity) {
-    Writer out = new Address(lane, self, node, append).message(capacity);
-    out.int64(ownBoot).varint(clock.stamp()).int64(boot).varint(theirStamp);
-    return out.varint(ways.inward());
+  long sinceOwnHello() {
+    return clock.now() - helloAt;
+  }
+
+  private void noteAsked() {
+    unansweredSince = isForgiven() ? clock.now() : Math.min(unansweredSince, clock.now());
+  }
+
+  private boolean isForgiven() {
+    return Math.min(sinceOwnReport(), sinceOwnHello()) > FORGIVE_AFTER_MICROS;
+  }
+
+  private void noteAnswer() {
+    answeredAt = clock.now();
+    unansweredSince = Micros.NEVER;
+  }
+
+  private Writer envelope(Address.Kind kind, int capacity) {
+    Replica.State saved = holders.saved();
+    return new Envelope(
+            holders.own(),
+            clock.stamp(),
+            saved.membership().incarnationOf(node),
+            theirStamp,
+            detours.inward(),
+            echoed > holders.membershipSavedAt() ? LaneMembership.NONE : saved.membership())
+        .writeTo(holders.address(node, kind).message(capacity));
   }
 }

@@ -24,6 +24,7 @@ final class Pipe {
 
   final Peer peer;
   private final Replica replica;
+  private final Holders holders;
   private final LaneLog log;
   private final AwakeClock clock;
   private final Tuning tuning;
@@ -31,16 +32,20 @@ final class Pipe {
   private final Deque<Sent> inFlight = new ArrayDeque<>();
   private long inFlightBytes;
   private long sent;
-  private long skipNumber = -1;
-  private Entry skipHeader;
   private long sentAt;
+
+  /** The committed entry that the follower is to skip to, and its header; or -1 and null. */
+  private long skipAt = -1;
+
+  private Entry skipTo;
   private long rewoundAt;
   private boolean reading;
   private boolean pumping;
   private long awaited;
   private long awaitedSince;
 
-  Pipe(Peer peer, Replica replica, AwakeClock clock, Tuning tuning) {
+  Pipe(Peer peer, Replica replica, Holders holders, AwakeClock clock, Tuning tuning) {
+    this.holders = holders;
     this.tuning = tuning;
     this.peer = peer;
     this.replica = replica;
@@ -80,14 +85,12 @@ final class Pipe {
     if (report.term() == term && report.is(Report.GAP) && peer.echoed() > rewoundAt) {
       rewoundAt = clock.stamp();
       sent = Math.min(report.received(), log.last());
-      // It votes sooner if it goes on from the present, and its store copies the rest.
-      if (log.committed() - sent > (sent == 0 ? 0 : tuning.get(Size.CATCH_UP_ENTRIES))) {
-        sent = skipNumber = log.committed();
-        skipHeader = headerOf(sent);
-        probe();
-      }
       inFlight.clear();
       inFlightBytes = 0;
+      if (log.committed() - sent > (sent == 0 ? 0 : tuning.get(Size.CATCH_UP_ENTRIES))) {
+        skip();
+        send(List.of());
+      }
     }
     pump();
   }
@@ -96,12 +99,20 @@ final class Pipe {
   void tick() {
     pump();
     if (clock.now() - sentAt > PROBE_AFTER) {
-      probe();
+      send(List.of());
     }
   }
 
-  void probe() {
-    send(List.of());
+  /** Lets the follower commit without waiting for its acknowledgement to go there and back. */
+  void announceSync() {
+    if (isQuorumWithLeader()) {
+      send(List.of());
+    }
+  }
+
+  private boolean isQuorumWithLeader() {
+    return holders.promisedCopies() <= 2
+        && holders.configuration().isQuorum(node -> node == holders.self || node == peer.node);
   }
 
   void pump() {
@@ -121,8 +132,10 @@ final class Pipe {
   }
 
   private void read() {
-    long after = Math.max(sent, log.base());
-    sent = after;
+    if (sent < log.base()) {
+      skip();
+    }
+    long after = sent;
     reading = true;
     log.read(
         after,
@@ -138,25 +151,28 @@ final class Pipe {
         });
   }
 
-  private Entry headerOf(long number) {
-    return new Entry(Entry.header(log.frontierAt(number), log.reachAt(number), 0).toBytes());
+  /** The follower starts from the present, and its store fetches the older entries by itself. */
+  private void skip() {
+    sent = log.committed();
+    skipAt = sent;
+    skipTo = new Entry(Entry.header(log.frontierAt(sent), log.reachAt(sent), 0).toBytes());
   }
 
   private void send(List<Entry> entries) {
-    long after = Math.max(sent, log.base());
+    if (sent < log.base()) {
+      skip();
+    }
+    long after = sent;
     long[] terms = new long[entries.size()];
     Arrays.setAll(terms, i -> log.termAt(after + 1 + i));
-    Entry skipTo =
-        after == skipNumber
-            ? skipHeader
-            : after > 0 && after == log.base() ? headerOf(after) : null;
+
     Append append =
         new Append(
             term,
             log.committed(),
-            replica.saved().matched(),
+            isQuorumWithLeader() ? replica.saved().matched() : 0,
             new Position(log.termAt(after), after),
-            skipTo,
+            after == skipAt ? skipTo : null,
             terms,
             entries);
     sent = after + entries.size();

@@ -12,10 +12,10 @@ record Position(long term, long number) implements Comparable<Position> {
   static final Position START = new Position(0, 0);
 
   static Position read(Reader in) {
-    return new Position(natural(in), natural(in));
+    return new Position(Terms.read(in), natural(in));
   }
 
-  /** A term, a number or a time, with room to count on. */
+  /** A number or a time, with room to count on. */
   static long natural(Reader in) {
     long value = in.varint();
     if (value < 0 || value >= Micros.NEVER) {
@@ -25,7 +25,7 @@ record Position(long term, long number) implements Comparable<Position> {
   }
 
   void writeTo(Writer out) {
-    out.varint(term).varint(number);
+    Terms.write(out, term).varint(number);
   }
 
   boolean covers(Position other) {

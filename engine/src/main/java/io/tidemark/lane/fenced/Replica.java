@@ -3,6 +3,8 @@ package io.tidemark.lane.fenced;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.store.LaneLog;
 import io.tidemark.lane.store.LaneStore;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,13 +21,21 @@ final class Replica {
    * @param matched how much of the log is known to be the same as that of the term's leader
    * @param abreast whether it had all that this leader had committed
    */
-  record State(long term, boolean blank, long matched, boolean abreast) {}
+  record State(long term, boolean blank, long matched, boolean abreast, LaneMembership membership) {
+    /** See {@link Report#installed}. */
+    long installed() {
+      Configuration configuration = membership.configuration();
+      return configuration.term() == term ? configuration.version() : 0;
+    }
+  }
 
   final LaneLog log;
   private final LaneStore store;
   private final AwakeClock clock;
   private final Runnable onSaved;
   private final List<Runnable> commitListeners = new ArrayList<>();
+  private LaneMembership membership;
+  private long membershipSavedAt;
   private State saved;
   private long matched;
   private long leaderSynced;
@@ -40,6 +50,10 @@ final class Replica {
     this.onSaved = onSaved;
     log = store.log(lane);
     matched = log.committed();
+    membership =
+        log.state().length == 0
+            ? LaneMembership.NONE
+            : LaneMembership.read(new Reader(log.state()));
     saved = state();
   }
 
@@ -48,11 +62,33 @@ final class Replica {
   }
 
   State state() {
-    return new State(log.term(), log.votedFor() == BLANK, matched, abreast);
+    return new State(log.term(), log.votedFor() == BLANK, matched, abreast, membership);
   }
 
   State saved() {
     return saved;
+  }
+
+  LaneMembership membership() {
+    return membership;
+  }
+
+  /** The clock's stamp when the membership on the disk last changed. */
+  long membershipSavedAt() {
+    return membershipSavedAt;
+  }
+
+  void save(LaneMembership newer) {
+    membership = newer;
+    log.saveState(newer.writeTo(new Writer()).toBytes());
+    save();
+  }
+
+  /** After an accepted loss, for a copy that had more than the one that the lane goes on from. */
+  void dropAfter(long number) {
+    log.truncateAfter(Math.max(number, log.removed()));
+    matched = log.committed();
+    save();
   }
 
   boolean hasGap() {
@@ -120,7 +156,7 @@ final class Replica {
   }
 
   /**
-   * For a follower whose disk and the leader's are a majority. It need not wait for its own
+   * For a follower whose disk and the leader's are a quorum. It need not wait for its own
    * acknowledgement to go there and back. As for the leader, only an entry of this term counts.
    */
   void commitWithLeader() {
@@ -158,6 +194,9 @@ final class Replica {
     long start = clock.now();
     store.sync(
         () -> {
+          if (state.membership() != saved.membership()) {
+            membershipSavedAt = clock.stamp();
+          }
           saved = state;
           syncTime = clock.now() - start;
           onSaved.run();

@@ -10,10 +10,17 @@ import io.tidemark.wire.Writer;
  * @param floor how far its log may have reached before it last started
  * @param synced how much of that term's leader's log it has on its disk
  * @param received how much of it has arrived
- * @param resumeAt after a salvage, the frontier that the lane must go on from; else 0
+ * @param installed the version of the configuration on its disk, if that term's leader made it;
+ *     else 0
  */
 record Report(
-    long term, int flags, Position end, Position floor, long synced, long received, long resumeAt) {
+    long term,
+    int flags,
+    Position end,
+    Position floor,
+    long synced,
+    long received,
+    long installed) {
   /** It has been through {@link Admission} since it started, and takes part. */
   static final int VOTES = 1;
 
@@ -28,8 +35,8 @@ record Report(
 
   static final int DISK_FULL = 16;
 
-  /** An operator has marked its copy as the one to go on from. */
-  static final int SALVAGED = 32;
+  /** Its process is about to stop, so no lane should be handed to it. */
+  static final int STOPPING = 32;
 
   /** A majority answers it without much delay. */
   static final int PROMPT = 64;
@@ -37,21 +44,12 @@ record Report(
   /** It does not know the time, so as leader it could not move the frontier. */
   static final int TIMELESS = 128;
 
-  /** It has given the receiver its {@link Pledge}. */
-  static final int PLEDGED = 256;
-
-  /** It has given the receiver no pledge, or wants it back. */
-  static final int FREE = 512;
-
-  /** It holds the receiver's pledge. */
-  static final int VOUCHES = 1024;
-
   /** Flags that can wait for the next report that is sent anyway. */
   private static final int QUIET = GAP | PROMPT | TIMELESS;
 
   static Report read(Reader in) {
     return new Report(
-        Position.natural(in),
+        Terms.read(in),
         in.natural(),
         Position.read(in),
         Position.read(in),
@@ -61,23 +59,19 @@ record Report(
   }
 
   Writer writeTo(Writer out) {
-    out.varint(term).varint(flags);
+    Terms.write(out, term).varint(flags);
     end.writeTo(out);
     floor.writeTo(out);
-    return out.varint(synced).varint(received).varint(resumeAt);
+    return out.varint(synced).varint(received).varint(installed);
   }
 
-  Report with(int more) {
-    return new Report(term, flags | more, end, floor, synced, received, resumeAt);
-  }
-
-  /** The same, without its vote and its acknowledgement. */
-  Report muted() {
-    return new Report(term, flags & ~(VOTES | ADRIFT), end, floor, 0, received, resumeAt);
-  }
-
+  /** Whether it has that flag, or any of several. */
   boolean is(int flag) {
     return (flags & flag) != 0;
+  }
+
+  boolean isCaughtUp() {
+    return is(VOTES) && !is(BLANK) && floor.equals(Position.START);
   }
 
   /** Whether a log that ends there has all that this holder may ever have acknowledged. */

@@ -17,6 +17,7 @@ import java.util.Arrays;
  * @param stale the sender is not itself hearing from all that it depends on
  * @param rest there are no events, so the next message may come this much later than usual
  * @param laggards from a relay: the lanes that are silent or far behind the clock
+ * @param holders from a lane: its present holders, or none if they are those of the layout
  */
 public record Mark(
     long frontier,
@@ -27,7 +28,8 @@ public record Mark(
     boolean current,
     boolean stale,
     long rest,
-    int[] laggards) {
+    int[] laggards,
+    int[] holders) {
   public static final int[] NOBODY = {};
 
   /** Says only that the sender is there. */
@@ -41,12 +43,14 @@ public record Mark(
           false,
           false,
           0,
+          NOBODY,
           NOBODY);
 
   private static final int CURRENT = 1;
   private static final int STALE = 2;
   private static final int POSITIONED = 4;
   private static final int REMOVED = 8;
+  private static final int MOVED = 16;
 
   void writeTo(Writer out) {
     boolean removed = removedBefore != Micros.BEGINNING;
@@ -54,7 +58,8 @@ public record Mark(
             (current ? CURRENT : 0)
                 | (stale ? STALE : 0)
                 | (position > 0 ? POSITIONED : 0)
-                | (removed ? REMOVED : 0))
+                | (removed ? REMOVED : 0)
+                | (holders.length > 0 ? MOVED : 0))
         .int64(frontier)
         .zigzag(completeAsOf - frontier);
     if (position > 0) {
@@ -66,6 +71,10 @@ public record Mark(
     out.varint(rest / Micros.MILLI).varint(laggards.length);
     for (int lane : laggards) {
       out.varint(lane);
+    }
+    if (holders.length > 0) {
+      out.varint(holders.length);
+      Arrays.stream(holders).forEach(out::varint);
     }
   }
 
@@ -79,6 +88,8 @@ public record Mark(
     long rest = in.below(1_000) * Micros.MILLI;
     int[] laggards = new int[in.count()];
     Arrays.setAll(laggards, i -> in.below(lanes));
+    int[] holders = (flags & MOVED) != 0 ? new int[in.count()] : NOBODY;
+    Arrays.setAll(holders, i -> in.natural());
     return new Mark(
         frontier,
         completeAsOf,
@@ -88,6 +99,7 @@ public record Mark(
         (flags & CURRENT) != 0,
         (flags & STALE) != 0,
         rest,
-        laggards);
+        laggards,
+        holders);
   }
 }

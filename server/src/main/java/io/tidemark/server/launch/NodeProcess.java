@@ -1,6 +1,7 @@
 package io.tidemark.server.launch;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.host.ReplacedException;
 import io.tidemark.node.Shutdown;
 import io.tidemark.server.http.read.ReadCalls;
 import io.tidemark.server.limits.Capacity;
@@ -169,7 +170,7 @@ public final class NodeProcess {
   }
 
   private static void halt(String name, String reason, Throwable cause) {
-    boolean refused = cause instanceof SetupException;
+    boolean refused = cause instanceof SetupException || cause instanceof ReplacedException;
     try {
       if (refused) {
         LOG.error("{}: {}", name, cause.getMessage());

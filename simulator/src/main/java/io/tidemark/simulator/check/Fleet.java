@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -179,12 +180,25 @@ public final class Fleet {
         .schedule(
             LOOK_AGAIN,
             () -> {
-              if (lanes.all().stream().allMatch(Lane::caughtUp)) {
+              if (lanes.all().stream().allMatch(Lane::caughtUp)
+                  && votesWhereItShould(node, lanes)) {
                 ledger.inspect(host, lanes, whole);
               } else {
                 whenWhole(node, whole);
               }
             });
+  }
+
+  /** A stand-in whose disk was emptied does not itself know which lanes count on it. */
+  private boolean votesWhereItShould(int node, Lanes lanes) {
+    return IntStream.range(0, world.layout().cluster().size())
+        .filter(
+            lane ->
+                IntStream.concat(
+                        IntStream.of(ledger.holders(lane)),
+                        IntStream.of(world.layout().holders(lane)))
+                    .anyMatch(holder -> holder == node))
+        .allMatch(lane -> lanes.get(lane) != null && lanes.get(lane).caughtUp());
   }
 
   /** To be called when clocks have begun to lie. */

@@ -8,9 +8,11 @@ import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** One lane's committed entries, as the first holder to commit each of them had it. */
 final class LaneHistory {
@@ -19,6 +21,9 @@ final class LaneHistory {
   private final LongArrayList committedAt = new LongArrayList();
   private final List<Event> events = new ArrayList<>();
   private final Map<Event, Long> savedAt = new HashMap<>();
+  private final BitSet everHolders = new BitSet();
+  private int[] holders = {};
+
   private long frontier = Micros.BEGINNING;
   private long reach = Micros.BEGINNING;
 
@@ -42,6 +47,25 @@ final class LaneHistory {
 
   long frontier() {
     return frontier;
+  }
+
+  /** Takes the holders as any node knows them, which may be out of date. */
+  void named(int[] nodes) {
+    IntStream.of(nodes).forEach(everHolders::set);
+  }
+
+  /** Takes the holders as a leader knows them. */
+  void heldBy(int[] nodes) {
+    named(nodes);
+    holders = nodes;
+  }
+
+  int[] holders() {
+    return holders;
+  }
+
+  IntStream everHolders() {
+    return everHolders.stream();
   }
 
   void committed(long number, long now) {

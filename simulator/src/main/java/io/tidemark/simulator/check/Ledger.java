@@ -40,18 +40,40 @@ public final class Ledger {
 
   /** Follows what a node that has just started commits from now on. */
   public void watch(Host host, Lanes lanes) {
-    for (Lane lane : lanes.all()) {
-      Follower follower =
-          new Follower(host, lane, Math.min(lane.committed(), histories.get(lane.id()).size()));
-      lane.onCommit(follower::follow);
-      follower.follow();
-    }
+    lanes.onOpen(
+        lane -> {
+          Follower follower =
+              new Follower(host, lane, Math.min(lane.committed(), histories.get(lane.id()).size()));
+          lane.onCommit(follower::follow);
+          follower.follow();
+          host.loop().every(READ_AGAIN, follower::noteHolders);
+        });
+  }
+
+  /** The holders that the lane's latest leader has named. */
+  public int[] holders(int lane) {
+    int[] named = histories.get(lane).holders();
+    return named.length > 0 ? named : world.layout().holders(lane);
+  }
+
+  /** The nodes that the layout names for a lane, and all others that have ever held it. */
+  public int[] everHolders(int lane) {
+    return IntStream.concat(
+            IntStream.of(world.layout().holders(lane)), histories.get(lane).everHolders())
+        .distinct()
+        .toArray();
   }
 
   /** Reads a node's copies from end to end, and calls back if it lives to show all of them. */
   public void inspect(Host host, Lanes lanes, Runnable whole) {
-    int[] left = {lanes.all().size()};
-    for (Lane lane : lanes.all()) {
+    // A stand-in need not have a lane's old entries, and may be relieved at any time.
+    List<Lane> held =
+        IntStream.of(world.layout().lanesHeldBy(host.self())).mapToObj(lanes::get).toList();
+    int[] left = {held.size()};
+    if (held.isEmpty()) {
+      whole.run();
+    }
+    for (Lane lane : held) {
       Runnable done =
           () -> {
             if (--left[0] == 0) {
@@ -112,8 +134,8 @@ public final class Ledger {
   }
 
   private void requireSynced(int lane, Predicate<SimulatedDisk> hasIt, Object what) {
-    int[] holders = world.layout().holders(lane);
-    int missing = holders.length / 2 + 1;
+    int[] holders = everHolders(lane);
+    int missing = world.layout().holders(lane).length / 2 + 1;
     for (int i = 0; i < holders.length && missing > 0; i++) {
       if (excuses.isDamaged(holders[i]) || hasIt.test(world.machine(holders[i]).disk())) {
         missing--;
@@ -209,7 +231,15 @@ public final class Ledger {
       history = histories.get(lane.id());
     }
 
+    void noteHolders() {
+      if (lane.leads()) {
+        history.heldBy(lane.holders());
+      }
+    }
+
     void follow() {
+      history.named(lane.holders());
+      noteHolders();
       history.committed(lane.committed(), world.now());
       if (!reading && after < lane.committed()) {
         reading = true;

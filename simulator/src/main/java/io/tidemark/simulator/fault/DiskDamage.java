@@ -2,6 +2,8 @@ package io.tidemark.simulator.fault;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.simulator.check.Excuses;
+import io.tidemark.simulator.check.Fleet;
+import io.tidemark.simulator.check.Ledger;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
@@ -9,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,13 +21,15 @@ final class DiskDamage {
 
   private final World world;
   private final Excuses excuses;
+  private final Ledger ledger;
   private final Power power;
   private final Dice dice;
   private final Map<Integer, SimulatedDisk> backups = new HashMap<>();
 
-  DiskDamage(World world, Excuses excuses, Power power, Dice dice) {
-    this.world = world;
-    this.excuses = excuses;
+  DiskDamage(Fleet fleet, Power power, Dice dice) {
+    this.world = fleet.world();
+    this.excuses = fleet.excuses();
+    this.ledger = fleet.ledger();
     this.power = power;
     this.dice = dice;
   }
@@ -39,6 +44,16 @@ final class DiskDamage {
 
   Runnable rollBack(int node) {
     return damage(node, disk -> disk.rollBackTo(backups.getOrDefault(node, new SimulatedDisk(0))));
+  }
+
+  /** Whether the machine could be replaced by an empty one. Its process hangs, and lives on. */
+  boolean replace(int node) {
+    if (!mayDamage(node)) {
+      return false;
+    }
+    excuses.damaged(node);
+    power.stop(Machine::replace, node).run();
+    return true;
   }
 
   Runnable corrupt(int node) {
@@ -81,8 +96,10 @@ final class DiskDamage {
   private boolean mayDamage(int node) {
     Layout layout = world.layout();
     return layout.cluster().replicas() > 1
-        && Arrays.stream(layout.lanesHeldBy(node))
-            .flatMap(lane -> Arrays.stream(layout.holders(lane)))
+        && IntStream.range(0, layout.cluster().size())
+            .mapToObj(ledger::everHolders)
+            .filter(holders -> Arrays.stream(holders).anyMatch(holder -> holder == node))
+            .flatMapToInt(Arrays::stream)
             .noneMatch(holder -> holder != node && excuses.isDamaged(holder));
   }
 }

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 public final class Nemesis {
   private static final Logger LOG = LoggerFactory.getLogger(Nemesis.class);
 
+  private final Fleet fleet;
   private final World world;
   private final Dice dice;
   private final Power power;
@@ -29,11 +30,12 @@ public final class Nemesis {
   private int strikes;
 
   public Nemesis(Fleet fleet, Dice dice, long longAbsence) {
+    this.fleet = fleet;
     this.world = fleet.world();
     this.dice = dice;
     this.longAbsence = longAbsence;
     power = new Power(world);
-    damage = new DiskDamage(world, fleet.excuses(), power, dice);
+    damage = new DiskDamage(fleet, power, dice);
     trouble = new DiskTrouble(fleet, dice);
     lies = new ClockLies(fleet, dice);
     operators = new Operators(fleet, power, dice);
@@ -123,6 +125,8 @@ public final class Nemesis {
       case DAYS_PASS -> apply(lies::letDaysPass, () -> {});
       case FAST_STAND_IN -> standInFast(machine);
       case CHANGING_PARTNERS -> new ChangingPartners(world, damage, dice).start(node, longAbsence);
+      case REPLACED_MACHINE -> new ReplacedMachine(fleet, damage, dice).start(node);
+      case ATTRITION -> new Attrition(fleet, power, damage, dice).start(node);
     };
   }
 

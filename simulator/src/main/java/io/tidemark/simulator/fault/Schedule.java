@@ -32,7 +32,7 @@ public final class Schedule {
       boolean brief = dice.oneIn(4) || fault == Fault.CLUSTER_CRASH;
       long drawn =
           brief ? dice.roughly(Micros.MILLI, Micros.SECOND) : dice.roughly(longest / 10, longest);
-      long lasting = drawn + (fault == Fault.CHANGING_PARTNERS ? ChangingPartners.LENGTH : 0);
+      long lasting = drawn + storyMicros(fault);
       long longer = fault == Fault.HUNG_DISK && dice.oneIn(2) ? DiskTrouble.LONG_HANG_MICROS : 0;
       if (fault == Fault.OLD_DISK) {
         world.loop().schedule(dice.between(0, at), () -> nemesis.backUp(node));
@@ -40,6 +40,15 @@ public final class Schedule {
       world.loop().schedule(at, () -> nemesis.strike(fault, node, lasting + longer));
       at += dice.between(0, dice.oneIn(3) ? 200 * Micros.MILLI : 3 * meanGap);
     }
+  }
+
+  private static long storyMicros(Fault fault) {
+    return switch (fault) {
+      case CHANGING_PARTNERS -> ChangingPartners.LENGTH;
+      case REPLACED_MACHINE -> ReplacedMachine.LENGTH_MICROS;
+      case ATTRITION -> Attrition.LENGTH_MICROS;
+      default -> 0;
+    };
   }
 
   /** One fault at a time in one region, each after the last has been got over. */

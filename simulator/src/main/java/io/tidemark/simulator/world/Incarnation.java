@@ -7,6 +7,7 @@ import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.Network;
+import io.tidemark.host.ReplacedException;
 import io.tidemark.host.Tuning;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Cancellable;
@@ -23,6 +24,7 @@ import java.util.random.RandomGenerator;
 final class Incarnation implements Host {
   private final Machine machine;
   private final World world;
+  private final SimulatedDisk disk;
   private final SplittableRandom random;
   private final Counters counters = new Counters();
   private final Loop loop;
@@ -38,6 +40,7 @@ final class Incarnation implements Host {
   Incarnation(Machine machine) {
     this.machine = machine;
     world = machine.world;
+    disk = machine.disk();
     layout = machine.firstLayout;
     random = machine.random.split();
     monotonicShift = random.nextLong(-1L << 40, 1L << 40);
@@ -45,7 +48,7 @@ final class Incarnation implements Host {
     network =
         (to, message, payloadBytes) -> {
           if (alive) {
-            world.network().send(self(), to, message, payloadBytes);
+            world.network().send(this, to, message, payloadBytes);
           }
         };
   }
@@ -75,7 +78,8 @@ final class Incarnation implements Host {
     try {
       task.run();
     } catch (SimulatedDisk.PowerCut cut) {
-      machine.crash();
+      end();
+      disk.losePower();
     } catch (RuntimeException e) {
       halt("It threw " + e, e);
     } finally {
@@ -175,12 +179,12 @@ final class Incarnation implements Host {
 
   @Override
   public Disk disk() {
-    return machine.disk();
+    return disk;
   }
 
   @Override
   public Worker worker(String name, Loop replyOn) {
-    return new SimulatedWorker(name, this, machine.disk(), replyOn);
+    return new SimulatedWorker(name, this, disk, replyOn);
   }
 
   @Override
@@ -206,8 +210,19 @@ final class Incarnation implements Host {
   @Override
   public void halt(String reason, Throwable cause) {
     if (alive) {
+      boolean rightly = this != machine.incarnation() && cause instanceof ReplacedException;
+      end();
+      if (!rightly) {
+        world.halted(self(), reason, cause);
+      }
+    }
+  }
+
+  private void end() {
+    if (this == machine.incarnation()) {
       machine.kill();
-      world.halted(self(), reason, cause);
+    } else {
+      die();
     }
   }
 }

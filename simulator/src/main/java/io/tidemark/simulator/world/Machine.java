@@ -6,6 +6,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Tuning;
 import io.tidemark.time.Micros;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 
 /** One node's hardware. Its disk and clock outlive the processes that run on it. */
 public final class Machine {
@@ -21,11 +22,16 @@ public final class Machine {
   final Layout firstLayout;
 
   private final int node;
-  private final SimulatedDisk disk;
+  private SimulatedDisk disk;
   private final MonotonicClock monotonic;
   private SimulatedClock clock;
   private Program program;
   private Incarnation incarnation;
+
+  /** The process of a machine that this one has replaced, and the nodes that reach that instead. */
+  private Incarnation replaced;
+
+  private IntPredicate besideReplaced = other -> false;
   private long memoryBudget = 64L << 20;
   private Tuning tuning = Tuning.USUAL;
   private long lateness = USUAL_LATENESS;
@@ -131,6 +137,42 @@ public final class Machine {
     }
   }
 
+  /**
+   * The machine hangs, and another with an empty disk takes its name. That one is not yet started.
+   * The old process stays as it is, with its own disk, until {@link #wakeReplaced}.
+   */
+  public void replace() {
+    endReplaced();
+    pause();
+    replaced = incarnation;
+    incarnation = null;
+    disk = new SimulatedDisk(random.split(), world::record);
+  }
+
+  /** The replaced process goes on. For those nodes, it is the one that has this machine's name. */
+  public void wakeReplaced(IntPredicate itsSide) {
+    besideReplaced = itsSide;
+    if (replaced != null) {
+      replaced.resume();
+    }
+  }
+
+  public boolean isReplacedProcessAlive() {
+    return replaced != null && replaced.isAlive();
+  }
+
+  public void endReplaced() {
+    besideReplaced = other -> false;
+    if (replaced != null) {
+      replaced.die();
+    }
+  }
+
+  /** The process with which another node exchanges messages under this name. It may be dead. */
+  Incarnation processFor(int other) {
+    return besideReplaced.test(other) ? replaced : incarnation;
+  }
+
   /** Whether there is a process, paused or not. */
   public boolean isUp() {
     return incarnation != null && incarnation.isAlive();
@@ -142,7 +184,7 @@ public final class Machine {
 
   /** The latest process's host. Work given to its loops dies with that process. */
   public Host host() {
-    return incarnation;
+    return incarnation == null ? replaced : incarnation;
   }
 
   Incarnation incarnation() {

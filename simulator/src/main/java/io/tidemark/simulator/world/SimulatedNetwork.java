@@ -108,18 +108,18 @@ public final class SimulatedNetwork {
     return (int) lastArrivals[node].values().longStream().filter(at -> at >= countedSince).count();
   }
 
-  void send(int from, int to, byte[] message, int payloadBytes) {
+  void send(Incarnation sender, int to, byte[] message, int payloadBytes) {
+    int from = sender.self();
     if (message.length > Network.MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException("A message of " + message.length + " bytes is too long.");
     }
     world.record(Keys.hash(message, 0, message.length) + ((long) from << 32) + to);
     if (from == to) {
-      Incarnation self = world.machine(from).incarnation();
-      self.loop().execute(() -> self.receive(from, message));
+      sender.loop().execute(() -> sender.receive(from, message));
       return;
     }
     traffic[from].add(message, payloadBytes);
-    if (!happens(weather.loss())) {
+    if (world.machine(from).processFor(to) == sender && !happens(weather.loss())) {
       do {
         world.timeline.at(drawArrival(from, to), new Delivery(from, to, message));
       } while (happens(weather.repeats()));
@@ -144,7 +144,7 @@ public final class SimulatedNetwork {
     return chance > 0 && random.nextDouble() < chance;
   }
 
-  private final class Delivery extends Timeline.Task implements Runnable {
+  private final class Delivery extends Timeline.Task {
     private final int from;
     private final int to;
     private final byte[] message;
@@ -162,15 +162,10 @@ public final class SimulatedNetwork {
           return;
         }
       }
-      Machine machine = world.machine(to);
-      if (machine.isUp()) {
-        machine.incarnation().perform(this);
+      Incarnation receiver = world.machine(to).processFor(from);
+      if (receiver != null) {
+        receiver.perform(() -> receiver.receive(from, message));
       }
-    }
-
-    @Override
-    public void run() {
-      world.machine(to).incarnation().receive(from, message);
     }
   }
 }

@@ -7,12 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tidemark.host.Counter;
 import io.tidemark.lane.fenced.FencedLanes;
-import io.tidemark.lane.fenced.SalvageMark;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -231,16 +231,17 @@ class FencedLanesTest {
     world.machines().forEach(Machine::start);
     assertThat(confirmsWithin(20 * SECOND)).isFalse();
 
-    long beyondAllPromises = 1_000_000;
-    world.machine(2).kill();
-    SalvageMark.write(world.machine(2).disk(), 0, beyondAllPromises);
-    world.machine(2).start();
+    assertThat(rig.lanes(2).declareGone(Set.of(0, 1), false)).hasSize(3);
+    assertThat(confirmsWithin(5 * SECOND)).isFalse();
+
+    long beyondAllPromises = world.now();
+    rig.lanes(2).declareGone(Set.of(0, 1), true);
     assertThat(world.runUntil(rig.lane(2, 0)::leads, 5 * SECOND)).isTrue();
     assertThat(rig.lane(2, 0).promised()).isGreaterThanOrEqualTo(beyondAllPromises);
     assertThat(world.runUntil(rig.lane(0, 0)::leads, 5 * SECOND)).isTrue();
-    assertThat(rig.lane(1, 1).leads()).as("a lane without a mark").isFalse();
+    rig.assertRecovers();
 
-    // The mark is spent: it does not cover a second loss.
+    // The operator's word is spent: it does not cover a second loss.
     wipeAndStart(0);
     wipeAndStart(1);
     assertThat(confirmsWithin(20 * SECOND)).isFalse();

@@ -44,6 +44,9 @@ final class LaneRig {
   /** The nodes that have not learnt the time since they started. */
   final Set<Integer> timeless = new HashSet<>();
 
+  /** The nodes that the failure detector takes for away. */
+  final Set<Integer> away = new HashSet<>();
+
   private final long longAbsence;
   private final Lanes[] lanes;
   private final long[][] checked;
@@ -133,13 +136,15 @@ final class LaneRig {
             host,
             Journal.open(host, SEGMENT_BYTES),
             () -> !timeless.contains(host.self()),
+            node -> !away.contains(node),
             longAbsence);
     lanes[host.self()] = opened;
     Arrays.fill(checked[host.self()], 0);
-    for (Lane lane : opened.all()) {
-      host.loop().every(APPEND_PERIOD, () -> append(host, lane));
-      host.loop().every(Lane.IDLE_PERIOD, () -> check(host.self(), lane));
-    }
+    opened.onOpen(
+        lane -> {
+          host.loop().every(APPEND_PERIOD, () -> append(host, lane));
+          host.loop().every(Lane.IDLE_PERIOD, () -> check(host.self(), lane));
+        });
     return (from, message) -> {
       Reader in = new Reader(message);
       opened.receive(Topic.values()[in.int8()], from, in);

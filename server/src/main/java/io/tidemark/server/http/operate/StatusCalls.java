@@ -93,7 +93,8 @@ public final class StatusCalls {
           .put("lane", lane.lane())
           .put("leads", lane.leads())
           .put("caught_up", lane.caughtUp())
-          .put("committed", lane.committed());
+          .put("committed", lane.committed())
+          .set("holders", Json.tree(lane.holders()));
     }
     ObjectNode refused = json.putObject("refused");
     for (Refusal refusal : Refusal.values()) {

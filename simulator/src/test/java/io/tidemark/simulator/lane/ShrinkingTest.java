@@ -13,14 +13,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts while a holder is away. Lane 0 is held by nodes 0, 1 and 2. All times are simulated. */
-class PledgeTest {
+class ShrinkingTest {
   private static final int SEEDS = Integer.getInteger("seeds", 6);
   private static final long LONG_ABSENCE = 4 * SECOND;
 
   private final LaneRig rig = new LaneRig(1, 3, 3, LONG_ABSENCE);
   private final World world = rig.world;
 
-  PledgeTest() {
+  ShrinkingTest() {
     rig.assertRecovers();
   }
 

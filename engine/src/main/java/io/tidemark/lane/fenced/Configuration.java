@@ -1,0 +1,150 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.lane.Lane.Loss;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * Which nodes hold a lane. While they change it is a joint configuration, and a quorum is a
+ * majority of the old holders together with a majority of the next. A node keeps the newest that it
+ * has heard of, by generation, then term, then version.
+ *
+ * @param generation how often an operator's word has replaced holders that had no quorum left
+ * @param term of the last leader that adopted or made this configuration
+ * @param holders in order of preference for leading
+ * @param next the holders after the change that is under way, or none
+ */
+record Configuration(
+    int generation, long term, long version, List<Integer> holders, List<Integer> next, Loss loss) {
+
+  /** What a node knows of a lane that it has never heard of. */
+  static final Configuration NONE = new Configuration(0, 0, 0, List.of(), List.of(), Loss.NONE);
+
+  private static final Comparator<Configuration> AGE =
+      Comparator.comparingInt(Configuration::generation)
+          .thenComparingLong(Configuration::term)
+          .thenComparingLong(Configuration::version);
+
+  static Configuration founding(List<Integer> holders) {
+    return new Configuration(0, 0, 1, holders, List.of(), Loss.NONE);
+  }
+
+  static Configuration read(Reader in) {
+    Configuration read =
+        new Configuration(
+            in.natural(),
+            Terms.read(in),
+            Position.natural(in),
+            in.list(Reader::natural),
+            in.list(Reader::natural),
+            in.bool() ? new Loss(in.natural(), Position.natural(in), in.int64()) : Loss.NONE);
+    if (read.holders.isEmpty() && !read.equals(NONE)) {
+      throw new MalformedException("A lane's configuration has no holders.");
+    }
+    return read;
+  }
+
+  void writeTo(Writer out) {
+    Terms.write(out.varint(generation), term).varint(version);
+    out.list(holders, (to, node) -> to.varint(node))
+        .list(next, (to, node) -> to.varint(node))
+        .bool(loss.count() > 0);
+    if (loss.count() > 0) {
+      out.varint(loss.count()).varint(loss.keptEntries()).int64(loss.resumeAt());
+    }
+  }
+
+  boolean isNewerThan(Configuration other) {
+    return AGE.compare(this, other) > 0;
+  }
+
+  boolean exists() {
+    return !holders.isEmpty();
+  }
+
+  boolean isJoint() {
+    return !next.isEmpty();
+  }
+
+  /** A new leader's stamp, which outranks whatever earlier leaders began and did not finish. */
+  Configuration adoptedIn(long newTerm) {
+    return new Configuration(generation, newTerm, version, holders, next, loss);
+  }
+
+  Configuration changingTo(List<Integer> nextHolders) {
+    return new Configuration(generation, term, version + 1, holders, nextHolders, loss);
+  }
+
+  Configuration changed() {
+    return new Configuration(generation, term, version + 1, next, List.of(), loss);
+  }
+
+  Configuration forcedTo(List<Integer> survivors, Loss lastLoss) {
+    return new Configuration(generation + 1, 0, 1, survivors, List.of(), lastLoss);
+  }
+
+  /** All whose votes count: the holders, and the next ones. */
+  List<Integer> voters() {
+    return isJoint() ? Stream.concat(holders.stream(), next.stream()).distinct().toList() : holders;
+  }
+
+  boolean hasVoter(int node) {
+    return holders.contains(node) || next.contains(node);
+  }
+
+  boolean isQuorum(IntPredicate test) {
+    return isMajority(holders, test) && (!isJoint() || isMajority(next, test));
+  }
+
+  /** Whether an entry could be committed with its only copies on those nodes. */
+  boolean includesMajority(IntPredicate test) {
+    return isMajority(holders, test) || isMajority(next, test);
+  }
+
+  /** The highest value that so many voters have reached, or all of them if there are fewer. */
+  long reachedBy(int count, IntToLongFunction value) {
+    List<Integer> voters = voters();
+    return reachedBy(Math.min(count, voters.size()), voters, value);
+  }
+
+  /** The highest value that a quorum has reached. */
+  long reachedByQuorum(IntToLongFunction value) {
+    long reached = reachedByMajority(holders, value);
+    return isJoint() ? Math.min(reached, reachedByMajority(next, value)) : reached;
+  }
+
+  static boolean isMajority(List<Integer> nodes, IntPredicate test) {
+    int count = 0;
+    for (int node : nodes) {
+      count += test.test(node) ? 1 : 0;
+    }
+    return 2 * count > nodes.size();
+  }
+
+  static List<Integer> listOf(int[] nodes) {
+    List<Integer> list = new ArrayList<>(nodes.length);
+    for (int node : nodes) {
+      list.add(node);
+    }
+    return list;
+  }
+
+  private static long reachedByMajority(List<Integer> nodes, IntToLongFunction value) {
+    return reachedBy(nodes.size() / 2 + 1, nodes, value);
+  }
+
+  private static long reachedBy(int count, List<Integer> nodes, IntToLongFunction value) {
+    long[] values = new long[nodes.size()];
+    Arrays.setAll(values, i -> value.applyAsLong(nodes.get(i)));
+    Arrays.sort(values);
+    return values.length == 0 ? 0 : values[values.length - count];
+  }
+}

@@ -1,0 +1,91 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.host.Host;
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+
+/** Finds out, by hellos, which nodes hold a lane; and founds the lane if none ever did. */
+final class Discovery {
+  private static final long SEARCH_PERIOD_MICROS = Micros.SECOND;
+  private static final long IDLE_PERIOD_MICROS = 5 * Micros.SECOND;
+
+  private final Host host;
+  private final Holders holders;
+  private final IntPredicate available;
+
+  Discovery(Host host, Holders holders, IntPredicate available) {
+    this.host = host;
+    this.holders = holders;
+    this.available = available;
+  }
+
+  /** For a process that is starting: asks those that must answer before it can go on. */
+  void askUnanswered(long periodMicros) {
+    List<Integer> nodes =
+        holders.configuration().exists() ? holders.configuration().voters() : likelyHolders();
+    ask(nodes.stream().filter(node -> !hasAnswered(node)), periodMicros);
+  }
+
+  /** For one that hears from no leader: the lane may have moved on without it. */
+  void search() {
+    ask(everyLead(), SEARCH_PERIOD_MICROS);
+  }
+
+  /** For a former holder, which keeps its copy until the present holders have all of it. */
+  void keepTrack() {
+    ask(everyLead(), IDLE_PERIOD_MICROS);
+  }
+
+  /** Whether every node that may know of the lane has answered, or has long been asked in vain. */
+  boolean hasAskedAround() {
+    return everyLead().allMatch(node -> hasAnswered(node) || holders.isGone(node) || isAway(node));
+  }
+
+  /**
+   * The home founds its lane once all who would know of an earlier life have denied one. The usual
+   * holders must answer. Stand-ins are waited for only until they count as away.
+   */
+  void foundIfNew() {
+    Layout layout = host.layout();
+    // A change to the members is accepted only once every lane that is counted has run.
+    boolean mayBeNew = layout.version() == 0 || layout.state(holders.lane) == MemberState.JOINING;
+    if (holders.self == holders.lane
+        && !holders.configuration().exists()
+        && mayBeNew
+        && holders.usual().stream().allMatch(this::hasAnswered)
+        && holders.firstStandIns().stream().allMatch(node -> hasAnswered(node) || isAway(node))) {
+      holders.adopt(Configuration.founding(holders.usual()));
+    }
+  }
+
+  private Stream<Integer> everyLead() {
+    return Stream.concat(holders.configuration().voters().stream(), likelyHolders().stream());
+  }
+
+  private List<Integer> likelyHolders() {
+    List<Integer> standIns = holders.self == holders.lane ? holders.firstStandIns() : List.of();
+    return Stream.of(holders.usual(), holders.placed(available), standIns)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private void ask(Stream<Integer> nodes, long periodMicros) {
+    nodes
+        .filter(node -> node != holders.self && host.layout().isMember(node))
+        .map(holders::peer)
+        .filter(peer -> peer.sinceOwnHello() >= periodMicros)
+        .forEach(peer -> peer.sendHello(Address.Kind.HELLO));
+  }
+
+  private boolean hasAnswered(int node) {
+    return node == holders.self || holders.peer(node).answeredHello();
+  }
+
+  private boolean isAway(int node) {
+    return holders.peer(node).silence() > host.layout().settings().awayAfter();
+  }
+}

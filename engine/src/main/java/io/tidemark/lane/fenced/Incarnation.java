@@ -1,0 +1,44 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.random.RandomGenerator;
+
+/**
+ * One process's right to speak for a node in one lane. Each start takes a higher number than any
+ * that the lane's holders know, which silences all earlier processes of that node.
+ *
+ * @param nonce tells apart two processes that took the same number
+ */
+record Incarnation(int number, int nonce) {
+  static final Incarnation NONE = new Incarnation(0, 0);
+
+  /** The nonce that stands for an operator's word that the node's disk is lost. */
+  private static final int GONE = -1;
+
+  static Incarnation read(Reader in) {
+    return new Incarnation(in.below(Integer.MAX_VALUE - 1), in.int32());
+  }
+
+  Writer writeTo(Writer out) {
+    return out.varint(number).int32(nonce);
+  }
+
+  Incarnation next(RandomGenerator random) {
+    return new Incarnation(number + 1, random.nextInt(Integer.MAX_VALUE));
+  }
+
+  /** Silences this incarnation, until the node's next start takes a higher number. */
+  Incarnation gone() {
+    return new Incarnation(number, GONE);
+  }
+
+  boolean isGone() {
+    return nonce == GONE;
+  }
+
+  /** Of two processes with one number, a holder keeps to the first that it heard of. */
+  boolean supersedes(Incarnation other) {
+    return number > other.number || number == other.number && isGone() && !other.isGone();
+  }
+}

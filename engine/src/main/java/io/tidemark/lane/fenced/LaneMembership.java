@@ -1,0 +1,68 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Who may speak in a lane: its configuration, and the newest incarnation of every node that has
+ * ever taken part, which the literature calls a crash vector. Holders save it and pass it on as one
+ * value. It only grows, so copies can be merged in any order. It is never changed in place.
+ */
+record LaneMembership(Configuration configuration, SortedMap<Integer, Incarnation> incarnations) {
+  static final LaneMembership NONE = new LaneMembership(Configuration.NONE, new TreeMap<>());
+
+  static LaneMembership read(Reader in) {
+    Configuration configuration = Configuration.read(in);
+    SortedMap<Integer, Incarnation> incarnations = new TreeMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      incarnations.put(in.natural(), Incarnation.read(in));
+    }
+    return new LaneMembership(configuration, incarnations);
+  }
+
+  Writer writeTo(Writer out) {
+    configuration.writeTo(out);
+    out.varint(incarnations.size());
+    incarnations.forEach((node, incarnation) -> incarnation.writeTo(out.varint(node)));
+    return out;
+  }
+
+  Incarnation incarnationOf(int node) {
+    return incarnations.getOrDefault(node, Incarnation.NONE);
+  }
+
+  /** Whether it names a node that has joined the cluster since that had so many. */
+  boolean namesNodeBeyond(int nodes) {
+    for (int node : configuration.voters()) {
+      if (node >= nodes) {
+        return true;
+      }
+    }
+    return !incarnations.isEmpty() && incarnations.lastKey() >= nodes;
+  }
+
+  /** This and the next two return the same object if they learn nothing. */
+  LaneMembership with(Configuration other) {
+    return other.isNewerThan(configuration) ? new LaneMembership(other, incarnations) : this;
+  }
+
+  LaneMembership with(int node, Incarnation incarnation) {
+    if (!incarnation.supersedes(incarnationOf(node))) {
+      return this;
+    }
+    SortedMap<Integer, Incarnation> newer = new TreeMap<>(incarnations);
+    newer.put(node, incarnation);
+    return new LaneMembership(configuration, newer);
+  }
+
+  LaneMembership merge(LaneMembership other) {
+    LaneMembership merged = with(other.configuration);
+    for (Map.Entry<Integer, Incarnation> entry : other.incarnations.entrySet()) {
+      merged = merged.with(entry.getKey(), entry.getValue());
+    }
+    return merged;
+  }
+}

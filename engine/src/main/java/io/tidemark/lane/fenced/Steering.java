@@ -1,0 +1,138 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Host;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which nodes a leader should have as holders: those that the layout gives, with stand-ins
+ * for any that are away. Safety does not depend on anything here.
+ *
+ * <p>A holder that is away is dropped first, because a learner must hear from every voter. One that
+ * is present stays until its successor has caught up.
+ */
+final class Steering {
+  private static final Logger LOG = LoggerFactory.getLogger(Steering.class);
+
+  /** A node that ignores an invitation for this long is passed over for the next in line. */
+  private static final long INVITATION_MICROS = 1_500 * Micros.MILLI;
+
+  private final Host host;
+  private final Holders holders;
+  private final Patience patience;
+  private final IntPredicate available;
+  private final long longAbsenceMicros;
+
+  Steering(
+      Host host,
+      Holders holders,
+      Patience patience,
+      IntPredicate available,
+      long longAbsenceMicros) {
+    this.host = host;
+    this.holders = holders;
+    this.patience = patience;
+    this.available = available;
+    this.longAbsenceMicros = longAbsenceMicros;
+  }
+
+  void steer(Leader leader) {
+    Configuration configuration = holders.configuration();
+    List<Integer> usual = holders.usual();
+    if (configuration.isJoint() || !holders.isVoter()) {
+      return;
+    }
+    if (configuration.holders().equals(usual) && usual.stream().noneMatch(this::isAbsent)) {
+      leader.teach(List.of());
+      return;
+    }
+    // The failure detector distrusts a node that flaps, but such a holder is better than none.
+    IntPredicate eligible = place(available).size() < usual.size() ? node -> true : available;
+    List<Integer> wanted = place(node -> eligible.test(node) && !ignoresInvitations(node));
+    leader.teach(
+        Stream.concat(wanted.stream(), place(eligible).stream())
+            .filter(node -> !configuration.hasVoter(node))
+            .distinct()
+            .toList());
+    List<Integer> next = nextHolders(leader, wanted, usual.size());
+    if (!Set.copyOf(next).equals(Set.copyOf(configuration.holders()))
+        && (next.size() >= holders.promisedCopies() || next.size() > configuration.holders().size())
+        && Configuration.isMajority(next, this::isInTouch)
+        && leader.isSettled()) {
+      LOG.info(
+          "Lane {} changes its holders from {} to {}.",
+          host.layout().cluster().name(holders.lane),
+          names(configuration.holders()),
+          names(next));
+      host.counters().add(Counter.LANE_HOLDER_CHANGES, 1);
+      leader.changeTo(next);
+    }
+  }
+
+  /**
+   * The wanted nodes that are ready, and then as many of the other holders as there is room for.
+   */
+  private List<Integer> nextHolders(Leader leader, List<Integer> wanted, int places) {
+    List<Integer> present = holders.configuration().holders();
+    List<Integer> next = new ArrayList<>(wanted);
+    next.removeIf(node -> !present.contains(node) && !leader.keepsUp(node));
+    boolean hasSpare = wanted.stream().anyMatch(node -> !present.contains(node) && answers(node));
+    Cluster cluster = host.layout().cluster();
+    List<Integer> regions = next.stream().map(cluster::region).toList();
+    present.stream()
+        .filter(node -> !wanted.contains(node))
+        .filter(node -> !isAbsent(node) || !hasSpare && !isLongGone(node))
+        .sorted(
+            Comparator.comparing(this::isAbsent)
+                .thenComparing(node -> regions.contains(cluster.region(node))))
+        .limit(Math.max(0, places - next.size()))
+        .forEach(next::add);
+    return List.copyOf(next);
+  }
+
+  /** The leader's own contact with a holder is better evidence than the failure detector's. */
+  private List<Integer> place(IntPredicate eligible) {
+    return holders.placed(
+        node -> holders.configuration().hasVoter(node) ? !isAbsent(node) : eligible.test(node));
+  }
+
+  private boolean isAbsent(int holder) {
+    return isLongGone(holder) || silenceMicros(holder) > host.layout().settings().awayAfter();
+  }
+
+  /** Without a spare, a holder is dropped only so that the others can restart without it. */
+  private boolean isLongGone(int holder) {
+    return holders.isGone(holder)
+        || !host.layout().isMember(holder)
+        || silenceMicros(holder) > longAbsenceMicros;
+  }
+
+  private long silenceMicros(int node) {
+    return node == holders.self ? 0 : holders.peer(node).silence();
+  }
+
+  private boolean ignoresInvitations(int node) {
+    return holders.peer(node).unansweredFor() > INVITATION_MICROS;
+  }
+
+  private boolean answers(int node) {
+    return holders.peer(node).answeredHello() && silenceMicros(node) < INVITATION_MICROS;
+  }
+
+  private boolean isInTouch(int node) {
+    return node == holders.self || holders.peer(node).inTouch(patience.homeLag());
+  }
+
+  private List<String> names(List<Integer> nodes) {
+    return nodes.stream().map(host.layout().cluster()::name).toList();
+  }
+}
