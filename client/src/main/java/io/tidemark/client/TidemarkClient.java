@@ -57,7 +57,7 @@ public final class TidemarkClient implements AutoCloseable {
     this.producer = new Producer(loop, nodes, config);
 
     this.lingerMicros = config.linger.toNanos() / 1000;
-    this.reads = new Reads(nodes.layout(), nodes.region(), new RemoteAsker(nodes), loop);
+    this.reads = new Reads(nodes::layout, nodes.region(), new RemoteAsker(nodes), loop);
   }
 
   /** Learns the cluster from the first seed that answers. */

@@ -33,6 +33,11 @@ public final class Progress {
     columnsStored[column] = Math.max(columnsStored[column], time);
   }
 
+  /** Each partition of the column has had an owner that stored all windows before this. */
+  public long storedBefore(int column) {
+    return columnsStored[column];
+  }
+
   public long rowFrontier(int row) {
     return row < rowFrontiers.length ? rowFrontiers[row] : Micros.BEGINNING;
   }

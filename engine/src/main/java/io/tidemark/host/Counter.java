@@ -14,8 +14,11 @@ public enum Counter {
   LANE_MESSAGES_PASSED_ON("Messages passed on between holders that do not hear each other."),
   ENTRIES_REPAIRED("Damaged lane entries that were fetched again from a replica."),
   DISK_ERRORS("Calls to the disk that failed, and were put off or repeated."),
-  ARCHIVE_REBUILDS("Times that stored finals were found damaged, and were computed again."),
   HISTORY_BYTES_COPIED("Bytes of lane entries that this node lacked, and copied from others."),
+  ARCHIVE_REBUILDS("Times that stored finals were found damaged, and were replaced."),
+  ARCHIVE_BYTES_COPIED("Bytes of stored finals and events that were copied into gaps."),
+  ARCHIVE_RECOMPUTATIONS(
+      "Times that no node had some old finals, so they were computed from the lanes."),
   FEED_DETOURS("Times that a feed was late, and a stand-in was asked."),
   MESSAGES_SENT("Messages to other nodes."),
   GOSSIP_BYTES_SENT("Bytes to other nodes, apart from events and results."),

@@ -12,6 +12,7 @@ public enum Topic {
   GOSSIP,
   QUERY,
   SURVEY,
+  ARCHIVE,
   RELIEF,
   RETENTION;
 

@@ -1,8 +1,7 @@
 package io.tidemark.node;
 
 import io.tidemark.clock.Clock;
-import io.tidemark.cluster.Layout;
-import io.tidemark.cluster.Partitions;
+import io.tidemark.cluster.PartitionSet;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.query.Answer;
@@ -12,8 +11,11 @@ import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,18 +43,32 @@ public final class DigestCheck {
   private final Host host;
   private final Clock clock;
   private final Asker asker;
+  private final Supplier<PartitionSet> partitions;
+  private final IntFunction<List<Integer>> owners;
 
   /** In the order in which they get their next step through history. */
   private final Map<Replica, Comparison> comparisons = new LinkedHashMap<>();
 
-  private DigestCheck(Host host, Clock clock, Asker asker) {
+  private DigestCheck(
+      Host host,
+      Clock clock,
+      Asker asker,
+      Supplier<PartitionSet> partitions,
+      IntFunction<List<Integer>> owners) {
+    this.partitions = partitions;
+    this.owners = owners;
     this.host = host;
     this.clock = clock;
     this.asker = asker;
   }
 
-  public static void start(Host host, Clock clock, Asker asker) {
-    DigestCheck check = new DigestCheck(host, clock, asker);
+  public static void start(
+      Host host,
+      Clock clock,
+      Asker asker,
+      Supplier<PartitionSet> partitions,
+      IntFunction<List<Integer>> owners) {
+    DigestCheck check = new DigestCheck(host, clock, asker, partitions, owners);
     host.loop().every(host.layout().settings().paced(RECENT_PERIOD_MICROS), check::compareRecent);
     host.loop().every(host.layout().settings().paced(HISTORY_STEP_MICROS), check::compareHistory);
   }
@@ -75,11 +91,10 @@ public final class DigestCheck {
   }
 
   private Set<Replica> replicas() {
-    Layout layout = host.layout();
-    Partitions owned = layout.ownedBy(host.self());
+
     Set<Replica> replicas = new LinkedHashSet<>();
-    for (int partition = owned.first(); partition < owned.end(); partition++) {
-      for (int node : layout.owners(partition)) {
+    for (int partition : partitions.get().stream().toArray()) {
+      for (int node : owners.apply(partition)) {
         if (node != host.self()) {
           replicas.add(new Replica(partition, node));
         }
@@ -171,6 +186,9 @@ public final class DigestCheck {
       askedAt = Micros.BEGINNING;
       if (answer instanceof Answer.Removed removed) {
         from = Math.max(from, removed.oldestWindow());
+      } else if (answer instanceof Answer.Missing gap) {
+        // A later pass through history compares these, once they have been filled.
+        from = Math.max(from, gap.until());
       } else if (answer instanceof Answer.Digest digest
           && digest.until() > from
           && digest.until() <= asked) {

@@ -102,12 +102,12 @@ public final class Node implements Service {
     routes = new Routes(PacedHost.of(host), clock, lanes, progress, gossip.liveness(), changes);
 
     ingest = new Ingest(host, clock, lanes, routes::ownersStrained);
-    owner = Owner.open(host, clock, routes);
-    Queries.Local lookUps = new LookUps(host, clock, owner::ask, partition -> owner.feeds());
+    owner = Owner.open(host, clock, routes, gossip.liveness(), progress, store.copyThrottle());
+    Queries.Local lookUps = new LookUps(host, clock, owner::ask, owner::feeds);
     queries =
         new Queries(
             host, new WindowsBeforeStart(host.layout().settings(), gossip.clusterStart(), lookUps));
-    DigestCheck.start(host, clock, queries);
+    DigestCheck.start(host, clock, queries, owner::partitions, owner::computing);
     memberSteps =
         new MemberSteps(host, gossip.liveness(), lanes, () -> notWhole().isEmpty(), this::propose);
     survey = new Survey(host, this::sighting);
@@ -134,6 +134,7 @@ public final class Node implements Service {
         case ROUTE, RELIEF -> routes.receive(topic, from, in);
         case GOSSIP -> gossip.receive(from, in);
         case QUERY -> queries.receive(from, in);
+        case ARCHIVE -> owner.receive(from, in);
         case SURVEY -> survey.receive(from, in);
         case RETENTION -> retention.receive(from, in);
       }
@@ -268,6 +269,10 @@ public final class Node implements Service {
     return clock.passed() != Micros.BEGINNING;
   }
 
+  public Owner owner() {
+    return owner;
+  }
+
   public Lanes lanes() {
     return lanes;
   }
@@ -328,6 +333,7 @@ public final class Node implements Service {
         }
       }
     }
+    reasons.addAll(owner.missingHistory());
     return reasons;
   }
 
@@ -354,9 +360,7 @@ public final class Node implements Service {
                         lane.caughtUp(),
                         IntStream.of(layout.holders(lane.id())).boxed().toList()))
             .toList(),
-        owner.caughtUp()
-            ? IntStream.of(layout.partitionsOf(host.self())).boxed().toList()
-            : List.of(),
+        owner.caughtUpPartitions(),
         notReady(),
         notWhole());
   }

@@ -134,9 +134,9 @@ public final class Queries implements Asker {
     if (shuttingDown) {
       return replySoon(reply, SHUTTING_DOWN);
     }
-    if (!host.layout().ownedBy(host.self()).contains(query.partition())) {
+    if (query.partition() >= host.layout().partitions()) {
       return replySoon(
-          reply, new Answer.Invalid("This node does not own partition " + query.partition() + "."));
+          reply, new Answer.Invalid("There is no partition " + query.partition() + "."));
     }
     return local.ask(query, Math.max(0, Math.min(waitMicros, LONGEST_WAIT)), reply);
   }

@@ -4,7 +4,6 @@ import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
-import io.tidemark.owner.answers.Question;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.ledger.Station;
 import io.tidemark.owner.ledger.Usage;
@@ -13,87 +12,150 @@ import io.tidemark.query.Query;
 import io.tidemark.route.FeedSink;
 import io.tidemark.route.Feeds;
 import io.tidemark.time.Cancellable;
-import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * A shard for each of a node's partitions, and the feeds that they share. Used on the node's loop.
+ * The shards of some partitions of one column, and the feeds that they share. Used on the node's
+ * loop.
  */
 final class Crew implements FeedSink {
   /** Deliveries are passed on together, since waking a thread costs as much as dozens of events. */
   private static final long GATHER_MICROS = 20 * Micros.MILLI;
 
-  /** What differs between the exact shards and a preview. */
+  /** What differs between the shards that give finals, a preview and a recomputation. */
   interface Policy {
-    void open(Shard shard, int partition);
+    /** Returns what opens the partition's shard, on that shard's loop. */
+    Consumer<Shard> opening(int partition);
 
     /** What the shards are told when the feeds' frontier is {@code fed}. */
-    long frontier(long fed);
+    default long frontier(long fed) {
+      return fed;
+    }
 
     long lead(Crew crew);
+
+    /** The memory that the shards must keep within the node's budget. */
+    Usage usage();
+
+    /** Whether readers depend on the shards, so that their progress is the cluster's business. */
+    default boolean servesReaders() {
+      return true;
+    }
+
+    default boolean maySlowIngest() {
+      return servesReaders();
+    }
+
+    default void fed(int bytes) {}
+
+    /** Whether the feeds should get no credit for now. */
+    default boolean isThrottled() {
+      return false;
+    }
 
     void damaged(int partition, DamagedException damage);
   }
 
   private final Host host;
-  private final List<Station> stations;
   private final Feeds.Opener opener;
   private final Policy policy;
-  private final int first;
-  private final List<Shard> shards = new ArrayList<>();
-  private final List<List<Shard.Run>> gathered = new ArrayList<>();
-  private final Shard.Report[] reports;
+  private final Int2ObjectMap<ShardHandle> byPartition = new Int2ObjectOpenHashMap<>();
+  private final List<ShardHandle> shards = new ArrayList<>();
   private Feeds feeds;
-  private int opened;
-  private long from = Micros.NEVER;
   private long frontier = Micros.BEGINNING;
   private long passedOnAt;
   private boolean timerSet;
-
-  /** Shards count this down themselves: a message would wake the node's loop. */
-  private final AtomicLong untakenBytes = new AtomicLong();
-
+  private boolean caughtUp;
   private boolean closed;
 
-  Crew(Host host, List<Station> stations, Feeds.Opener opener, Policy policy) {
+  Crew(Host host, Feeds.Opener opener, Policy policy) {
     this.host = host;
-    this.stations = stations;
     this.opener = opener;
     this.policy = policy;
-    this.first = host.layout().ownedBy(host.self()).first();
-    this.reports = new Shard.Report[stations.size()];
     this.passedOnAt = host.loop().now() - GATHER_MICROS;
-    Arrays.fill(
-        reports,
-        new Shard.Report(
-            Usage.NONE, 0, Micros.BEGINNING, Micros.BEGINNING, Micros.BEGINNING, Micros.BEGINNING));
   }
 
   /** Opens the shards, and once they all know where they stand, the feeds. */
-  Crew open() {
+  void open(List<Station> stations) {
     for (Station station : stations) {
-      Shard shard = new Shard(station, new Reports(), host.random().nextLong());
-      shards.add(shard);
-      gathered.add(new ArrayList<>());
-      station.loop.execute(() -> policy.open(shard, station.partition));
+      ShardHandle shard = new ShardHandle(station, this);
+      add(shard);
+      shard.tell(policy.opening(station.partition));
     }
-    if (stations.isEmpty()) {
-      onLoop(() -> feeds = opener.open(PartitionSet.NONE, Micros.BEGINNING, this));
+  }
+
+  /** Opens feeds that carry only the frontier, in a later turn. */
+  void openWithoutShards(long from) {
+    frontier = from;
+    host.loop().execute(this::openFeedsIfReady);
+  }
+
+  private void add(ShardHandle shard) {
+    shards.add(shard);
+    byPartition.put(shard.partition(), shard);
+  }
+
+  void openFeedsIfReady() {
+    if (!closed
+        && feeds == null
+        && shards.stream().allMatch(shard -> shard.openedFrom().isPresent())) {
+      frontier =
+          shards.stream().mapToLong(shard -> shard.openedFrom().getAsLong()).min().orElse(frontier);
+      reopenFeeds();
     }
-    return this;
+  }
+
+  /** Stops computing some partitions. The others go on. */
+  void release(Collection<Integer> partitions) {
+    for (int partition : partitions) {
+      ShardHandle shard = byPartition.remove(partition);
+      shards.remove(shard);
+      shard.close();
+    }
+    if (feeds == null) {
+      openFeedsIfReady();
+    } else {
+      reopenFeeds();
+    }
+  }
+
+  /** Takes over the shards of another crew of the column. Both must have open feeds. */
+  void absorb(Crew other) {
+    for (ShardHandle shard : other.shards) {
+      shard.moveTo(this);
+      add(shard);
+    }
+    other.shards.clear();
+    other.byPartition.clear();
+    frontier = Math.min(frontier, other.frontier);
+    reopenFeeds();
+    other.close();
+  }
+
+  /** The new feeds are opened first, so that a relay that has no other owner to feed stays. */
+  private void reopenFeeds() {
+    Feeds old = feeds;
+    caughtUp = caughtUp();
+    feeds =
+        opener.open(
+            PartitionSet.of(shards.stream().mapToInt(ShardHandle::partition)), frontier, this);
+    if (old != null) {
+      old.close();
+    }
   }
 
   @Override
   public void events(int partition, byte[] bytes, int offset, int length) {
-    int index = partition - first;
-    if (index >= 0 && index < shards.size()) {
-      gathered.get(index).add(new Shard.Run(bytes, offset, length));
-      untakenBytes.addAndGet(length);
+    ShardHandle shard = byPartition.get(partition);
+    if (shard != null) {
+      shard.gather(new Shard.Run(bytes, offset, length));
+      policy.fed(length);
     }
   }
 
@@ -101,14 +163,14 @@ final class Crew implements FeedSink {
   public void frontier(long fed) {
     Settings settings = host.layout().settings();
     boolean endsWindow = settings.endsWindow(frontier, fed);
-    if (endsWindow) {
+    if (endsWindow && caughtUp()) {
       host.reached(Milestone.FED, settings.windowOf(fed));
     }
     frontier = Math.max(frontier, fed);
     long early = passedOnAt + GATHER_MICROS - host.loop().now();
     // What is gathered just before a window ends would be computed while its finals wait.
     if (endsWindow
-        || settings.endsWindow(fed, fed + 2 * GATHER_MICROS) && stations.size() > 1
+        || settings.endsWindow(fed, fed + 2 * GATHER_MICROS) && shards.size() > 1
         || early <= 0) {
       passOn();
     } else if (!timerSet) {
@@ -125,17 +187,11 @@ final class Crew implements FeedSink {
 
   private void passOn() {
     passedOnAt = host.loop().now();
-    for (int index = 0; index < shards.size(); index++) {
-      passOn(index);
-    }
+    shards.forEach(this::passOn);
   }
 
-  private void passOn(int index) {
-    long told = policy.frontier(frontier);
-    Usage usage = usage();
-    List<Shard.Run> runs = gathered.set(index, new ArrayList<>());
-    Shard shard = shards.get(index);
-    stations.get(index).loop.execute(() -> shard.deliver(runs, told, usage));
+  private void passOn(ShardHandle shard) {
+    shard.deliver(policy.frontier(frontier), policy.usage(), caughtUp());
   }
 
   @Override
@@ -146,16 +202,16 @@ final class Crew implements FeedSink {
 
   @Override
   public long backlogBytes() {
-    long bytes = untakenBytes.get();
-    for (Shard.Report report : reports) {
-      bytes += report.owedBytes();
+    long bytes = policy.isThrottled() ? Integer.MAX_VALUE : 0;
+    for (ShardHandle shard : shards) {
+      bytes += shard.backlogBytes();
     }
     return bytes;
   }
 
   @Override
   public long workedBefore() {
-    return Arrays.stream(reports).mapToLong(Shard.Report::workedBefore).min().orElse(frontier);
+    return shards.stream().mapToLong(shard -> shard.report().workedBefore()).min().orElse(frontier);
   }
 
   @Override
@@ -165,34 +221,45 @@ final class Crew implements FeedSink {
 
   @Override
   public long storedBefore() {
-    return Arrays.stream(reports).mapToLong(Shard.Report::syncedBefore).min().orElse(frontier);
+    return policy.servesReaders()
+        ? shards.stream().mapToLong(shard -> shard.report().syncedBefore()).min().orElse(frontier)
+        : Micros.BEGINNING;
+  }
+
+  @Override
+  public boolean maySlowIngest() {
+    return policy.maySlowIngest();
   }
 
   Cancellable ask(Query query, long waitMicros, boolean current, Consumer<Answer> reply) {
-    int index = query.partition() - first;
-    Shard shard = shards.get(index);
-    Loop loop = stations.get(index).loop;
-    Question question =
-        new Question(
-            query, waitMicros, current, answer -> host.loop().execute(() -> reply.accept(answer)));
-    if (!gathered.get(index).isEmpty()) {
-      passOn(index);
+    ShardHandle shard = shard(query.partition());
+    if (shard.hasGathered()) {
+      passOn(shard);
     }
-    loop.execute(() -> shard.ask(question));
-    return () -> loop.execute(question::end);
+    return shard.ask(query, waitMicros, current, reply);
   }
 
   void tellAll(Consumer<Shard> message) {
-    for (int i = 0; i < shards.size(); i++) {
-      Shard shard = shards.get(i);
-      stations.get(i).loop.execute(() -> message.accept(shard));
-    }
+    shards.forEach(shard -> shard.tell(message));
+  }
+
+  /** Null if the partition is not one of this crew's. */
+  ShardHandle shard(int partition) {
+    return byPartition.get(partition);
+  }
+
+  List<ShardHandle> shards() {
+    return shards;
+  }
+
+  List<Station> stations() {
+    return shards.stream().map(shard -> shard.station).toList();
   }
 
   Usage usage() {
     Usage usage = Usage.NONE;
-    for (Shard.Report report : reports) {
-      usage = usage.plus(report.usage());
+    for (ShardHandle shard : shards) {
+      usage = usage.plus(shard.report().usage());
     }
     return usage;
   }
@@ -207,7 +274,11 @@ final class Crew implements FeedSink {
   }
 
   boolean caughtUp() {
-    return feeds != null && feeds.caughtUp();
+    return caughtUp || feeds != null && feeds.caughtUp();
+  }
+
+  void damaged(int partition, DamagedException damage) {
+    policy.damaged(partition, damage);
   }
 
   void close() {
@@ -215,50 +286,6 @@ final class Crew implements FeedSink {
     if (feeds != null) {
       feeds.close();
     }
-    tellAll(Shard::close);
-  }
-
-  private void onLoop(Runnable task) {
-    host.loop()
-        .execute(
-            () -> {
-              if (!closed) {
-                task.run();
-              }
-            });
-  }
-
-  /** Brings what the shards say over to the node's loop. */
-  private final class Reports implements Shard.Listener {
-    @Override
-    public void opened(int partition, long shardFrom) {
-      onLoop(
-          () -> {
-            from = Math.min(from, shardFrom);
-            if (++opened == shards.size()) {
-              frontier = from;
-              feeds =
-                  opener.open(
-                      PartitionSet.of(stations.stream().mapToInt(station -> station.partition)),
-                      from,
-                      Crew.this);
-            }
-          });
-    }
-
-    @Override
-    public void took(long bytes) {
-      untakenBytes.addAndGet(-bytes);
-    }
-
-    @Override
-    public void reported(int partition, Shard.Report report) {
-      onLoop(() -> reports[partition - first] = report);
-    }
-
-    @Override
-    public void damaged(int partition, DamagedException damage) {
-      onLoop(() -> policy.damaged(partition, damage));
-    }
+    shards.forEach(ShardHandle::close);
   }
 }

@@ -1,178 +1,417 @@
 package io.tidemark.owner;
 
 import io.tidemark.clock.Clock;
-import io.tidemark.cluster.Partitions;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
-import io.tidemark.host.Counter;
+import io.tidemark.gossip.Liveness;
+import io.tidemark.gossip.Progress;
+import io.tidemark.host.CopyThrottle;
 import io.tidemark.host.Host;
-import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.answers.Desk;
+import io.tidemark.owner.archive.ArchiveFolder;
+import io.tidemark.owner.archive.Gaps;
 import io.tidemark.owner.ledger.Station;
+import io.tidemark.owner.ledger.Usage;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.route.Feeds;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Reader;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Computes the partitions that this node owns from its feeds, and answers queries about them. It
+ * Computes the partitions that this node owns or stands in for, and answers queries about them. It
  * lives on the node's loop, and each partition's {@link Shard} on a loop of its own.
+ *
+ * <p>Any node gets the same results from the lanes, so nodes need not agree on who computes what.
+ * This one starts on a partition when it finds itself among those that should compute it. It stops
+ * once all who should have caught up, and deletes its archive once the owners have all of theirs.
  */
 public final class Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Owner.class);
-  private static final long SHORT_LEAD_MICROS = 2 * Micros.SECOND;
-  private static final long SPARE_LEAD_MICROS = 10 * Micros.SECOND;
+  private static final long TICK_MICROS = 250 * Micros.MILLI;
+
+  /** A partition that others have taken over is computed this much longer, while readers move. */
+  private static final long LINGER_MICROS = 3 * Micros.SECOND;
 
   private final Host host;
   private final Settings settings;
   private final Clock clock;
-  private final Feeds.Opener opener;
-  private final Partitions partitions;
-  private final List<Station> stations = new ArrayList<>();
-  private Crew exact;
-  private Preview preview;
-  private long frontierLastSecond = Micros.BEGINNING;
-  private boolean stoodStill = true;
+  private final Liveness liveness;
+  private final OtherOwners others;
+  private final ArchiveRepair repair;
+  private final PartitionGroup.Context context;
+  private final Map<ArchiveFolder, Station> stations = new HashMap<>();
+  private final List<PartitionGroup> groups = new ArrayList<>();
 
-  private Owner(Host host, Clock clock, Feeds.Opener opener) {
+  /** Since when, in loop time, others have been doing all the work on a partition. */
+  private final Map<Integer, Long> takenOverAt = new TreeMap<>();
+
+  /**
+   * The archives of partitions that are no longer computed here, and a time that each ends before.
+   */
+  private final Map<Integer, Long> formerArchives = new TreeMap<>();
+
+  /**
+   * The partitions that this node should compute, and the versions that this was worked out from.
+   */
+  private PartitionSet placed = PartitionSet.NONE;
+
+  private int layoutVersion = -1;
+  private int livenessVersion = -1;
+
+  private Owner(
+      Host host,
+      Clock clock,
+      Feeds.Opener opener,
+      Liveness liveness,
+      Progress progress,
+      CopyThrottle throttle) {
     this.host = host;
     this.settings = host.layout().settings();
     this.clock = clock;
-    this.opener = opener;
-    this.partitions = host.layout().ownedBy(host.self());
-    for (int i = 0; i < partitions.size(); i++) {
-      stations.add(new Station(host, partitions.first() + i, host.ownerLoop(i)));
-    }
+    this.liveness = liveness;
+    this.others = new OtherOwners(host, liveness);
+    this.repair = new ArchiveRepair(host, opener, liveness, others, throttle, this::station);
+    this.context = new PartitionGroup.Context(host, clock, opener, progress, others, this::usage);
   }
 
-  /** Returns at once. The feeds are opened in a later turn, when the archive has been read. */
-  public static Owner open(Host host, Clock clock, Feeds.Opener opener) {
-    Owner owner = new Owner(host, clock, opener);
-    owner.startExact(-1, Micros.NEVER);
-    host.loop().every(Micros.SECOND, owner::everySecond);
+  /** Returns at once. The feeds are opened in a later turn, when the archives have been read. */
+  public static Owner open(
+      Host host,
+      Clock clock,
+      Feeds.Opener opener,
+      Liveness liveness,
+      Progress progress,
+      CopyThrottle throttle) {
+    Owner owner = new Owner(host, clock, opener, liveness, progress, throttle);
+    owner.startPlacedPartitions(true);
+    if (owner.groups.isEmpty()) {
+      int column = host.self() % host.layout().columns();
+      owner.groups.add(new PartitionGroup(owner.context, column, List.of(), true));
+    }
+    owner.findFormerArchives();
+    host.loop().every(owner.settings.paced(TICK_MICROS), owner::tick);
+    host.loop().every(Micros.SECOND, () -> owner.groups.forEach(PartitionGroup::everySecond));
+    host.loop().every(owner.settings.paced(OtherOwners.ANNOUNCE_PERIOD_MICROS), owner::announce);
     return owner;
   }
 
   /** Calls {@code reply} once, in a later turn of the node's loop, unless it is cancelled first. */
   public Cancellable ask(Query query, long waitMicros, Consumer<Answer> reply) {
     Call call = new Call(reply);
-    if (!partitions.contains(query.partition())) {
-      host.loop()
-          .execute(
-              () ->
-                  call.reply(
-                      new Answer.Invalid(
-                          "This node does not compute partition "
-                              + query.partition()
-                              + ". Ask one of its owners.")));
-    } else if (query instanceof Query.Changes && isPreviewing()) {
-      call.asked = preview.crew().ask(query, waitMicros, true, call::reply);
+    PartitionGroup group = groupOf(query.partition());
+    if (group == null || query instanceof Query.Locate) {
+      host.loop().execute(() -> call.reply(new Answer.Owners(computing(query.partition()))));
     } else {
-      call.asked = exact.ask(query, waitMicros, caughtUp(), answer -> improve(call, query, answer));
+      call.asked =
+          group.ask(query, waitMicros, answer -> call.reply(withDirections(query, group, answer)));
     }
     return call;
   }
 
-  private void improve(Call call, Query query, Answer answer) {
-    if (isPreviewing() && preview.improvesOn(query, answer)) {
-      call.asked = preview.crew().ask(query, 0, true, call::reply);
-    } else {
-      call.reply(answer);
+  /**
+   * A catch-up beside the node's other work is no fault, so readers must not hold it against it.
+   */
+  private Answer withDirections(Query query, PartitionGroup group, Answer answer) {
+    if (answer instanceof Answer.Missing missing) {
+      if (!(query instanceof Query.Digest)) {
+        repair.demand(query.partition(), missing.from());
+      }
+      return new Answer.Missing(
+          missing.detail(), missing.from(), missing.until(), computing(query.partition()));
+    } else if (answer == Desk.CATCHING_UP && !group.isNeededForReady()) {
+      return new Answer.Missing(
+          Desk.CATCHING_UP.detail(),
+          Micros.BEGINNING,
+          Micros.BEGINNING,
+          computing(query.partition()));
+    }
+    return answer;
+  }
+
+  /** The nodes that compute a partition or are about to, as far as this node knows. */
+  public List<Integer> computing(int partition) {
+    List<Integer> nodes = new ArrayList<>(others.computing(partition));
+    if (groupOf(partition) != null && !nodes.contains(host.self())) {
+      nodes.add(host.self());
+    }
+    return nodes;
+  }
+
+  /** The partitions that this node computes now. */
+  public PartitionSet partitions() {
+    return PartitionSet.of(shards().stream().mapToInt(ShardHandle::partition));
+  }
+
+  /** Those of them whose finals it gives, having caught up. */
+  public List<Integer> caughtUpPartitions() {
+    return groups.stream()
+        .filter(PartitionGroup::caughtUp)
+        .flatMap(group -> group.partitions().stream())
+        .sorted()
+        .toList();
+  }
+
+  /** Takes a message of {@link Topic#ARCHIVE}, after its topic byte. */
+  public void receive(int from, Reader in) {
+    ArchiveMessage type = in.oneOf(ArchiveMessage.values());
+    int partition = in.below(host.layout().partitions());
+    switch (type) {
+      case FETCH -> repair.onFetch(from, partition, in);
+      case EXCERPT -> repair.onExcerpt(partition, in);
+      case ANNOUNCE, STANDING -> {
+        others.hear(partition, from, OtherOwners.Standing.read(in));
+        if (type == ArchiveMessage.ANNOUNCE && groupOf(partition) != null) {
+          host.network()
+              .send(from, standing(partition).writeTo(ArchiveMessage.STANDING.about(partition)));
+        }
+      }
     }
   }
 
-  /** The feeds as they are now; a rebuild replaces them, so ask again each time. */
+  /** The feeds that are furthest on. They are replaced now and then, so ask again each time. */
   public Feeds feeds() {
-    return exact.feeds() == null ? Unopened.FEEDS : exact.feeds();
+    return Collections.max(groups, Comparator.comparingLong(group -> group.feeds().frontier()))
+        .feeds();
   }
 
+  /** The feeds of one partition. They know nothing if this node does not compute it. */
+  public Feeds feeds(int partition) {
+    PartitionGroup group = groupOf(partition);
+    return group == null ? Unopened.FEEDS : group.feeds();
+  }
+
+  /** Whether it gives finals. A partition that it has taken on since it started does not count. */
   public boolean caughtUp() {
-    return exact.caughtUp() || isPreviewing();
+    return groups.stream().allMatch(group -> group.caughtUp() || !group.isNeededForReady());
+  }
+
+  /** In words, the results that this node should have stored and has not. */
+  public List<String> missingHistory() {
+    List<String> missing = new ArrayList<>();
+    IntStream.concat(IntStream.of(host.layout().partitionsOf(host.self())), placed.stream())
+        .distinct()
+        .filter(repair::fillsAll)
+        .forEach(
+            partition -> {
+              PartitionGroup group = groupOf(partition);
+              if (group == null || !group.caughtUp()) {
+                missing.add("Partition " + partition + " is catching up from the lanes.");
+              } else if (!gaps(partition).isEmpty()) {
+                missing.add(
+                    "Partition %d lacks the windows %s."
+                        .formatted(
+                            partition,
+                            gaps(partition).ranges().stream()
+                                .map(Gaps.Range::toString)
+                                .collect(Collectors.joining(", and "))));
+              }
+            });
+    return missing;
   }
 
   /** Stops serving earlier windows, and frees the disk of those that nothing needs any more. */
   public void removeBefore(long time) {
-    exact.tellAll(shard -> shard.removeBefore(time));
+    groups.forEach(group -> group.crew().tellAll(shard -> shard.removeBefore(time)));
+    deleteFormerArchives(partition -> formerArchives.get(partition) < time);
   }
 
-  private boolean isPreviewing() {
-    return preview != null && preview.crew().caughtUp();
-  }
-
-  private void startExact(int damagedPartition, long damagedFrom) {
-    exact = new Crew(host, stations, opener, new Exact(damagedPartition, damagedFrom)).open();
-  }
-
-  private void everySecond() {
-    long frontier = exact.frontier();
-    boolean heldBack = frontier + exact.lead() < clock.passed() - settings.grace();
-    stoodStill = frontier == frontierLastSecond;
-    boolean stuck = stoodStill && frontier > Micros.BEGINNING;
-    frontierLastSecond = frontier;
-    if (preview == null && heldBack && stuck && !stations.isEmpty() && isShortOfRoom(exact)) {
-      LOG.warn(
-          "Finals are stuck at {} and memory is short. Newer events wait in the lanes, and give provisional results only.",
-          frontier);
-      preview = new Preview(host, clock, stations, opener);
-    } else if (preview != null
-        && frontier + SHORT_LEAD_MICROS >= clock.passed() - settings.grace()) {
-      preview.crew().close();
-      preview = null;
+  private void tick() {
+    others.forgetOldNews();
+    startPlacedPartitions(false);
+    for (PartitionGroup group : groups) {
+      group.skipAheadIfFarBehind();
+      releaseTakenOver(group);
     }
+    if (groups.size() > 1) {
+      regroup();
+    }
+    deleteFormerArchives(others::ownersAreWhole);
+    repair.tick(shards());
   }
 
-  private boolean isShortOfRoom(Crew crew) {
-    return crew.usage().unfinished() > host.memoryBudget() / 4;
+  private void startPlacedPartitions(boolean atStart) {
+    Layout layout = host.layout();
+    if (layout.version() == layoutVersion && liveness.version() == livenessVersion) {
+      return;
+    }
+    layoutVersion = layout.version();
+    livenessVersion = liveness.version();
+    placed =
+        PartitionSet.of(
+            IntStream.range(0, layout.partitions())
+                .filter(
+                    partition ->
+                        IntStream.of(others.placed(partition))
+                            .anyMatch(node -> node == host.self())));
+    Map<Integer, List<Station>> byColumn = new TreeMap<>();
+    placed.stream()
+        .filter(partition -> groupOf(partition) == null)
+        .forEach(
+            partition -> {
+              formerArchives.remove(partition);
+              byColumn
+                  .computeIfAbsent(layout.columnOfPartition(partition), unused -> new ArrayList<>())
+                  .add(station(ArchiveFolder.finals(partition)));
+            });
+    byColumn.forEach(
+        (column, fresh) -> {
+          PartitionGroup group = new PartitionGroup(context, column, fresh, atStart);
+          groups.add(group);
+          if (!atStart) {
+            LOG.info("It now computes partitions {} as well.", group.partitions());
+            group
+                .partitions()
+                .forEach(partition -> others.announce(partition, standing(partition)));
+          }
+        });
   }
 
-  private final class Exact implements Crew.Policy {
-    private final int damagedPartition;
-    private final long damagedFrom;
-
-    Exact(int damagedPartition, long damagedFrom) {
-      this.damagedPartition = damagedPartition;
-      this.damagedFrom = damagedFrom;
-    }
-
-    @Override
-    public void open(Shard shard, int partition) {
-      shard.openExact(
-          partition == damagedPartition ? damagedFrom : Micros.NEVER,
-          host.memoryBudget() / 2 / stations.size());
-    }
-
-    @Override
-    public long frontier(long fed) {
-      return fed;
-    }
-
-    /**
-     * While one lane is stuck and there is room, the others may run up to the present. Then their
-     * backlog waits on disk. A catch-up keeps them in step: what a long lead has let out can't be
-     * called back, and arrives whether there is room or not.
-     */
-    @Override
-    public long lead(Crew crew) {
-      if (isShortOfRoom(crew)) {
-        return SHORT_LEAD_MICROS;
-      } else if (preview != null) {
-        return SPARE_LEAD_MICROS;
+  private void releaseTakenOver(PartitionGroup group) {
+    long now = host.loop().now();
+    List<Integer> released = new ArrayList<>();
+    for (int partition : group.partitions()) {
+      if (placed.contains(partition) || !others.haveTakenOver(partition, group.crew().frontier())) {
+        takenOverAt.remove(partition);
+      } else if (now - takenOverAt.computeIfAbsent(partition, unused -> now)
+          >= settings.paced(LINGER_MICROS)) {
+        takenOverAt.remove(partition);
+        formerArchives.put(partition, group.crew().frontier());
+        released.add(partition);
       }
-      long toPresent = stoodStill ? clock.passed() - crew.frontier() : 0;
-      return Math.max(settings.horizon(), toPresent) + SPARE_LEAD_MICROS;
     }
+    if (!released.isEmpty()) {
+      LOG.info("It stops computing partitions {}, which others have taken over.", released);
+      group.release(released);
+    }
+  }
 
-    @Override
-    public void damaged(int partition, DamagedException damage) {
-      LOG.error("{} It will be computed again from the lanes.", damage.getMessage());
-      host.counters().add(Counter.ARCHIVE_REBUILDS, 1);
-      exact.close();
-      startExact(partition, damage.window());
+  /**
+   * Closes feeds that are no longer needed. A stand-in's group stays apart, so that its end does
+   * not disturb the others.
+   */
+  private void regroup() {
+    for (PartitionGroup group : List.copyOf(groups)) {
+      for (PartitionGroup other : groups) {
+        if (other == group) {
+          continue;
+        } else if (group.partitions().isEmpty() && other.caughtUp()) {
+          group.close();
+        } else if (isOwn(group) && isOwn(other) && other.isLevelWith(group)) {
+          other.absorb(group);
+        } else {
+          continue;
+        }
+        groups.remove(group);
+        break;
+      }
     }
+  }
+
+  private boolean isOwn(PartitionGroup group) {
+    return !group.partitions().isEmpty() && group.partitions().stream().allMatch(this::owns);
+  }
+
+  private boolean owns(int partition) {
+    return IntStream.of(host.layout().owners(partition)).anyMatch(node -> node == host.self());
+  }
+
+  private void announce() {
+    for (ShardHandle shard : shards()) {
+      OtherOwners.Standing standing = standing(shard.partition());
+      if (!standing.whole() || !owns(shard.partition())) {
+        others.announce(shard.partition(), standing);
+      }
+    }
+    formerArchives.replaceAll(
+        (partition, end) ->
+            end == Micros.NEVER && clock.passed() > Micros.BEGINNING ? clock.passed() : end);
+    formerArchives
+        .keySet()
+        .forEach(partition -> others.announce(partition, OtherOwners.Standing.ARCHIVE_ONLY));
+  }
+
+  private OtherOwners.Standing standing(int partition) {
+    PartitionGroup group = groupOf(partition);
+    return new OtherOwners.Standing(
+        true,
+        group.caughtUp(),
+        group.crew().frontier(),
+        group.caughtUp() && gaps(partition).isEmpty());
+  }
+
+  private Gaps gaps(int partition) {
+    Shard.Report report = groupOf(partition).crew().shard(partition).report();
+    return report.gaps().within(report.oldest(), Micros.NEVER);
+  }
+
+  /** Scratch archives that a crash has left behind are deleted. */
+  private void findFormerArchives() {
+    int partitions = host.layout().partitions();
+    host.worker("archive-search", host.loop())
+        .submit(
+            () -> ArchiveFolder.findAll(host.disk(), partitions),
+            found -> {
+              for (ArchiveFolder folder : found) {
+                if (stations.containsKey(folder)) {
+                  continue;
+                } else if (folder.isScratch()) {
+                  station(folder).deleteArchive();
+                } else {
+                  formerArchives.put(folder.partition(), Micros.NEVER);
+                }
+              }
+            });
+  }
+
+  private void deleteFormerArchives(Predicate<Integer> unneeded) {
+    for (int partition : formerArchives.keySet().stream().filter(unneeded).toList()) {
+      LOG.info("It deletes its archive of partition {}, which is no longer needed.", partition);
+      formerArchives.remove(partition);
+      station(ArchiveFolder.finals(partition)).deleteArchive();
+    }
+  }
+
+  private Station station(ArchiveFolder folder) {
+    return stations.computeIfAbsent(
+        folder, unused -> new Station(host, folder, host.ownerLoop(stations.size())));
+  }
+
+  /** Null if this node does not compute the partition. */
+  private PartitionGroup groupOf(int partition) {
+    for (PartitionGroup group : groups) {
+      if (group.crew().shard(partition) != null) {
+        return group;
+      }
+    }
+    return null;
+  }
+
+  private List<ShardHandle> shards() {
+    return groups.stream().flatMap(group -> group.crew().shards().stream()).toList();
+  }
+
+  private Usage usage() {
+    Usage usage = Usage.NONE;
+    for (PartitionGroup group : groups) {
+      usage = usage.plus(group.crew().usage());
+    }
+    return usage;
   }
 
   private static final class Call implements Cancellable {

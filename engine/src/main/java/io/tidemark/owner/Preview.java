@@ -12,6 +12,7 @@ import io.tidemark.result.Stage;
 import io.tidemark.route.Feeds;
 import io.tidemark.time.Micros;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Keeps provisional results going while a lane is stuck and the exact shards have no room for more.
@@ -35,8 +36,8 @@ final class Preview implements Crew.Policy {
     this.openedFrom = settings.windowOf(clock.passed() - HEAD_START_MICROS);
     this.from = openedFrom;
     this.nextStepAt = host.loop().now();
-    this.crew = new Crew(host, stations, opener, this);
-    crew.open();
+    this.crew = new Crew(host, opener, this);
+    crew.open(stations);
   }
 
   Crew crew() {
@@ -62,8 +63,13 @@ final class Preview implements Crew.Policy {
   }
 
   @Override
-  public void open(Shard shard, int partition) {
-    shard.openPreview(openedFrom);
+  public Consumer<Shard> opening(int partition) {
+    return shard -> shard.openPreview(openedFrom);
+  }
+
+  @Override
+  public Usage usage() {
+    return crew.usage();
   }
 
   /** Gives up the oldest window whenever memory is short, but never the last few seconds. */

@@ -1,11 +1,14 @@
 package io.tidemark.owner;
 
+import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Milestone;
 import io.tidemark.owner.answers.Desk;
 import io.tidemark.owner.answers.Question;
 import io.tidemark.owner.archive.ArchiveWriter;
 import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.Excerpt;
+import io.tidemark.owner.archive.Gaps;
 import io.tidemark.owner.ledger.Housekeeper;
 import io.tidemark.owner.ledger.Jobs;
 import io.tidemark.owner.ledger.Ledger;
@@ -18,6 +21,9 @@ import io.tidemark.owner.ledger.Usage;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Writer;
 import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Computes one partition, on that partition's loop: copies in, answers out.
@@ -29,25 +35,46 @@ final class Shard {
   /** Events that follow one another in an array. */
   record Run(byte[] bytes, int offset, int length) {}
 
-  /** {@code owedBytes} is work that the shard must get through before it is given more. */
+  /**
+   * How a shard stands.
+   *
+   * @param owedBytes work that the shard must get through before it is given more
+   * @param fillableBefore the gaps before this are ready to be filled
+   */
   record Report(
       Usage usage,
       long owedBytes,
       long workedBefore,
-      long finalBefore,
+      long storedBefore,
       long syncedBefore,
-      long oldest) {}
+      long oldest,
+      Gaps gaps,
+      long fillableBefore) {
+    static final Report NONE =
+        new Report(
+            Usage.NONE,
+            0,
+            Micros.BEGINNING,
+            Micros.BEGINNING,
+            Micros.BEGINNING,
+            Micros.BEGINNING,
+            Gaps.NONE,
+            Micros.BEGINNING);
+  }
 
   /** Called on the shard's loop. */
   interface Listener {
-    void opened(int partition, long from);
+    void opened(long from);
 
     void took(long bytes);
 
-    void reported(int partition, Report report);
+    void reported(Report report);
 
-    void damaged(int partition, DamagedException damage);
+    /** The shard can't go on, and must be made again without the archive from there on. */
+    void damaged(DamagedException damage);
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
 
   private static final long REPORT_MICROS = 100 * Micros.MILLI;
   private static final int SHORT_RUN_BYTES = 2048;
@@ -66,6 +93,8 @@ final class Shard {
   private Scrubber scrubber;
   private Usage nodeUsage = Usage.NONE;
   private long fedBefore;
+  private long storeBy = Micros.BEGINNING;
+  private boolean current;
   private boolean reportDue;
   private boolean closed;
 
@@ -75,22 +104,31 @@ final class Shard {
     this.listener = listener;
     this.incarnation = incarnation;
     this.jobs = new Jobs(station, this::damaged);
-    this.writer = new ArchiveWriter(station.host.disk(), station.settings, station.partition);
+    this.writer = new ArchiveWriter(station.host.disk(), station.settings, station.folder);
   }
 
-  /** Goes on from the archive, without what it holds from {@code damagedFrom} on. */
-  void openExact(long damagedFrom, long idBudget) {
+  /**
+   * Goes on from the archive, without what it holds from {@code damagedFrom} on. It may leave out
+   * the windows before {@code neededFrom}.
+   */
+  void openExact(long damagedFrom, long neededFrom, long idBudget) {
     Recovery recovery = new Recovery(station, writer, idBudget);
     jobs.run(
         Jobs.Line.WRITE,
-        () -> recovery.run(damagedFrom),
+        () -> recovery.run(damagedFrom, neededFrom),
         recovered -> {
           sealer = new Sealer(recovered, jobs, station.loop, writer, this::advance);
           housekeeper = new Housekeeper(recovered, jobs, station, writer);
           scrubber = new Scrubber(recovered, jobs, station.loop, this::damaged);
+          sealer.storeBy(storeBy);
           open(recovered, recovered.frontier());
           scrubber.beginPass();
         });
+  }
+
+  /** Has the windows before {@code time} stored without delay. Call it before opening. */
+  void storeBy(long time) {
+    storeBy = time;
   }
 
   void openPreview(long from) {
@@ -100,7 +138,8 @@ final class Shard {
   private void open(Ledger opened, long from) {
     ledger = opened;
     fedBefore = from;
-    Counters counters = sealer == null ? new Counters() : station.host.counters();
+    Counters counters =
+        sealer == null || station.folder.isScratch() ? new Counters() : station.host.counters();
     once =
         new Once(
             ledger,
@@ -109,16 +148,17 @@ final class Shard {
             this::advance);
     desk = new Desk(station, ledger, jobs, incarnation, this::damaged);
     report();
-    listener.opened(station.partition, from);
+    listener.opened(from);
   }
 
   /** Takes events, after which all before {@code frontier} have come, or in a preview are old. */
-  void deliver(List<Run> runs, long frontier, Usage nodeUsage) {
+  void deliver(List<Run> runs, long frontier, Usage nodeUsage, boolean current) {
     if (closed) {
       return;
     }
     take(runs);
     this.nodeUsage = nodeUsage;
+    this.current = current;
     fedBefore = Math.max(fedBefore, frontier);
     advance();
   }
@@ -158,7 +198,7 @@ final class Shard {
       sealer.advance();
     }
     desk.wake();
-    if (ledger.totalsFinalBefore() > totalsFinalBefore) {
+    if (current && ledger.totalsFinalBefore() > totalsFinalBefore) {
       station.host.reached(Milestone.COMPUTED, ledger.totalsFinalBefore());
     }
     if (!reportDue) {
@@ -187,14 +227,15 @@ final class Shard {
                 ? usage.unfinished()
                 : 0);
     listener.reported(
-        station.partition,
         new Report(
             usage,
             owed,
             exact ? sealer.workedBefore() : Micros.NEVER,
-            ledger.finalBefore(),
+            ledger.storedBefore(),
             exact ? sealer.syncedBefore() : Micros.BEGINNING,
-            ledger.oldest()));
+            ledger.oldest(),
+            ledger.gaps(),
+            ledger.fillableBefore()));
   }
 
   void ask(Question question) {
@@ -208,7 +249,7 @@ final class Shard {
   /** The lanes no longer have all events before {@code time}. */
   void missesEventsBefore(long time) {
     if (time > fedBefore) {
-      ledger.removeBefore(ledger.reach.firstWholeWindow(time));
+      ledger.missEventsBefore(time);
     }
   }
 
@@ -218,8 +259,35 @@ final class Shard {
     }
   }
 
+  /**
+   * Stores windows from another archive, and then reports. {@code done} gets null if the disk would
+   * not take them.
+   */
+  void copyIn(Excerpt excerpt, Consumer<ArchiveWriter.Copied> done) {
+    if (!closed) {
+      jobs.run(
+          Jobs.Line.WRITE,
+          () -> writer.copyIn(excerpt),
+          copied -> {
+            if (copied != null) {
+              copied.filled().forEach(ledger::fill);
+            }
+            report();
+            done.accept(copied);
+          });
+    }
+  }
+
+  /** Damage to what the ledger still relies on takes a rebuild. Older damage is only a gap. */
   private void damaged(DamagedException damage) {
-    listener.damaged(station.partition, damage);
+    if (damage.window() >= ledger.expiredBefore()) {
+      listener.damaged(damage);
+    } else if (damage.until() > ledger.neededFrom() && !ledger.gaps().contains(damage.window())) {
+      LOG.error("{} It will be copied from another owner, or computed again.", damage.getMessage());
+      station.host.counters().add(Counter.ARCHIVE_REBUILDS, 1);
+      ledger.lose(damage.window(), Math.min(damage.until(), ledger.expiredBefore()));
+      report();
+    }
   }
 
   void close() {

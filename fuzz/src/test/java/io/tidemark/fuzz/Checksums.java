@@ -9,9 +9,9 @@ import java.util.zip.CRC32C;
 final class Checksums {
   private static final int HEADER_BYTES = 62;
   private static final int LENGTH_AT = 50;
-  private static final int SEAL_BYTES = 76;
-  private static final int FINALS_AT = 40;
-  private static final int PAGES_AT = 56;
+  private static final int SEAL_BYTES = 84;
+  private static final int FINALS_AT = 48;
+  private static final int PAGES_AT = 64;
   private static final int EXTENT_BYTES = 16;
 
   private Checksums() {}

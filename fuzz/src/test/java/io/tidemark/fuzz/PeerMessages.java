@@ -1,8 +1,11 @@
 package io.tidemark.fuzz;
 
 import io.tidemark.host.Topic;
+import io.tidemark.owner.archive.Excerpt;
+import io.tidemark.owner.archive.Gaps;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -15,6 +18,7 @@ import java.util.stream.Stream;
  */
 final class PeerMessages implements Target {
   private static final int TOPICS = Topic.values().length;
+  private static final int FETCH = 2;
 
   @Override
   public void read(byte[] input) {
@@ -44,6 +48,10 @@ final class PeerMessages implements Target {
     world.machine(1).start();
     // So light a load strains no owner, and so no holder would plead by itself.
     world.machine(0).host().network().send(2, Topic.RELIEF.message().bool(true));
+    // Nor has any archive a gap in so short a run, so one node is made to ask for all of another's.
+    Writer fetch = Topic.ARCHIVE.message().varint(FETCH).varint(0).int64(1);
+    Gaps.NONE.with(Micros.BEGINNING, Micros.NEVER).writeTo(fetch);
+    world.machine(0).host().network().send(2, Excerpt.Resume.NONE.writeTo(fetch));
     world.runFor(Micros.SECOND);
   }
 

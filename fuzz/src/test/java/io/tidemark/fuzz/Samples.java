@@ -98,6 +98,8 @@ public final class Samples {
         new Answer.Events(List.of(STAMPED)),
         new Answer.Unavailable("Later."),
         new Answer.Removed(WINDOW),
+        new Answer.Missing("Not yet.", WINDOW, WINDOW + Micros.SECOND, List.of(1, 2)),
+        new Answer.Owners(List.of(1, 2)),
         new Answer.Invalid("No."),
         new Answer.Digest(WINDOW, 7),
         new Answer.BeforeStart(WINDOW));

@@ -245,14 +245,6 @@ public final class Layout {
     return partitionsOwned[node];
   }
 
-  /** Right only until the members first change: use {@link #partitionsOf}. */
-  public Partitions ownedBy(int node) {
-    int[] owned = partitionsOf(node);
-    return owned.length == 0
-        ? new Partitions(0, 0)
-        : new Partitions(owned[0], owned[owned.length - 1] + 1);
-  }
-
   public int rows() {
     return tables.rows().length;
   }

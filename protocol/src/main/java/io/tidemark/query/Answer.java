@@ -43,6 +43,20 @@ public sealed interface Answer {
   /** This node can't say now, as when it is catching up. Another owner may. */
   record Unavailable(String detail) implements Answer {}
 
+  /**
+   * This owner does not have the windows from {@code from} up to {@code until} yet. It says nothing
+   * about what is in them. The two are equal while it catches up on the present instead.
+   *
+   * @param owners as in {@link Owners}
+   */
+  record Missing(String detail, long from, long until, List<Integer> owners) implements Answer {}
+
+  /**
+   * The nodes that compute the partition now, as far as this one knows. It answers {@link
+   * Query.Locate}, and any query to a node that does not compute the partition.
+   */
+  record Owners(List<Integer> nodes) implements Answer {}
+
   /** The {@code keep} setting has removed all windows before {@code oldestWindow}. */
   record Removed(long oldestWindow) implements Answer {}
 

@@ -29,6 +29,8 @@ public final class AnswerCodec {
   private static final int INVALID = 9;
   private static final int DIGEST = 10;
   private static final int BEFORE_START = 11;
+  private static final int MISSING = 12;
+  private static final int OWNERS = 13;
 
   private AnswerCodec() {}
 
@@ -84,6 +86,14 @@ public final class AnswerCodec {
       out.int8(DIGEST).int64(digest.until()).int64(digest.checksum());
     } else if (answer instanceof Answer.BeforeStart before) {
       out.int8(BEFORE_START).int64(before.clusterStart());
+    } else if (answer instanceof Answer.Missing missing) {
+      out.int8(MISSING)
+          .string(missing.detail())
+          .int64(missing.from())
+          .int64(missing.until())
+          .list(missing.owners(), (to, node) -> to.varint(node));
+    } else if (answer instanceof Answer.Owners owners) {
+      out.int8(OWNERS).list(owners.nodes(), (to, node) -> to.varint(node));
     } else {
       out.int8(INVALID).string(((Answer.Invalid) answer).detail());
     }
@@ -103,6 +113,9 @@ public final class AnswerCodec {
       case EVENTS -> new Answer.Events(in.list(AnswerCodec::readEvent));
       case UNAVAILABLE -> new Answer.Unavailable(in.string());
       case REMOVED -> new Answer.Removed(in.int64());
+      case MISSING ->
+          new Answer.Missing(in.string(), in.int64(), in.int64(), in.list(Reader::natural));
+      case OWNERS -> new Answer.Owners(in.list(Reader::natural));
       case INVALID -> new Answer.Invalid(in.string());
       case DIGEST -> new Answer.Digest(in.int64(), in.int64());
       case BEFORE_START -> new Answer.BeforeStart(in.int64());

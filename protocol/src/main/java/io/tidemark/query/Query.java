@@ -62,4 +62,7 @@ public sealed interface Query {
    * compare them. Answered at once by {@link Answer.Digest}, which may cover fewer windows.
    */
   record Digest(int partition, long from, long until) implements Query {}
+
+  /** Who computes the partition now. Any node answers at once, with {@link Answer.Owners}. */
+  record Locate(int partition) implements Query {}
 }

@@ -19,6 +19,7 @@ public final class QueryCodec {
   private static final int EVENTS = 6;
   private static final int BUSIEST = 7;
   private static final int DIGEST = 8;
+  private static final int LOCATE = 9;
 
   private QueryCodec() {}
 
@@ -48,6 +49,8 @@ public final class QueryCodec {
       out.int8(EVENTS).string(events.key()).int64(events.window()).varint(events.limit());
     } else if (query instanceof Query.Digest digest) {
       out.int8(DIGEST).int64(digest.from()).int64(digest.until());
+    } else if (query instanceof Query.Locate) {
+      out.int8(LOCATE);
     } else {
       out.int8(BUSIEST).varint(((Query.Busiest) query).limit());
     }
@@ -80,6 +83,7 @@ public final class QueryCodec {
               in.string(),
               in.bool() ? in.int64() : null);
       case EVENTS -> new Query.Events(partition, in.string(), in.int64(), in.natural());
+      case LOCATE -> new Query.Locate(partition);
       case BUSIEST -> new Query.Busiest(partition, in.natural());
       case DIGEST -> new Query.Digest(partition, in.int64(), in.int64());
       default -> throw new MalformedException("There is no query of type " + type + ".");

@@ -4,6 +4,7 @@ import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -24,13 +25,20 @@ final class Read implements Cancellable {
   /** An overdue ask is repeated but not withdrawn: its answer may only be large, or slow. */
   private static final int OPEN_ASKS = 4;
 
+  /** How far the search has come for stand-ins and for owners that the layout does not show. */
+  private enum Search {
+    NOT_NEEDED,
+    FIRST_ASK,
+    GOING_ON
+  }
+
   private final Reads reads;
   private final Loop loop;
   private final Suspects suspects;
   private final Query query;
   private final long deadline;
   private final Consumer<Answer> reply;
-  private final List<Leg> legs;
+  private final List<Leg> legs = new ArrayList<>();
 
   /** Any owner but the last one asked answers a token at once, so such a race proves nothing. */
   private final boolean races;
@@ -43,6 +51,8 @@ final class Read implements Cancellable {
   private String trouble = "None answered in time.";
   private Cancellable hedge = Cancellable.NOTHING;
   private Cancellable end = Cancellable.NOTHING;
+  private Cancellable relocation = Cancellable.NOTHING;
+  private Search search = Search.NOT_NEEDED;
   private boolean finished;
 
   Read(Reads reads, Query query, long waitMicros, Consumer<Answer> reply) {
@@ -53,10 +63,17 @@ final class Read implements Cancellable {
     this.deadline = loop.now() + waitMicros;
     this.reply = reply;
     this.races = !(query instanceof Query.Changes);
-    this.legs =
+    addLegs();
+  }
+
+  /** Adds the owners that have no leg yet, to be asked next. Returns whether there were any. */
+  private boolean addLegs() {
+    List<Leg> fresh =
         reads.owners(query.partition(), races ? suspects::isResting : suspects::contains).stream()
+            .filter(node -> legs.stream().noneMatch(leg -> leg.node == node))
             .map(node -> new Leg(node))
             .toList();
+    return legs.addAll(started, fresh);
   }
 
   void start(long dueIn) {
@@ -78,6 +95,34 @@ final class Read implements Cancellable {
         return;
       }
     }
+    startSearch();
+  }
+
+  private void startSearch() {
+    if (search == Search.NOT_NEEDED) {
+      search = Search.FIRST_ASK;
+      locate(OwnerDirectory.LOCATE_PERIOD_MICROS);
+    }
+  }
+
+  /** Asks who computes the partition, again and again while the read lasts, but ever less often. */
+  private void locate(long pause) {
+    reads
+        .directory()
+        .locate(
+            query.partition(),
+            () -> {
+              if (finished) {
+                return;
+              }
+              search = Search.GOING_ON;
+              relocation = loop.schedule(pause, () -> locate(Math.min(2 * pause, SLICE)));
+              if (addLegs()) {
+                widen();
+              } else if (legs.stream().allMatch(leg -> leg.done)) {
+                settleForLess();
+              }
+            });
   }
 
   /**
@@ -86,21 +131,27 @@ final class Read implements Cancellable {
    */
   private long nextAskAt(Leg last) {
     long soonest = loop.now() + reads.roundTrip(last.node);
-    if (races && started == 1 && legs.size() > 1 && dueAt > soonest) {
-      return Math.max(loop.now(), dueAt + LEEWAY - reads.roundTrip(legs.get(1).node));
+    boolean alone = legs.subList(0, started).stream().allMatch(leg -> leg == last || leg.declined);
+    if (races && alone && legs.size() > started && dueAt > soonest) {
+      return Math.max(loop.now(), dueAt + LEEWAY - reads.roundTrip(legs.get(started).node));
     }
     return Math.max(dueAt, soonest) + Reads.HEDGE;
   }
 
   private void onAnswer(Leg leg, Answer answer) {
-    if (answer instanceof Answer.Unavailable unavailable) {
+    leg.declined = false;
+    if (answer instanceof Answer.Missing missing) {
+      onDeclined(leg, missing.detail(), missing.owners());
+    } else if (answer instanceof Answer.Owners owners) {
+      onDeclined(leg, "It does not compute that partition.", owners.nodes());
+    } else if (answer instanceof Answer.Unavailable unavailable) {
       trouble = reads.layout().cluster().name(leg.node) + ": " + unavailable.detail();
       onFailure(leg);
     } else if (answer instanceof Answer.Removed gone) {
       onRemoved(leg, gone);
       return;
     } else if (Worth.settles(query, answer)) {
-      legs.subList(0, legs.indexOf(leg)).forEach(Leg::beaten);
+      legs.subList(0, legs.indexOf(leg)).stream().filter(one -> !one.declined).forEach(Leg::beaten);
       if (races) {
         suspects.succeeded(leg.node);
       }
@@ -115,7 +166,19 @@ final class Read implements Cancellable {
       // Only an owner that is up to date says this, so it needs no second opinion.
       settleForLess();
     } else if (!leg.done) {
-      onLastWord(leg, !(answer instanceof Answer.Unavailable));
+      onLastWord(leg, !leg.declined && !(answer instanceof Answer.Unavailable));
+    }
+  }
+
+  /**
+   * The node is well, so it is no suspect. It only lacks what is asked for, and may soon have it.
+   */
+  private void onDeclined(Leg leg, String detail, List<Integer> owners) {
+    trouble = reads.layout().cluster().name(leg.node) + ": " + detail;
+    leg.declined = true;
+    reads.directory().learn(query.partition(), leg.node, owners);
+    if (addLegs() || leg == legs.get(started - 1)) {
+      widen();
     }
   }
 
@@ -157,7 +220,9 @@ final class Read implements Cancellable {
         legs.stream()
             .filter(other -> !other.done && (opinions == 0 || !suspects.isResting(other.node)))
             .findFirst();
-    if (opinions == 2 || hope.isEmpty()) {
+    if (hope.isEmpty() && opinions == 0 && search != Search.GOING_ON) {
+      startSearch();
+    } else if (opinions == 2 || hope.isEmpty()) {
       settleForLess();
     } else if (isOpinion) {
       if (legs.indexOf(hope.get()) >= started) {
@@ -192,6 +257,7 @@ final class Read implements Cancellable {
   @Override
   public void cancel() {
     finished = true;
+    relocation.cancel();
     hedge.cancel();
     end.cancel();
     legs.stream().filter(leg -> !leg.trailing).forEach(Leg::withdraw);
@@ -208,6 +274,9 @@ final class Read implements Cancellable {
     private Cancellable timer = Cancellable.NOTHING;
     private long askedAt;
     private boolean done;
+
+    /** Its last answer was that it does not have what is asked for. */
+    private boolean declined;
 
     /** It has lost the race, but is not late yet. */
     private boolean trailing;
@@ -252,6 +321,7 @@ final class Read implements Cancellable {
 
     private void failed() {
       suspects.failed(node);
+      reads.directory().locate(query.partition(), () -> {});
       trailing = false;
       withdraw();
     }

@@ -5,11 +5,11 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Gets a query answered by whichever of its partition's owners can: the nearest first, and the
@@ -19,30 +19,32 @@ public final class Reads {
   /** How much later than expected an owner may be before the next is asked too. */
   static final long HEDGE = 250 * Micros.MILLI;
 
-  private final Layout layout;
+  private final Supplier<Layout> layout;
   private final int region;
   private final int self;
   private final Asker asker;
   private final Loop loop;
   private final Suspects suspects;
+  private final OwnerDirectory directory;
 
-  /** For a client in {@code region}. */
-  public Reads(Layout layout, int region, Asker asker, Loop loop) {
+  /** For a client in {@code region}. {@code layout} gives the newest that it knows. */
+  public Reads(Supplier<Layout> layout, int region, Asker asker, Loop loop) {
     this(layout, region, -1, asker, loop);
   }
 
-  private Reads(Layout layout, int region, int self, Asker asker, Loop loop) {
+  private Reads(Supplier<Layout> layout, int region, int self, Asker asker, Loop loop) {
     this.layout = layout;
     this.region = region;
     this.self = self;
     this.asker = asker;
     this.loop = loop;
     this.suspects = new Suspects(loop);
+    this.directory = new OwnerDirectory(this, self, region);
   }
 
   /** For a node, which asks itself first when it is an owner. */
-  public static Reads at(int node, Layout layout, Asker asker, Loop loop) {
-    return new Reads(layout, layout.cluster().region(node), node, asker, loop);
+  public static Reads at(int node, Supplier<Layout> layout, Asker asker, Loop loop) {
+    return new Reads(layout, layout.get().cluster().region(node), node, asker, loop);
   }
 
   /**
@@ -61,7 +63,7 @@ public final class Reads {
   }
 
   public Layout layout() {
-    return layout;
+    return layout.get();
   }
 
   /** The owner that is asked first while all are well. */
@@ -77,19 +79,23 @@ public final class Reads {
     return loop;
   }
 
+  OwnerDirectory directory() {
+    return directory;
+  }
+
   Suspects suspects() {
     return suspects;
   }
 
   long roundTrip(int node) {
-    Cluster cluster = layout.cluster();
+    Cluster cluster = layout().cluster();
     return node == self ? 0 : cluster.regions().roundTrip(region, cluster.region(node));
   }
 
-  /** A partition's owners, nearest first, but with those to be avoided at the end. */
+  /** A partition's owners and stand-ins, nearest first, but with those to be avoided at the end. */
   List<Integer> owners(int partition, Predicate<Integer> avoided) {
-    return Arrays.stream(layout.owners(partition))
-        .boxed()
+    return directory
+        .owners(partition)
         .sorted(
             Comparator.<Integer, Boolean>comparing(avoided::test)
                 .thenComparingLong(this::roundTrip))

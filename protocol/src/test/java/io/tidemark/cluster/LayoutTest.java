@@ -26,7 +26,7 @@ class LayoutTest {
       assertThat(Arrays.stream(layout.owners(partition)).map(cluster::region).distinct())
           .hasSize(cluster.replicas());
       for (int owner : layout.owners(partition)) {
-        assertThat(layout.ownedBy(owner).contains(partition)).isTrue();
+        assertThat(layout.partitionsOf(owner)).contains(partition);
         assertThat(layout.column(layout.columnOf(owner)).contains(partition)).isTrue();
       }
     }
@@ -50,7 +50,7 @@ class LayoutTest {
             .anyMatch(roundTrip -> roundTrip < 80_000);
       }
     }
-    assertThat(IntStream.range(0, nodes).filter(node -> layout.ownedBy(node).size() == 0))
+    assertThat(IntStream.range(0, nodes).filter(node -> layout.partitionsOf(node).length == 0))
         .hasSizeLessThanOrEqualTo(4);
   }
 

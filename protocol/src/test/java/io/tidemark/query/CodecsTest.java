@@ -44,6 +44,7 @@ class CodecsTest {
           new Query.Finals(1, WINDOW, Stage.FINAL, new KeyFilter(2, 6, List.of("m1", "m2"))),
           new Query.Changes(2, -3, KeyFilter.ALL, true),
           new Query.Window(3, WINDOW),
+          new Query.Locate(9),
           new Query.KeyResult(4, "m42", -1_000_000),
           new Query.Pairs(5, "m42", WINDOW, Grade.LIKELY, null, "cursor", 100),
           new Query.FindEvent(6, "m42", Kind.SIGNAL, "s1", WINDOW),
@@ -67,6 +68,8 @@ class CodecsTest {
           new Answer.Events(List.of(EVENT, Event.signal("s", "m42"))),
           new Answer.Unavailable("catching up"),
           new Answer.Removed(WINDOW),
+          new Answer.Missing("a gap", WINDOW, WINDOW + 1, List.of(399, 0)),
+          new Answer.Owners(List.of(3, 400)),
           new Answer.Invalid("forged"));
 
   private static final List<Receipts> RECEIPTS =

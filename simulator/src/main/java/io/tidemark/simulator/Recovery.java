@@ -1,7 +1,6 @@
 package io.tidemark.simulator;
 
 import io.tidemark.cluster.Layout;
-import io.tidemark.cluster.Partitions;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.node.Service;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -62,6 +62,7 @@ final class Recovery {
     awaitReady();
     awaitAll("to save an event", everyNode(), (node, done) -> save(node, merchants.key(), done));
     awaitAll("to show its logs whole", everyNode(), fleet::whenWhole);
+    await("every archive to be whole, and in its place", () -> complaints(fleet::archiveFaults));
     long end = world.now();
     awaitAll("to give all its finals", everyNode(), (node, done) -> readAll(node, end, done));
     await(
@@ -77,8 +78,12 @@ final class Recovery {
   }
 
   private List<String> notReady() {
+    return complaints(fleet::notReady);
+  }
+
+  private List<String> complaints(IntFunction<List<String>> ofNode) {
     return everyNode().stream()
-        .flatMap(node -> fleet.notReady(node).stream().map(why -> node + ": " + why))
+        .flatMap(node -> ofNode.apply(node).stream().map(why -> node + ": " + why))
         .toList();
   }
 
@@ -112,10 +117,10 @@ final class Recovery {
   }
 
   private void readAll(int node, long end, Runnable done) {
-    Partitions owned = layout.ownedBy(node);
+
     long start = layout.settings().windowOf(World.EPOCH - 2 * Micros.SECOND);
     Runnable chain = done;
-    for (int partition = owned.first(); partition < owned.end(); partition++) {
+    for (int partition : layout.partitionsOf(node)) {
       Query.Finals first = new Query.Finals(partition, start, Stage.FINAL, KeyFilter.ALL);
       Runnable rest = chain;
       chain = () -> read(node, first, end, rest);

@@ -203,7 +203,7 @@ class HonestAnswersTest {
   private Answer read(int via, Query query) {
     List<Answer> got = new ArrayList<>();
     var loop = world.machine(via).host().loop();
-    onLoop(via, node -> Reads.at(via, world.layout(), node.asker(), loop).ask(query, 0, got::add));
+    onLoop(via, node -> Reads.at(via, world::layout, node.asker(), loop).ask(query, 0, got::add));
     return first(got);
   }
 

@@ -85,7 +85,7 @@ final class StoredFinals implements Closeable {
         "stored finals are damaged. "
             + why.getMessage()
             + (recent ? " It is recent enough for a power cut to have torn it." : "")
-            + " The node computes it again when it starts.");
+            + " The node replaces it once it has read it, as it does after each start.");
   }
 
   @Override

@@ -35,8 +35,8 @@ final class Forger {
     void copy(long term, Entry entry, LaneLog to);
   }
 
-  private static final int SEAL_BYTES = 76;
-  private static final int FINALS_EXTENT = 40;
+  private static final int SEAL_BYTES = 84;
+  private static final int FINALS_EXTENT = 48;
 
   private Forger() {}
 

@@ -133,7 +133,9 @@ final class ChangeAnswers {
     long bytes = 0;
     for (Window window :
         ledger.windows.tailMap(ledger.totalsFinalBefore(), true).descendingMap().values()) {
-      if (window.version() > since && window.start >= ledger.oldest() && bytes < ENOUGH_BYTES) {
+      if (window.version() > since
+          && window.start >= Math.max(ledger.oldest(), ledger.exactFrom())
+          && bytes < ENOUGH_BYTES) {
         changed.push(window);
         bytes += window.totals().memoryBytes();
       }

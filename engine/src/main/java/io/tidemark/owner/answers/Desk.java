@@ -2,6 +2,7 @@ package io.tidemark.owner.answers;
 
 import io.tidemark.host.Size;
 import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.Gaps;
 import io.tidemark.owner.ledger.Jobs;
 import io.tidemark.owner.ledger.Ledger;
 import io.tidemark.owner.ledger.Station;
@@ -16,7 +17,7 @@ import java.util.function.Consumer;
 
 /** Where a shard's questions wait until their answers are final, or their time is up. */
 public final class Desk {
-  public static final Answer CATCHING_UP =
+  public static final Answer.Unavailable CATCHING_UP =
       new Answer.Unavailable("This owner is catching up. Ask another, or again soon.");
 
   private static final int MOST_QUESTIONS = 20_000;
@@ -125,7 +126,7 @@ public final class Desk {
     return putOff(question, () -> ledger.frontier() >= frontier);
   }
 
-  /** Returns true, having answered, if there is no such window or it is no longer kept. */
+  /** Returns true, having answered, if there is no such window or this owner does not have it. */
   boolean rejects(Question question, long window) {
     if (window <= Micros.BEGINNING
         || window >= Micros.NEVER
@@ -136,10 +137,26 @@ public final class Desk {
                   + " is not the start of a window. Use a multiple of "
                   + ledger.settings.window()
                   + "."));
-    } else if (window < ledger.oldest()) {
+    }
+    return question.hasEnded() || lacks(question, window);
+  }
+
+  /** Returns true, having answered, if the window has been removed or lies in a gap. */
+  boolean lacks(Question question, long window) {
+    if (window < ledger.oldest()) {
       question.answer(new Answer.Removed(ledger.oldest()));
+    } else if (ledger.gaps().contains(window)) {
+      question.answer(missing(ledger.gaps(), window));
     }
     return question.hasEnded();
+  }
+
+  private static Answer missing(Gaps gaps, long window) {
+    return new Answer.Missing(
+        "This owner does not have window " + window + " yet. Ask another, or again soon.",
+        window,
+        gaps.skip(window),
+        List.of());
   }
 
   void answerBy(Question question, Jobs.Reading<Answer> reading) {
@@ -151,7 +168,7 @@ public final class Desk {
       question.answer(busy("queries to compute", MOST_JOBS));
       return;
     }
-    long oldest = ledger.oldest();
+    Gaps gaps = ledger.gaps();
     jobs.tryToRead(
         line,
         reading,
@@ -161,9 +178,12 @@ public final class Desk {
           }
         },
         damage -> {
-          question.answer(new Answer.Unavailable(damage.getMessage() + " Ask another owner."));
-          // What was removed while the job ran is missing, but not damaged.
-          if (ledger.oldest() == oldest || damage.window() >= ledger.oldest()) {
+          if (damage.window() < ledger.neededFrom()) {
+            question.answer(new Answer.Removed(ledger.oldest()));
+          } else if (gaps.contains(damage.window())) {
+            question.answer(missing(gaps, damage.window()));
+          } else {
+            question.answer(new Answer.Unavailable(damage.getMessage() + " Ask another owner."));
             onDamage.accept(damage);
           }
         },

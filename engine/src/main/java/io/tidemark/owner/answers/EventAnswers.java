@@ -52,12 +52,14 @@ final class EventAnswers {
     // A preview stores nothing, so what it has forgotten is in no archive.
     long searchUntil = Math.min(ledger.expiredBefore(), ledger.storedBefore());
     long oldest = ledger.oldest();
+    long exactFrom = ledger.exactFrom();
     boolean searches = sent != null && sent - settings.horizon() < searchUntil;
     desk.compute(
         question,
         searches ? Jobs.Line.SEARCH : Jobs.Line.QUERY,
         archive -> {
-          Event recent = choose(archive, candidates, wanted, sent);
+          Event recent =
+              choose(archive, confirmed(archive, candidates, identity, exactFrom), wanted, sent);
           if (!searches
               || recent != null
                   && distance(recent.stamp().earliest(), sent) <= settings.horizon()) {
@@ -95,6 +97,32 @@ final class EventAnswers {
       }
     }
     return candidates;
+  }
+
+  /**
+   * A copy from before the ledger's first whole window may repeat one that the ledger never saw. So
+   * the archive must say which copies of that window count.
+   */
+  private List<Candidate> confirmed(
+      Archive archive, List<Candidate> candidates, long identity, long exactFrom)
+      throws DamagedException {
+    List<Candidate> confirmed = new ArrayList<>();
+    for (Candidate candidate : candidates) {
+      long window = candidate.view().window();
+      if (window >= exactFrom) {
+        confirmed.add(candidate);
+        continue;
+      }
+      for (PageView view : archive.pages(window, window + settings.window())) {
+        Page page = archive.load(view);
+        for (int i = 0; i < view.count(); i++) {
+          if (page.identities[i] == identity && view.marks().counts(i)) {
+            confirmed.add(new Candidate(view, i));
+          }
+        }
+      }
+    }
+    return confirmed;
   }
 
   /**

@@ -151,6 +151,7 @@ final class KeyAnswers {
     List<PageView> views =
         EventAnswers.candidates(ledger, Page.identity(Copy.cursorAt(wanted))).stream()
             .map(EventAnswers.Candidate::view)
+            .filter(view -> view.window() >= scope.archivedUntil())
             .toList();
     return new Scope(scope.archivedFrom(), scope.archivedUntil(), views);
   }

@@ -6,6 +6,7 @@ import io.tidemark.event.EventWriter;
 import io.tidemark.join.PairCursor;
 import io.tidemark.join.PairList;
 import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.ArchiveFolder;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.Marks;
 import io.tidemark.owner.archive.Page;
@@ -33,7 +34,7 @@ public final class Rehearsal {
   public static List<Answer.PairPage> pages() throws DamagedException {
     List<PageView> views = IntStream.range(0, PAGES).mapToObj(Rehearsal::view).toList();
     Query.Pairs query = new Query.Pairs(0, KEY, 0, Grade.POSSIBLE, null, null, LIMIT);
-    Archive unused = new Archive(null, Settings.DEFAULTS, 0);
+    Archive unused = new Archive(null, Settings.DEFAULTS, ArchiveFolder.finals(0));
     List<Answer.PairPage> pages = new ArrayList<>();
     PairList.Entry after = null;
     for (int n = 0; n < PAGES; n++) {

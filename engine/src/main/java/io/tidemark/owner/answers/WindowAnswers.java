@@ -38,7 +38,7 @@ final class WindowAnswers {
     this.desk = desk;
     this.ledger = ledger;
     this.self = self;
-    this.computedFrom = ledger.finalBefore();
+    this.computedFrom = Math.max(ledger.finalBefore(), ledger.exactFrom());
   }
 
   void finals(Question question, Query.Finals query) {
@@ -46,16 +46,21 @@ final class WindowAnswers {
         ledger.reach.roundUp(Math.max(Micros.BEGINNING, Math.min(query.from(), Micros.NEVER)));
     LongSupplier until =
         query.stage() == Stage.FINAL ? () -> ledger.finalBefore() : ledger::totalsFinalBefore;
-    if (from < ledger.oldest()) {
-      question.answer(new Answer.Removed(ledger.oldest()));
-    } else if (from < ledger.releasedBefore()) {
-      long stored = ledger.storedBefore();
+    if (desk.lacks(question, from)) {
+      return;
+    }
+    if (from < ledger.inMemoryFrom()) {
+      long stored = storedWithoutGap(from);
       desk.answerBy(question, archive -> fromArchive(archive, from, stored, query.keys()));
     } else if (from < until.getAsLong()) {
       question.answer(fromMemory(from, until.getAsLong(), query.keys()));
     } else if (!desk.putOff(question, () -> from < until.getAsLong())) {
       question.answer(new Answer.Blocks(self, List.of(), from));
     }
+  }
+
+  private long storedWithoutGap(long from) {
+    return Math.min(ledger.storedBefore(), ledger.gaps().firstFrom(from));
   }
 
   private Answer fromMemory(long from, long until, KeyFilter keys) {
@@ -109,10 +114,11 @@ final class WindowAnswers {
         ledger.reach.roundUp(Math.max(Micros.BEGINNING, Math.min(query.from(), Micros.NEVER)));
     long until = Math.max(from, Math.min(query.until(), ledger.finalBefore()));
     long inMemoryFrom = Math.max(computedFrom, ledger.expiredBefore());
-    if (from < ledger.oldest()) {
-      question.answer(new Answer.Removed(ledger.oldest()));
-    } else if (from < until && from < inMemoryFrom) {
-      long stored = Math.min(until, ledger.storedBefore());
+    if (desk.lacks(question, from)) {
+      return;
+    }
+    if (from < until && from < inMemoryFrom) {
+      long stored = Math.min(until, storedWithoutGap(from));
       desk.answerBy(question, archive -> digestOfStored(archive, from, stored));
     } else {
       long sum =
@@ -196,7 +202,7 @@ final class WindowAnswers {
 
   /** How a job gets the block of a final window. */
   static Jobs.Reading<ResultBlock> finalsOf(Ledger ledger, long start) {
-    if (start < ledger.releasedBefore()) {
+    if (start < ledger.inMemoryFrom()) {
       return archive -> archive.finals(start);
     }
     Window window = ledger.windows.get(start);

@@ -10,9 +10,12 @@ import io.tidemark.wire.Reader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 
 /**
  * Reads a partition's stored finals and events, for the length of one job. Everything is checked.
@@ -28,9 +31,9 @@ public final class Archive implements Closeable {
   private List<Seal> loadedSeals;
   private Page scratch;
 
-  public Archive(Disk disk, Settings settings, int partition) {
-    this.segments = new Segments(disk, settings, partition);
-    this.partition = partition;
+  public Archive(Disk disk, Settings settings, ArchiveFolder folder) {
+    this.segments = new Segments(disk, settings, folder);
+    this.partition = folder.partition();
     this.windowMicros = settings.window();
   }
 
@@ -39,7 +42,7 @@ public final class Archive implements Closeable {
     for (long segment : indexed().descendingSet()) {
       List<Seal> seals = sealsOf(segment);
       if (!seals.isEmpty()) {
-        return seals.get(seals.size() - 1);
+        return Collections.max(seals, Comparator.comparingLong(Seal::until));
       }
     }
     return null;
@@ -50,28 +53,63 @@ public final class Archive implements Closeable {
     return SealedMark.read(segments);
   }
 
-  /** The seal that covers a window, which the caller knows to have been stored. */
+  /** The gaps that the archive lists. */
+  public Gaps gaps() throws IOException {
+    return GapsFile.read(segments);
+  }
+
+  /** The seal to serve a window from, which the caller knows to have been stored. */
   public Seal covering(long window) throws DamagedException {
-    Seal seal = firstEndingAfter(window);
-    if (seal == null || seal.from() > Math.max(window, Micros.BEGINNING)) {
-      throw damaged(window, "its index entry is missing or corrupt");
+    return covering(window, Seal::exactStart);
+  }
+
+  /** The same, but a seal that has only the window's ids will do. */
+  public Seal coveringIds(long window) throws DamagedException {
+    return covering(window, Seal::from);
+  }
+
+  private Seal covering(long window, ToLongFunction<Seal> start) throws DamagedException {
+    Seal seal = next(window, start);
+    if (seal == null || start.applyAsLong(seal) > Math.max(window, Micros.BEGINNING)) {
+      throw damaged(
+          window,
+          seal == null ? Micros.NEVER : start.applyAsLong(seal),
+          "its index entry is missing or corrupt");
     }
     return seal;
   }
 
-  Seal firstEndingAfter(long window) throws DamagedException {
+  /** The seal to serve a window from, or else the first window after it that has one, or null. */
+  Seal nextExact(long window) throws DamagedException {
+    return next(window, Seal::exactStart);
+  }
+
+  private Seal next(long window, ToLongFunction<Seal> start) throws DamagedException {
+    Seal best = null;
+    long bestStart = Micros.NEVER;
     try {
       for (long segment : indexed().tailSet(segments.holding(window))) {
+        // An idle stretch is sealed in the segment in which it ends, but spans no busy window.
+        boolean passedBusyWindow = false;
         for (Seal seal : sealsOf(segment)) {
-          if (seal.until() > window) {
-            return seal;
+          long first = Math.max(window, start.applyAsLong(seal));
+          if (first < seal.until()) {
+            passedBusyWindow |= !seal.isIdle();
+            best = first <= bestStart ? seal : best;
+            bestStart = Math.min(first, bestStart);
           }
         }
+        if (passedBusyWindow || bestStart <= Math.max(window, Micros.BEGINNING)) {
+          break;
+        }
       }
-      return null;
     } catch (IOException e) {
       throw damaged(window, e.toString());
     }
+    // The last window is looked up by itself, since a later copy may have replaced it.
+    return best == null || best.isIdle() || bestStart >= windowOf(best)
+        ? best
+        : best.before(windowOf(best));
   }
 
   /** The only window of a seal that may hold anything. */
@@ -141,7 +179,7 @@ public final class Archive implements Closeable {
     return bytes;
   }
 
-  private byte[] read(long window, Extent extent) throws DamagedException {
+  byte[] read(long window, Extent extent) throws DamagedException {
     byte[] bytes = new byte[0];
     long segment = segments.holding(window);
     try {
@@ -181,8 +219,14 @@ public final class Archive implements Closeable {
   }
 
   private DamagedException damaged(long window, String what) {
+    return damaged(window, window + windowMicros, what);
+  }
+
+  private DamagedException damaged(long window, long until, String what) {
     return new DamagedException(
-        window, "Window " + window + " in " + segments.folder() + " can't be read: " + what + ".");
+        window,
+        until,
+        "Window " + window + " in " + segments.folder() + " can't be read: " + what + ".");
   }
 
   @Override

@@ -22,13 +22,17 @@ public final class ArchiveReader implements Closeable {
   private final Archive archive;
   private final long until;
   private final long syncedBefore;
+  private final boolean hadSeals;
   private long from;
+  private Gaps gaps;
 
   public ArchiveReader(Disk disk, Settings settings, int partition) throws IOException {
-    opener = () -> new Archive(disk, settings, partition);
+    opener = () -> new Archive(disk, settings, ArchiveFolder.finals(partition));
     archive = opener.get();
+    gaps = archive.gaps();
     long marked = archive.sealedUntil();
     Seal last = archive.last();
+    hadSeals = last != null;
     until = last == null ? marked : Math.max(marked, last.until());
     from = last == null ? Micros.BEGINNING : Math.min(last.oldest(), until);
     syncedBefore = last == null ? Micros.BEGINNING : last.syncedBefore();
@@ -39,7 +43,12 @@ public final class ArchiveReader implements Closeable {
     return from;
   }
 
-  /** All windows from {@link #from} up to this are stored. The two are equal if none is. */
+  /** The windows from {@link #from} up to {@link #until} that the node says it lacks. */
+  public Gaps gaps() {
+    return gaps.within(from, until);
+  }
+
+  /** All windows from {@link #from} up to this are stored, but for the {@link #gaps}. */
   public long until() {
     return until;
   }
@@ -53,7 +62,7 @@ public final class ArchiveReader implements Closeable {
    * The first window at or after {@code time} that has results or events, or else {@link #until}.
    */
   public long nextWindow(long time) throws IOException {
-    for (long next = Math.max(from, time); next < until; ) {
+    for (long next = claimedFrom(time); next < until; next = claimedFrom(next)) {
       try {
         Seal seal = archive.covering(next);
         if (seal.finals().length() + seal.pages().length() > 0 && archive.windowOf(seal) >= next) {
@@ -62,7 +71,6 @@ public final class ArchiveReader implements Closeable {
         next = seal.until();
       } catch (DamagedException e) {
         throwUnlessRemoved(e);
-        next = from;
       }
     }
     return until;
@@ -71,7 +79,7 @@ public final class ArchiveReader implements Closeable {
   /** A window's finals, in an empty block if it was idle. None if it is not in the stored range. */
   public Optional<ResultBlock> finals(long window) throws IOException {
     try {
-      return window < from || window >= until
+      return claimedFrom(window) > window || window >= until
           ? Optional.empty()
           : Optional.of(archive.finals(window));
     } catch (DamagedException e) {
@@ -105,18 +113,24 @@ public final class ArchiveReader implements Closeable {
   /** Reads the whole stored range, and says what is corrupt or missing. */
   public List<DamagedException> damage() throws IOException {
     List<DamagedException> found = new ArrayList<>();
-    for (long next = from; next < until; ) {
+    for (long next = claimedFrom(from); next < until; next = claimedFrom(next)) {
       try {
-        archive.verify(archive.covering(next));
+        Seal seal = archive.covering(next);
+        archive.verify(seal);
+        next = seal.until();
       } catch (DamagedException e) {
         if (!wasRemoved(e.window())) {
           found.add(e);
+          next = e.until();
         }
       }
-      Seal seal = archive.firstEndingAfter(next);
-      next = Math.max(from, seal == null ? until : seal.from() > next ? seal.from() : seal.until());
     }
     return found;
+  }
+
+  /** The first window from {@code time} on that is neither removed nor in a gap. */
+  private long claimedFrom(long time) {
+    return gaps.skip(Math.max(from, time));
   }
 
   private void throwUnlessRemoved(DamagedException damage) throws IOException {
@@ -125,13 +139,17 @@ public final class ArchiveReader implements Closeable {
     }
   }
 
-  /** Looks again how far {@code keep} has come. A node says so before it deletes a file. */
+  /** Looks again at what the node claims to have. It says so before it deletes a file. */
   private boolean wasRemoved(long window) throws IOException {
     try (Archive now = opener.get()) {
       Seal last = now.last();
       from = last == null ? from : Math.max(from, Math.min(last.oldest(), until));
+      boolean freed = last == null && hadSeals && now.sealedUntil() == Micros.BEGINNING;
+      for (Gaps.Range gap : freed ? List.of(new Gaps.Range(from, until)) : now.gaps().ranges()) {
+        gaps = gaps.with(gap.from(), gap.until());
+      }
     }
-    return window < from;
+    return claimedFrom(window) > window;
   }
 
   @Override

@@ -22,13 +22,14 @@ public final class ArchiveWriter implements Closeable {
 
   private static final int MOST_GATHERED_BYTES = 900 << 10;
 
-  private static final long SYNC_MICROS = 10 * Micros.SECOND;
-
   /** Left for the lanes, which can't wait as an archive can. */
   private static final long RESERVE_BYTES = 64 << 20;
 
   /** A seal that was written, and where its window's pages now lie. */
   public record Written(List<Extent> pages, long syncedBefore) {}
+
+  /** The windows that an excerpt has filled, and how far a window has come that it left open. */
+  public record Copied(List<Gaps.Range> filled, Excerpt.Resume resume) {}
 
   private final Disk disk;
   private final Segments segments;
@@ -36,15 +37,17 @@ public final class ArchiveWriter implements Closeable {
   private final Reach reach;
   private final Writer gathered = new Writer();
   private long until = Micros.BEGINNING;
-  private long indexBytes;
+  private long oldest = Micros.BEGINNING;
   private long syncedBefore = Micros.BEGINNING;
   private long unsyncedBytes;
+  private Excerpt.Resume copying = Excerpt.Resume.NONE;
+  private final Writer copiedPages = new Writer();
   private long clearedBefore = Micros.BEGINNING;
 
-  public ArchiveWriter(Disk disk, Settings settings, int partition) {
+  public ArchiveWriter(Disk disk, Settings settings, ArchiveFolder folder) {
     this.disk = disk;
-    this.segments = new Segments(disk, settings, partition);
-    this.partition = partition;
+    this.segments = new Segments(disk, settings, folder);
+    this.partition = folder.partition();
     this.reach = new Reach(settings);
   }
 
@@ -58,23 +61,120 @@ public final class ArchiveWriter implements Closeable {
     until = Micros.BEGINNING;
     syncedBefore = Micros.BEGINNING;
     for (long segment : segments.all().descendingSet()) {
+      List<Seal> seals = segment >= time ? List.of() : segments.seals(segment);
       List<Seal> kept =
-          segment >= time
-              ? List.of()
-              : segments.seals(segment).stream()
-                  .takeWhile(seal -> seal != null && seal.until() <= time)
-                  .toList();
+          seals.stream().filter(seal -> seal != null && seal.until() <= time).toList();
       if (!kept.isEmpty()) {
-        until = kept.get(kept.size() - 1).until();
-        indexBytes = (long) kept.size() * Seal.BYTES;
+        until = kept.stream().mapToLong(Seal::until).max().orElseThrow();
         long dataBytes = kept.stream().mapToLong(seal -> seal.pages().end()).max().orElseThrow();
-        segments.index(segment).truncate(indexBytes);
+        for (int i = 0; i < kept.size(); i++) {
+          if (kept.get(i) != seals.get(i)) {
+            segments
+                .index(segment)
+                .write((long) i * Seal.BYTES, kept.get(i).toBytes(partition), 0, Seal.BYTES);
+          }
+        }
+        segments.index(segment).truncate((long) kept.size() * Seal.BYTES);
         segments.data(segment).truncate(Math.min(dataBytes, segments.data(segment).size()));
         sync();
         return;
       }
       segments.delete(segment);
     }
+  }
+
+  /** Leaves a gap: the next seal starts at {@code time}. Call it only right after a cut. */
+  public void skipTo(long time) {
+    until = time;
+    syncedBefore = time;
+  }
+
+  /** Returns false if the disk would not take the list. */
+  public boolean saveGaps(Gaps gaps) throws IOException {
+    try {
+      GapsFile.write(segments, gaps);
+      return true;
+    } catch (DiskUnavailableException full) {
+      return false;
+    }
+  }
+
+  /** Deletes the archive. An audit that is reading it sees a gap, and not damage. */
+  public void deleteAll() throws IOException {
+    if (!segments.all().isEmpty()) {
+      saveGaps(Gaps.NONE.with(Micros.BEGINNING, Micros.NEVER));
+    }
+    segments.deleteMark();
+    dropAfter(Micros.BEGINNING);
+    GapsFile.write(segments, Gaps.NONE);
+  }
+
+  /**
+   * Stores and syncs windows from another archive. Returns null if the disk would not take them.
+   */
+  public Copied copyIn(Excerpt excerpt) throws IOException {
+    List<Gaps.Range> filled = new ArrayList<>();
+    try {
+      if (disk.freeBytes() < RESERVE_BYTES) {
+        return null;
+      }
+      for (Excerpt.Part part : excerpt.parts()) {
+        if (copyIn(part)) {
+          filled.add(new Gaps.Range(part.from(), part.start().window() + reach.window()));
+        }
+      }
+      for (long segment :
+          excerpt.parts().stream()
+              .map(part -> segments.holding(part.start().window()))
+              .distinct()
+              .toList()) {
+        segments.data(segment).sync();
+        segments.index(segment).sync();
+      }
+    } catch (DiskUnavailableException full) {
+      copying = Excerpt.Resume.NONE;
+      return null;
+    }
+    return new Copied(filled, copying);
+  }
+
+  /** Returns whether the part's windows are now sealed. */
+  private boolean copyIn(Excerpt.Part part) throws IOException {
+    Excerpt.Resume start = part.start();
+    long window = start.window();
+    boolean follows = start.equals(copying);
+    copying = Excerpt.Resume.NONE;
+    if (start.pages() == 0) {
+      copiedPages.clear();
+    } else if (!follows) {
+      return false;
+    }
+    for (Excerpt.StoredPage page : part.pages()) {
+      page.view().marks().rememberAll();
+      page.view().write(write(window, page.bytes(), page.bytes().length), copiedPages);
+    }
+    if (part.finals() == null) {
+      copying =
+          new Excerpt.Resume(window, start.listChecksum(), start.pages() + part.pages().size());
+      return false;
+    }
+    Extent block = write(window, part.finals(), part.finals().length);
+    Extent list = write(window, copiedPages.array(), copiedPages.size());
+    index(
+        new Seal(
+            part.from(),
+            window + reach.window(),
+            oldest,
+            Micros.BEGINNING,
+            syncedBefore,
+            block,
+            list));
+    return true;
+  }
+
+  private void index(Seal seal) throws IOException {
+    Disk.File index = segments.index(segments.holding(seal.until() - 1));
+    index.write(index.size() / Seal.BYTES * Seal.BYTES, seal.toBytes(partition), 0, Seal.BYTES);
   }
 
   /** Writes pages ahead of their windows' seals. Returns null if the disk would not take them. */
@@ -111,7 +211,9 @@ public final class ArchiveWriter implements Closeable {
    *
    * @throws IOException if a sync fails
    */
-  public Written seal(ResultBlock finals, List<PageView> pages, long oldest) throws IOException {
+  public Written seal(ResultBlock finals, List<PageView> pages, long oldest, long exactFrom)
+      throws IOException {
+    this.oldest = oldest;
     long segment = segments.holding(finals.window());
     boolean rolls = until == Micros.BEGINNING || segment != segments.holding(until - 1);
     if (rolls && syncedBefore < until) {
@@ -127,11 +229,11 @@ public final class ArchiveWriter implements Closeable {
       if (!freesRoom) {
         requireRoom();
       }
-      extents = append(finals, pages, oldest, rolls ? 0 : indexBytes);
+      extents = append(finals, pages, exactFrom);
     } catch (IOException | DiskUnavailableException full) {
       return null;
     }
-    if (freesRoom || until - syncedBefore >= SYNC_MICROS) {
+    if (freesRoom || until - syncedBefore >= reach.storePeriod()) {
       try {
         sync();
         clearBefore(expired);
@@ -142,7 +244,7 @@ public final class ArchiveWriter implements Closeable {
     return new Written(extents, syncedBefore);
   }
 
-  private List<Extent> append(ResultBlock finals, List<PageView> pages, long oldest, long indexAt)
+  private List<Extent> append(ResultBlock finals, List<PageView> pages, long exactFrom)
       throws IOException {
     long window = finals.window();
     List<Extent> extents = write(pages);
@@ -156,13 +258,14 @@ public final class ArchiveWriter implements Closeable {
             until,
             window + reach.window(),
             oldest,
+            exactFrom,
             syncedBefore,
             block,
             write(window, list.array(), list.size()));
-    segments.index(segments.holding(window)).write(indexAt, seal.toBytes(partition), 0, Seal.BYTES);
+    index(seal);
     SealedMark.write(segments, seal.until());
     until = seal.until();
-    indexBytes = indexAt + Seal.BYTES;
+
     return extents;
   }
 

@@ -5,14 +5,21 @@ import java.io.IOException;
 /** A part of an archive is torn, corrupt or missing. */
 public final class DamagedException extends IOException {
   private final long window;
+  private final long until;
 
-  DamagedException(long window, String message) {
+  DamagedException(long window, long until, String message) {
     super(message);
+    this.until = until;
     this.window = window;
   }
 
   /** The first window that is known to be affected. */
   public long window() {
     return window;
+  }
+
+  /** The end of the last window that is known to be affected. */
+  public long until() {
+    return until;
   }
 }

@@ -8,6 +8,8 @@ import java.util.zip.CRC32C;
  * Where some bytes lie in a segment's data file. The checksum is kept apart from what it covers.
  */
 public record Extent(long position, int length, int checksum) {
+  static final Extent EMPTY = new Extent(0, 0, checksum(new byte[0], 0, 0));
+
   static int checksum(byte[] bytes, int offset, int length) {
     CRC32C crc = new CRC32C();
     crc.update(bytes, offset, length);

@@ -45,4 +45,14 @@ public final class Marks {
   public boolean counts(int copy) {
     return !has(copy, DROPPED);
   }
+
+  /**
+   * For a page from another owner. A copy is forgotten because its neighbours in time are
+   * remembered, and this owner may have forgotten those.
+   */
+  void rememberAll() {
+    for (int copy = 0; copy < 32 * words.length; copy++) {
+      clear(copy, FORGOTTEN);
+    }
+  }
 }

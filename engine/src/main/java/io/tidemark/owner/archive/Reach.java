@@ -1,6 +1,7 @@
 package io.tidemark.owner.archive;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.time.Micros;
 
 /** How far in time one event can affect another, under a cluster's settings. */
 public record Reach(Settings settings) {
@@ -26,6 +27,24 @@ public record Reach(Settings settings) {
   /** The first window that is right without any of the events before {@code time}. */
   public long firstWholeWindow(long time) {
     return roundUp(time + repeats() + neighbours());
+  }
+
+  /** How long before its first whole window an owner must start to read the lanes. */
+  public long warmUp() {
+    return roundUp(repeats() + neighbours());
+  }
+
+  /** How far, in whole windows, the pages lie that a query about one window may read. */
+  public long margin() {
+    return roundUp(neighbours());
+  }
+
+  /**
+   * How much time an archive may leave unsealed or unsynced. A new owner reads the lanes from
+   * before what is synced, so this is never long beside the two horizons that it needs anyway.
+   */
+  public long storePeriod() {
+    return Math.max(Micros.SECOND, Math.min(settings.horizon(), 10 * Micros.SECOND));
   }
 
   public long roundUp(long time) {

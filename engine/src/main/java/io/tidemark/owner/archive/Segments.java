@@ -24,14 +24,14 @@ final class Segments implements Closeable {
   private static final int MOST_OPEN = 16;
 
   private final Disk disk;
-  private final int partition;
+  private final ArchiveFolder folder;
   private final long window;
   private final long span;
   private final Map<String, Disk.File> open = new TreeMap<>();
 
-  Segments(Disk disk, Settings settings, int partition) {
+  Segments(Disk disk, Settings settings, ArchiveFolder folder) {
     this.disk = disk;
-    this.partition = partition;
+    this.folder = folder;
     this.window = settings.window();
     this.span = settings.window() * Math.max(WINDOWS, 10 * Micros.SECOND / settings.window());
   }
@@ -68,7 +68,8 @@ final class Segments implements Closeable {
     index.read(0, bytes, 0, bytes.length);
     List<Seal> seals = new ArrayList<>();
     for (int at = 0; at < bytes.length; at += Seal.BYTES) {
-      Seal seal = at + Seal.BYTES <= bytes.length ? Seal.parse(bytes, at, partition) : null;
+      Seal seal =
+          at + Seal.BYTES <= bytes.length ? Seal.parse(bytes, at, folder.partition()) : null;
       boolean belongs =
           seal != null && seal.until() % window == 0 && holding(seal.until() - 1) == segment;
       seals.add(belongs ? seal : null);
@@ -97,11 +98,11 @@ final class Segments implements Closeable {
     return has(MARK);
   }
 
-  private boolean has(String name) throws IOException {
-    return open.containsKey(name) || disk.list(folder()).contains(name);
+  boolean has(String name) throws IOException {
+    return open.containsKey(name) || disk.exists(folder() + "/" + name);
   }
 
-  private Disk.File file(String name) throws IOException {
+  Disk.File file(String name) throws IOException {
     Disk.File file = open.get(name);
     if (file == null) {
       if (open.size() >= MOST_OPEN) {
@@ -113,10 +114,23 @@ final class Segments implements Closeable {
     return file;
   }
 
+  void rename(String from, String to) throws IOException {
+    close();
+    disk.rename(folder() + "/" + from, folder() + "/" + to);
+  }
+
   void delete(long segment) throws IOException {
+    delete(segment + ".index", segment + ".data");
+  }
+
+  void deleteMark() throws IOException {
+    delete(MARK);
+  }
+
+  void delete(String... files) throws IOException {
     close();
     List<String> names = disk.list(folder());
-    for (String name : List.of(segment + ".index", segment + ".data")) {
+    for (String name : files) {
       if (names.contains(name)) {
         disk.delete(folder() + "/" + name);
       }
@@ -124,7 +138,7 @@ final class Segments implements Closeable {
   }
 
   String folder() {
-    return "finals/" + partition;
+    return folder.path();
   }
 
   @Override

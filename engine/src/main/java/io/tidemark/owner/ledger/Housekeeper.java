@@ -1,6 +1,7 @@
 package io.tidemark.owner.ledger;
 
 import io.tidemark.owner.archive.ArchiveWriter;
+import io.tidemark.owner.archive.Gaps;
 import io.tidemark.owner.archive.Page;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.time.Micros;
@@ -23,6 +24,8 @@ public final class Housekeeper {
   private final ArchiveWriter writer;
   private boolean writingPages;
   private boolean spillingIds;
+  private boolean savingGaps;
+  private Gaps savedGaps;
   private long retryAt = Long.MIN_VALUE;
 
   public Housekeeper(Ledger ledger, Jobs jobs, Station station, ArchiveWriter writer) {
@@ -41,12 +44,33 @@ public final class Housekeeper {
     if (ledger.storedBefore > Micros.BEGINNING) {
       ledger.expireBefore(ledger.storedBefore - ledger.reach.remembered());
     }
+    if (!savingGaps && !ledger.gaps.equals(savedGaps) && station.loop.now() >= retryAt) {
+      saveGaps(ledger.gaps);
+    }
     if (!writingPages && station.loop.now() >= retryAt) {
       writePages(usage.hasTooManyWindows(budget));
     }
     if (usage.hasTooManyIds(budget) && !spillingIds && station.loop.now() >= retryAt) {
       spillIds(usage.ids() + usage.windows() - budget);
     }
+  }
+
+  private void saveGaps(Gaps gaps) {
+    savingGaps = true;
+    jobs.run(
+        Jobs.Line.WRITE,
+        () -> writer.saveGaps(gaps),
+        saved -> {
+          savingGaps = false;
+          if (!saved) {
+            retryLater();
+            return;
+          }
+          savedGaps = gaps;
+          if (!ledger.gaps.equals(gaps)) {
+            saveGaps(ledger.gaps);
+          }
+        });
   }
 
   private void releaseBefore(long time) {

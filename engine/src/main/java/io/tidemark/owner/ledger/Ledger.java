@@ -3,6 +3,7 @@ package io.tidemark.owner.ledger;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.owner.archive.Arrivals;
+import io.tidemark.owner.archive.Gaps;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.owner.archive.Reach;
 import io.tidemark.owner.archive.Scope;
@@ -42,6 +43,16 @@ public final class Ledger {
 
   /** Earlier windows were removed by {@code keep}, or lack events that were. */
   long oldest = Micros.BEGINNING;
+
+  /**
+   * The first window that this ledger can compute. It has not seen two horizons of ids before the
+   * earlier ones, so those serve only to recognize repeats. Their results are read from the
+   * archive, once they have been copied there.
+   */
+  long exactFrom = Micros.BEGINNING;
+
+  /** The windows that neither the archive nor this ledger can answer for. */
+  Gaps gaps = Gaps.NONE;
 
   /** Rises with every delivery of events. */
   long version = 1;
@@ -91,6 +102,49 @@ public final class Ledger {
 
   public void removeBefore(long window) {
     oldest = Math.max(oldest, window);
+    if (!gaps.isEmpty() && gaps.ranges().get(0).until() <= neededFrom()) {
+      gaps = gaps.within(neededFrom(), Micros.NEVER);
+    }
+  }
+
+  /** No query needs the pages of earlier windows. */
+  public long neededFrom() {
+    return Math.max(Micros.BEGINNING, oldest - reach.margin());
+  }
+
+  /** Events before {@code time} have been removed from the lanes before this ledger got them. */
+  public void missEventsBefore(long time) {
+    exactFrom = Math.max(exactFrom, reach.firstWholeWindow(time));
+    gaps = gaps.with(storedBefore, exactFrom);
+    removeBefore(reach.firstWholeWindow(time));
+  }
+
+  public long exactFrom() {
+    return exactFrom;
+  }
+
+  /** The results of earlier windows must be read from the archive. */
+  public long inMemoryFrom() {
+    return Math.max(releasedBefore, exactFrom);
+  }
+
+  public Gaps gaps() {
+    return gaps;
+  }
+
+  /** Notes that some stored windows can't be read. */
+  public void lose(long from, long until) {
+    boolean isFirst = from <= reach.roundUp(Micros.BEGINNING);
+    gaps = gaps.with(isFirst ? Micros.BEGINNING : from, Math.min(until, storedBefore));
+  }
+
+  public void fill(Gaps.Range copied) {
+    gaps = gaps.without(copied.from(), copied.until());
+  }
+
+  /** Gaps before this may be filled. Later windows are still to be sealed from this ledger. */
+  public long fillableBefore() {
+    return storedBefore >= exactFrom ? storedBefore : Micros.BEGINNING;
   }
 
   public long totalsFinalBefore() {
@@ -219,16 +273,21 @@ public final class Ledger {
   /** The pages that may hold a stamp that touches the time from {@code from} to {@code to}. */
   public Scope scope(long from, long to) {
     long first = settings.windowOf(from - settings.maxUncertainty());
+    // A ledger that stores nothing has nothing to look for in the archive.
+    long knownFrom = Math.min(expiredBefore, storedBefore);
+    if (from - settings.maxUncertainty() < exactFrom - reach.neighbours()) {
+      knownFrom = Math.max(knownFrom, exactFrom);
+    }
+    long start = Math.max(first, knownFrom);
     List<PageView> views = new ArrayList<>();
-    for (Window window : windows.subMap(first, true, Math.max(first, to), true).values()) {
+    for (Window window : windows.subMap(start, Math.max(start, Math.max(first, to) + 1)).values()) {
       for (PageSlot slot : window.pages) {
         if (slot.overlaps(from, to)) {
           views.add(slot.view());
         }
       }
     }
-    // A ledger that stores nothing has nothing to look for in the archive.
-    return new Scope(first, Math.min(to + 1, Math.min(expiredBefore, storedBefore)), views);
+    return new Scope(first, Math.min(to + 1, knownFrom), views);
   }
 
   /** The pages that may bear on a window's pairs. */

@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes a ledger from the last two horizons of an archive, in one job. Whatever is damaged is cut
- * off with all that follows it, to be fed again.
+ * off with all that follows it, to be fed again. An archive that ends long ago is left as it is,
+ * with a gap after it.
  */
 public final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
@@ -35,13 +36,25 @@ public final class Recovery {
     this.idBudget = idBudget;
   }
 
-  public Ledger run(long damagedFrom) throws IOException {
+  /** {@code neededFrom} is the first window that the ledger must compute; it may start earlier. */
+  public Ledger run(long damagedFrom, long neededFrom) throws IOException {
     oldest = Math.max(oldest, oldestBeforeTheCut());
     for (long cut = damagedFrom; ; ) {
       writer.cutAt(cut);
       try (Archive archive = station.openArchive()) {
-        Ledger ledger = read(archive);
-        ledger.oldest = Math.max(ledger.oldest, oldest);
+        Seal last = archive.last();
+        long until = last == null ? Micros.BEGINNING : last.until();
+        Ledger ledger = new Ledger(station.settings, station.partition);
+        long start = neededFrom - ledger.reach.warmUp();
+        if (start > until) {
+          startAt(ledger, start);
+          ledger.exactFrom = neededFrom;
+          writer.skipTo(start);
+        } else if (last != null) {
+          read(ledger, archive, last);
+        }
+        ledger.gaps = archive.gaps().within(Micros.BEGINNING, until).with(until, ledger.exactFrom);
+        ledger.removeBefore(oldest);
         return ledger;
       } catch (DamagedException e) {
         LOG.warn("{} It will be computed again from the lanes.", e.getMessage());
@@ -58,21 +71,26 @@ public final class Recovery {
     }
   }
 
-  private Ledger read(Archive archive) throws IOException {
-    Ledger ledger = new Ledger(station.settings, station.partition);
-    Seal last = archive.last();
-    if (last == null) {
-      return ledger;
-    }
+  private static void startAt(Ledger ledger, long time) {
+    ledger.frontier = time;
+    ledger.finalBefore = time;
+    ledger.storedBefore = time;
+    ledger.releasedBefore = time;
+    ledger.expiredBefore = time;
+  }
+
+  private void read(Ledger ledger, Archive archive, Seal last) throws IOException {
+    startAt(ledger, last.until());
     ledger.oldest = last.oldest();
-    ledger.frontier = last.until();
-    ledger.finalBefore = last.until();
-    ledger.storedBefore = last.until();
-    ledger.releasedBefore = last.until();
-    ledger.expiredBefore = last.until() - ledger.reach.remembered();
-    long next = Math.min(ledger.expiredBefore, Math.max(last.syncedBefore(), last.oldest()));
+    ledger.exactFrom = last.exactFrom();
+    long fedFrom = Math.min(last.until(), last.exactFrom() - ledger.reach.warmUp());
+    ledger.expiredBefore = Math.max(fedFrom, last.until() - ledger.reach.remembered());
+    long next =
+        Math.min(
+            ledger.expiredBefore, Math.max(fedFrom, Math.max(last.syncedBefore(), last.oldest())));
     while (next < last.until()) {
-      Seal seal = archive.covering(next);
+      Seal seal = archive.coveringIds(next);
+      ledger.exactFrom = Math.max(ledger.exactFrom, seal.exactFrom());
       if (archive.windowOf(seal) < ledger.expiredBefore) {
         archive.verify(seal);
       } else {
@@ -84,7 +102,6 @@ public final class Recovery {
       }
       next = seal.until();
     }
-    return ledger;
   }
 
   private void remember(Ledger ledger, PageView view, Page page) {

@@ -9,8 +9,8 @@ import io.tidemark.time.Micros;
 import java.util.function.Consumer;
 
 /**
- * Reads a shard's archive again and again, so that damage is found though nobody asks for it. It
- * goes from old to new, since one rebuild mends all that follows. The first pass is brisk.
+ * Reads a shard's archive again and again, so that damage is found though nobody asks for it. The
+ * first pass is brisk.
  */
 public final class Scrubber {
   private static final long STEP_BYTES = 1 << 20;
@@ -42,23 +42,20 @@ public final class Scrubber {
   }
 
   private void step(long next, long end) {
-    long from = Math.max(next, ledger.oldest);
+    long from = ledger.gaps.skip(Math.max(next, ledger.oldest));
     if (from >= end) {
       pause = SLOW_PAUSE;
       timer = loop.schedule(BETWEEN_PASSES, this::beginPass);
       return;
     }
+    long until = Math.min(end, ledger.gaps.firstFrom(from));
     jobs.tryToRead(
         Jobs.Line.SEARCH,
-        archive -> verifySome(archive, from, end),
+        archive -> verifySome(archive, from, until),
         reached -> timer = loop.schedule(pause, () -> step(reached, end)),
         damage -> {
-          // What was removed while the job ran is missing, but not damaged.
-          if (damage.window() < ledger.oldest) {
-            step(from, end);
-          } else {
-            onDamage.accept(damage);
-          }
+          onDamage.accept(damage);
+          timer = loop.schedule(pause, () -> step(damage.until(), end));
         },
         error -> timer = loop.schedule(SLOW_PAUSE, () -> step(from, end)));
   }

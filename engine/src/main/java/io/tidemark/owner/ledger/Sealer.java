@@ -17,8 +17,6 @@ import org.slf4j.LoggerFactory;
 
 /** Turns windows final in order as the frontier passes them, and then has them stored. */
 public final class Sealer {
-  /** How often a stretch of empty windows is noted in the archive. */
-  private static final long IDLE_MICROS = 10 * Micros.SECOND;
 
   private static final Logger LOG = LoggerFactory.getLogger(Sealer.class);
 
@@ -35,6 +33,7 @@ public final class Sealer {
   private boolean diskFull;
   private long retryAt = Long.MIN_VALUE;
   private long syncedBefore;
+  private long storeBy = Micros.BEGINNING;
 
   public Sealer(Ledger ledger, Jobs jobs, Loop loop, ArchiveWriter writer, Runnable onProgress) {
     this.ledger = ledger;
@@ -57,6 +56,10 @@ public final class Sealer {
 
   private void countNext() {
     Map.Entry<Long, Window> next = ledger.windows.ceilingEntry(ledger.finalBefore);
+    while (next != null && next.getKey() < ledger.exactFrom && isComplete(next.getValue())) {
+      ledger.finish(next.getValue(), block(next.getKey(), new byte[0]));
+      next = ledger.windows.ceilingEntry(ledger.finalBefore);
+    }
     ledger.finalBefore =
         Math.min(ledger.totalsFinalBefore(), next == null ? Micros.NEVER : next.getKey());
     if (next == null || !isComplete(next.getValue())) {
@@ -97,18 +100,32 @@ public final class Sealer {
       window.filling = null;
       window.pages.removeIf(slot -> slot.count == 0 && ledger.pages.evict(slot) != null);
       store(window.finals, window.pages);
-    } else if (ledger.finalBefore - ledger.storedBefore >= IDLE_MICROS) {
+    } else if (ledger.finalBefore - ledger.storedBefore >= ledger.reach.storePeriod()
+        || isStillToStore(ledger.exactFrom)
+        || isStillToStore(storeBy)) {
       store(block(ledger.finalBefore - ledger.settings.window(), new byte[0]), List.of());
     }
+  }
+
+  /**
+   * Has the windows before {@code time} stored as soon as they are final, even if they are empty.
+   */
+  public void storeBy(long time) {
+    storeBy = time;
+  }
+
+  private boolean isStillToStore(long time) {
+    return ledger.storedBefore < time && time <= ledger.finalBefore;
   }
 
   private void store(ResultBlock finals, List<PageSlot> slots) {
     List<PageView> views = slots.stream().map(PageSlot::view).toList();
     long oldest = ledger.oldest;
+    long exactFrom = ledger.exactFrom;
     storing = true;
     jobs.run(
         Jobs.Line.WRITE,
-        () -> writer.seal(finals, views, oldest),
+        () -> writer.seal(finals, views, oldest, exactFrom),
         written -> {
           storing = false;
           if (written == null) {

@@ -4,6 +4,8 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.host.Worker;
 import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.ArchiveFolder;
+import io.tidemark.owner.archive.ArchiveWriter;
 import io.tidemark.time.Loop;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -17,14 +19,16 @@ public final class Station {
   public final Host host;
   public final Settings settings;
   public final int partition;
+  public final ArchiveFolder folder;
   public final Loop loop;
 
   private final Map<Jobs.Line, Worker> workers = new EnumMap<>(Jobs.Line.class);
 
-  public Station(Host host, int partition, Loop loop) {
+  public Station(Host host, ArchiveFolder folder, Loop loop) {
     this.host = host;
     this.settings = host.layout().settings();
-    this.partition = partition;
+    this.partition = folder.partition();
+    this.folder = folder;
     this.loop = loop;
     for (Jobs.Line line : Jobs.Line.values()) {
       workers.put(
@@ -38,6 +42,24 @@ public final class Station {
   }
 
   Archive openArchive() {
-    return new Archive(host.disk(), settings, partition);
+    return new Archive(host.disk(), settings, folder);
+  }
+
+  /**
+   * Deletes the archive, after the writes of a shard that has been closed. Any loop may call it.
+   */
+  public void deleteArchive() {
+    loop.execute(
+        () ->
+            worker(Jobs.Line.WRITE)
+                .submit(
+                    () -> {
+                      try (ArchiveWriter writer =
+                          new ArchiveWriter(host.disk(), settings, folder)) {
+                        writer.deleteAll();
+                      }
+                      return folder;
+                    },
+                    deleted -> {}));
   }
 }

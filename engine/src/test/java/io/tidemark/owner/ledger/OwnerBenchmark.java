@@ -5,6 +5,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.host.Counters;
 import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.ArchiveFolder;
 import io.tidemark.owner.pairs.WindowJoin;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
@@ -89,7 +90,7 @@ final class OwnerBenchmark {
     long start = cpuNanos();
     window.totals.encode(KeyFilter.ALL, WindowTotals.PairWriter.NONE);
     long encoded = cpuNanos();
-    try (Archive none = new Archive(null, Settings.DEFAULTS, 0)) {
+    try (Archive none = new Archive(null, Settings.DEFAULTS, ArchiveFolder.finals(0))) {
       byte[] bytes =
           window.totals.encode(
               KeyFilter.ALL, join.count(window.totals, ledger.scopeOf(window.start), none));

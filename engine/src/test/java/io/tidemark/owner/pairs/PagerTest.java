@@ -8,6 +8,7 @@ import io.tidemark.event.EventWriter;
 import io.tidemark.join.PairList;
 import io.tidemark.join.Place;
 import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.ArchiveFolder;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.Marks;
 import io.tidemark.owner.archive.Page;
@@ -61,7 +62,7 @@ class PagerTest {
             .mapToObj(number -> view(number, IntStream.of(readable).anyMatch(n -> n == number)))
             .toList();
     Query.Pairs query = new Query.Pairs(0, "m", 0, grade, null, null, 0);
-    Archive noDisk = new Archive(null, Settings.DEFAULTS, 0);
+    Archive noDisk = new Archive(null, Settings.DEFAULTS, ArchiveFolder.finals(0));
     return new Pager(Settings.DEFAULTS, noDisk, query, views, views);
   }
 

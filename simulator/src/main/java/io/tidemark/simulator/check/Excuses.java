@@ -77,6 +77,10 @@ public final class Excuses {
     return one != other && brokenLinks.contains(Set.of(one, other));
   }
 
+  boolean hasBrokenLinks() {
+    return !brokenLinks.isEmpty();
+  }
+
   public void broke(int one, int other) {
     brokenLinks.add(Set.of(one, other));
   }

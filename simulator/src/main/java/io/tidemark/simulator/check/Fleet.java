@@ -121,7 +121,7 @@ public final class Fleet {
   /** A client that asks through this node, or else straight from this node's region. */
   public Reads reads(int node, boolean direct) {
     int region = world.layout().cluster().region(node);
-    return new Reads(world.layout(), region, direct ? askerIn(region) : asker(node), world.loop());
+    return new Reads(world::layout, region, direct ? askerIn(region) : asker(node), world.loop());
   }
 
   /** Asks each owner over a connection of its own, from far away, as the Java client does. */
@@ -170,6 +170,28 @@ public final class Fleet {
   /** Why the node is not ready; nothing if it is. */
   public List<String> notReady(int node) {
     return world.machine(node).isUp() ? nodes.get(node).status().notReady() : List.of("it is down");
+  }
+
+  /** What the node's archives lack, and the partitions that it computes or stores needlessly. */
+  public List<String> archiveFaults(int node) {
+    Machine machine = world.machine(node);
+    if (!machine.isUp()) {
+      return List.of("it is down");
+    }
+    List<String> faults = new ArrayList<>(nodes.get(node).owner().missingHistory());
+    for (int partition = 0; partition < world.layout().partitions(); partition++) {
+      int[] owners = world.layout().owners(partition);
+      String folder = "finals/" + partition + "/";
+      // With links that stay broken, a node may go on thinking that an owner is away.
+      boolean isLeftOver =
+          !excuses.hasBrokenLinks() && IntStream.of(owners).noneMatch(owner -> owner == node);
+      if (isLeftOver
+          && (nodes.get(node).owner().partitions().contains(partition)
+              || machine.disk().paths().stream().anyMatch(path -> path.startsWith(folder)))) {
+        faults.add("It still has partition " + partition + ".");
+      }
+    }
+    return faults;
   }
 
   /** Calls back once the node's present process has caught up and shown all its log copies. */

@@ -63,13 +63,13 @@ public final class Inquirer {
     search(dice.pick(layout.owners(query.partition())), query, done);
   }
 
-  /** An owner may decline only while it computes corrupt finals again, and must then answer. */
+  /** An owner may decline only while it replaces corrupt finals, and must then answer. */
   private void search(int owner, Query.FindEvent query, Runnable done) {
     ask(
         owner,
         query,
         answer -> {
-          if (!(answer instanceof Answer.Unavailable)) {
+          if (!(answer instanceof Answer.Unavailable || answer instanceof Answer.Missing)) {
             fleet.answers().searched(query, answer);
             done.run();
           } else if (fleet.excuses().wasCorrupted(owner)) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.host.Counter;
@@ -17,6 +18,7 @@ import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Two real owners are fed different events, and a third machine compares their finals. */
@@ -142,7 +144,12 @@ class DigestCheckTest {
         .machine(0)
         .install(
             host -> {
-              DigestCheck.start(host, clock, asker);
+              DigestCheck.start(
+                  host,
+                  clock,
+                  asker,
+                  () -> PartitionSet.of(IntStream.of(host.layout().partitionsOf(host.self()))),
+                  partition -> IntStream.of(host.layout().owners(partition)).boxed().toList());
               return (from, message) -> {};
             });
     world.machine(0).start();

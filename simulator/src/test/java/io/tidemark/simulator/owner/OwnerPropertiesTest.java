@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
+import io.tidemark.owner.archive.Reach;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
@@ -88,6 +89,70 @@ class OwnerPropertiesTest {
     for (int i = 0; i < 20; i++) {
       List<Event> counted = oracle.counted("m" + i % 2);
       checkEvent(rig, oracle, counted.get(rig.random.nextInt(counted.size())));
+    }
+  }
+
+  /** The owner is told again and again that others have stored more, and skips ahead. */
+  @Property(tries = 16, seed = SEED)
+  void aGapIsNeverAnsweredFromAndIsFilledFromTheLanes(
+      @ForAll long seed, @ForAll("settings") Settings settings, @ForAll boolean cramped) {
+    List<Event> events = EdgeCases.draw(settings, seed, 2, 80);
+    Oracle oracle = new Oracle(settings, events);
+    OwnerRig rig = new OwnerRig(seed, settings, cramped ? CRAMPED : ROOMY, events);
+    long end = EdgeCases.end(settings, events);
+    long lead = Math.min(settings.horizon(), 5 * Micros.SECOND) + new Reach(settings).margin();
+    for (long stop :
+        rig.random
+            .ints(12, 0, events.size())
+            .mapToLong(i -> events.get(i).stamp().latest())
+            .sorted()
+            .toArray()) {
+      if (rig.random.nextInt(3) == 0) {
+        rig.machine.kill();
+        rig.progress.columnStored(0, settings.windowOf(stop) + lead);
+      } else if (rig.random.nextInt(3) == 0) {
+        rig.machine.crash();
+      }
+      rig.machine.start();
+      long frontier = stop + rig.random.nextLong(3 * settings.window() + lead);
+      rig.advanceTo(frontier);
+      if (rig.random.nextInt(3) == 0) {
+        rig.world.runFor(3 * Micros.SECOND);
+        List.copyOf(rig.feeds).forEach(feed -> feed.deliver(stop, stop, 1));
+        rig.world.runFor(rig.random.nextLong(Micros.SECOND));
+      }
+      events.stream()
+          .filter(event -> event.stamp().earliest() < frontier)
+          .forEach(event -> checkUnlessMissing(rig, oracle, event));
+    }
+    long last = end + 3 * settings.window() + lead;
+    rig.fillGaps(last);
+    assertThat(rig.finals(end))
+        .isEqualTo(play(new OwnerRig(~seed, settings, ROOMY, events), events, result -> {}));
+    oracle.counted("m0").forEach(event -> checkEvent(rig, oracle, event));
+  }
+
+  private static void checkUnlessMissing(OwnerRig rig, Oracle oracle, Event copy) {
+    String key = copy.key();
+    int partition = rig.partitionOf(key);
+    long window = oracle.filedIn(copy);
+    if (rig.ask(new Query.KeyResult(partition, key, window), 0) instanceof Answer.OneResult one
+        && one.result().stage() != Stage.PROVISIONAL) {
+      assertThat(one.result().totals()).isEqualTo(oracle.totals(key, window));
+    }
+    if (rig.ask(new Query.Pairs(partition, key, window, Grade.POSSIBLE, null, null, 100_000), 0)
+            instanceof Answer.PairPage page
+        && page.isFinal()) {
+      assertThat(page.pairs()).isEqualTo(oracle.pairs(key, window));
+    }
+    Answer found =
+        rig.ask(
+            new Query.FindEvent(partition, key, copy.kind(), copy.id(), copy.stamp().earliest()),
+            0);
+    if (found instanceof Answer.Found event && event.isFinal()) {
+      assertThat(oracle.counted(key)).contains(event.event());
+    } else if (oracle.counted(key).contains(copy)) {
+      assertThat(found).isNotInstanceOf(Answer.NotFound.class);
     }
   }
 

@@ -8,6 +8,9 @@ import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.gossip.Liveness;
+import io.tidemark.gossip.Progress;
+import io.tidemark.host.CopyThrottle;
 import io.tidemark.owner.Owner;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -26,8 +29,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 
 /**
  * One owner on a simulated machine, fed by a script that is as unruly as the feeds' promise allows.
@@ -38,6 +43,7 @@ final class OwnerRig implements Clock {
   final Settings settings;
   final SplittableRandom random;
   final List<Feed> feeds = new ArrayList<>();
+  final Progress progress;
   Owner owner;
   boolean caughtUp = true;
   long removedBefore = Micros.BEGINNING;
@@ -49,13 +55,21 @@ final class OwnerRig implements Clock {
     this.settings = settings;
     world = new World(seed, Cluster.standard(1, settings));
     machine = world.machine(0);
+    progress = new Progress(world.layout());
     random = world.random();
     saved.addAll(events);
     machine.setMemoryBudget(memoryBudget);
     world.boot(
         host -> {
           feeds.clear();
-          owner = Owner.open(host, this, Feed::new);
+          owner =
+              Owner.open(
+                  host,
+                  this,
+                  Feed::new,
+                  new Liveness(host),
+                  progress,
+                  new CopyThrottle(host.loop(), settings.copyBytesPerSecond()));
           return (from, message) -> {};
         });
   }
@@ -66,8 +80,21 @@ final class OwnerRig implements Clock {
 
   /** The exact shards' feed, once it is open. */
   Feed feed() {
-    assertThat(world.runUntil(() -> !feeds.isEmpty(), Micros.SECOND)).isTrue();
-    return feeds.get(0);
+    Supplier<Optional<Feed>> live =
+        () -> feeds.stream().filter(feed -> feed.sink.maySlowIngest()).findFirst();
+    assertThat(world.runUntil(() -> live.get().isPresent(), Micros.SECOND)).isTrue();
+    return live.get().orElseThrow();
+  }
+
+  /** Gives every feed, those of recomputations too, all it needs until the archive has no gap. */
+  void fillGaps(long frontier) {
+    for (int second = 0;
+        second < 300 && (second < 2 || !owner.missingHistory().isEmpty());
+        second++) {
+      List.copyOf(feeds).forEach(feed -> feed.deliver(frontier, frontier, 1));
+      world.runFor(Micros.SECOND);
+    }
+    assertThat(owner.missingHistory()).isEmpty();
   }
 
   /** Delivers all events before the frontier, some after it, and some again, in any order. */

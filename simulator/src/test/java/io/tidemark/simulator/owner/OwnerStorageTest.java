@@ -84,8 +84,9 @@ class OwnerStorageTest {
           new Query.Pairs(rig.partitionOf(KEY), KEY, ms(0), Grade.CERTAIN, null, null, 10);
       rig.ask(pairs, Answer.Unavailable.class);
       rig.world.runFor(Micros.SECOND);
-      rig.settle(ms(201_000));
-
+      rig.ask(pairs, Answer.Missing.class);
+      assertThat(rig.result(KEY, ms(1_000)).totals()).isEqualTo(FOUR);
+      rig.fillGaps(ms(201_000));
       assertThat(rig.ask(pairs, Answer.PairPage.class).pairs()).hasSize(4);
       assertThat(damage(rig)).isEmpty();
     }
@@ -115,6 +116,7 @@ class OwnerStorageTest {
 
   private static List<DamagedException> damage(OwnerRig rig) throws IOException {
     try (ArchiveReader reader = reader(rig)) {
+      assertThat(reader.gaps().ranges()).isEmpty();
       return reader.damage();
     }
   }
@@ -155,7 +157,11 @@ class OwnerStorageTest {
     assertRepairedAfter(rig, 5 * Micros.SECOND, ms(601_000));
     assertThat(rig.ask(new Query.Window(rig.partitionOf(KEY), ms(239_000)), 0))
         .isEqualTo(new Answer.Removed(ms(240_000)));
-    assertThat(rig.feed().from).isEqualTo(ms(360_000));
+    assertThat(rig.result(KEY, ms(240_000)).totals()).isEqualTo(FOUR);
+    assertThat(rig.result(KEY, ms(360_000)).totals()).isEqualTo(FOUR);
+    assertThat(rig.feed().from)
+        .as("nothing after the damage is computed again")
+        .isEqualTo(ms(600_000));
   }
 
   @Test
@@ -181,6 +187,7 @@ class OwnerStorageTest {
       throws IOException {
     rig.world.runFor(micros);
     rig.settle(until);
+    rig.fillGaps(until);
     assertThat(damage(rig)).isEmpty();
     assertThat(rig.result(KEY, until - 2 * Micros.SECOND).totals()).isEqualTo(FOUR);
   }

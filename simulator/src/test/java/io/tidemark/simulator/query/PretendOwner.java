@@ -14,6 +14,7 @@ import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** An owner whose every window has one result, which is final a set time after the window's end. */
 final class PretendOwner implements Queries.Local {
@@ -35,6 +36,12 @@ final class PretendOwner implements Queries.Local {
 
   @Override
   public Cancellable ask(Query query, long waitMicros, Consumer<Answer> reply) {
+    if (query instanceof Query.Locate) {
+      reply.accept(
+          new Answer.Owners(
+              IntStream.of(world.layout().owners(query.partition())).boxed().toList()));
+      return Cancellable.NOTHING;
+    }
     asks++;
     if (catchingUp) {
       reply.accept(new Answer.Unavailable("It is catching up."));

@@ -60,7 +60,9 @@ class ReadsTest {
     partition = world.layout().partitionOf(KEY);
     reader =
         IntStream.range(0, 6)
-            .filter(node -> !world.layout().ownedBy(node).contains(partition))
+            .filter(
+                node ->
+                    IntStream.of(world.layout().partitionsOf(node)).noneMatch(p -> p == partition))
             .findFirst()
             .orElseThrow();
     IntStream.range(0, 6).forEach(node -> owners.add(new PretendOwner(world, node)));
@@ -68,7 +70,7 @@ class ReadsTest {
         host -> {
           Queries queries = new Queries(host, owners.get(host.self()));
           if (host.self() == reader) {
-            reads = Reads.at(reader, host.layout(), queries, host.loop());
+            reads = Reads.at(reader, host::layout, queries, host.loop());
           }
           return (from, message) ->
               queries.receive(from, new Reader(message, 1, message.length - 1));

@@ -4,7 +4,6 @@ import io.tidemark.clock.CheckedClock;
 import io.tidemark.clock.Seats;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.PartitionSet;
-import io.tidemark.cluster.Partitions;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventCursor;
@@ -69,7 +68,9 @@ final class RouteRig {
           sinks[host.self()] = sink;
           sink.feeds =
               routes.open(
-                  PartitionSet.of(host.layout().ownedBy(host.self())), Micros.BEGINNING, sink);
+                  PartitionSet.of(IntStream.of(host.layout().partitionsOf(host.self()))),
+                  Micros.BEGINNING,
+                  sink);
           return (from, message) -> {
             Reader in = new Reader(message);
             Topic topic = Topic.values()[in.int8()];
@@ -153,7 +154,7 @@ final class RouteRig {
     @Override
     public void frontier(long newer) {
       if (newer / Micros.SECOND > frontier / Micros.SECOND) {
-        Partitions owned = world.layout().ownedBy(node);
+        PartitionSet owned = PartitionSet.of(IntStream.of(world.layout().partitionsOf(node)));
         saved.stream()
             .filter(
                 event ->

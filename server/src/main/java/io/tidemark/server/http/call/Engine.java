@@ -21,7 +21,6 @@ import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -73,7 +72,7 @@ public final class Engine {
   /** Only on the loop. */
   public Reads reads() {
     if (reads == null) {
-      reads = Reads.at(self(), layout(), node.service().asker(), loop());
+      reads = Reads.at(self(), this::layout, node.service().asker(), loop());
     }
     return reads;
   }
@@ -116,23 +115,16 @@ public final class Engine {
 
   public CompletableFuture<Answer> ask(Call call, Query query, long wait) {
     boolean local = call.flag("local");
-    if (local && !layout().ownedBy(self()).contains(query.partition())) {
-      List<String> owners =
-          Arrays.stream(layout().owners(query.partition())).mapToObj(this::name).toList();
-      throw new Problem(
-          421,
-          "not-an-owner",
-          "%s does not compute that. Ask one of %s, or leave out local=true."
-              .formatted(name(self()), owners));
-    }
     call.lease().take(Resource.QUERIES, 1);
+
     return this.<Answer>await(
             (service, done) ->
                 cancelWith(
                     call, local ? askSelf(query, wait, done) : reads().ask(query, wait, done)))
         .thenApply(
             answer -> {
-              Problem problem = problemOf(answer);
+              Problem problem =
+                  answer instanceof Answer.Owners owners ? notAnOwner(owners) : problemOf(answer);
               if (problem != null) {
                 throw problem;
               }
@@ -151,6 +143,14 @@ public final class Engine {
     return answer instanceof Answer.Blocks blocks ? ResultBlock.bytesOf(blocks.blocks()) : 0;
   }
 
+  private Problem notAnOwner(Answer.Owners owners) {
+    return new Problem(
+        421,
+        "not-an-owner",
+        "%s does not compute that. Ask one of %s, or leave out local=true."
+            .formatted(name(self()), owners.nodes().stream().map(this::name).toList()));
+  }
+
   public void cancelWith(Call call, Cancellable work) {
     call.whenOver(() -> loop().execute(work::cancel));
   }
@@ -159,6 +159,8 @@ public final class Engine {
   public static Problem problemOf(Answer answer) {
     if (answer instanceof Answer.Unavailable unavailable) {
       return Problem.refused(Refusal.UNAVAILABLE, unavailable.detail());
+    } else if (answer instanceof Answer.Missing missing) {
+      return Problem.refused(Refusal.UNAVAILABLE, missing.detail());
     } else if (answer instanceof Answer.Removed removed) {
       return new Problem(
           410,

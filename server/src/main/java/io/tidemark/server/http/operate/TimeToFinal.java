@@ -10,6 +10,7 @@ import io.tidemark.time.Micros;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Measures how long after its end each window's totals are final, as a subscriber at this node sees
@@ -57,7 +58,7 @@ public final class TimeToFinal {
   }
 
   private void await(long from) {
-    int partition = engine.layout().ownedBy(engine.self()).first();
+    int partition = IntStream.of(engine.layout().partitionsOf(engine.self())).findFirst().orElse(0);
     Query query = new Query.Finals(partition, from, Stage.TOTALS_FINAL, KeyFilter.only(List.of()));
     engine.reads().ask(query, Micros.NEVER, answer -> onAnswer(from, answer));
   }

@@ -1,0 +1,233 @@
+package io.tidemark.owner;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
+import io.tidemark.gossip.Liveness;
+import io.tidemark.host.CopyThrottle;
+import io.tidemark.host.Counter;
+import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.Host;
+import io.tidemark.host.Network;
+import io.tidemark.host.Size;
+import io.tidemark.host.Worker;
+import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.ArchiveFolder;
+import io.tidemark.owner.archive.Excerpt;
+import io.tidemark.owner.archive.Gaps;
+import io.tidemark.owner.ledger.Station;
+import io.tidemark.route.Feeds;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when the gaps in a node's archives are filled and from where, and gives other nodes what
+ * they lack. Used on the node's loop.
+ */
+final class ArchiveRepair {
+  private static final Logger LOG = LoggerFactory.getLogger(ArchiveRepair.class);
+
+  /** Requests beyond these are dropped, and their senders ask another node. */
+  private static final int MOST_OPEN_READS = 64;
+
+  /** After this long, a recomputation gives way to a reader who waits for other windows. */
+  private static final long READERS_PATIENCE_MICROS = 5 * Micros.SECOND;
+
+  private final Host host;
+  private final Settings settings;
+  private final Feeds.Opener opener;
+  private final Liveness liveness;
+  private final OtherOwners others;
+  private final CopyThrottle throttle;
+  private final Function<ArchiveFolder, Station> stations;
+  private final Worker reader;
+  private final Map<Integer, Backfill> backfills = new TreeMap<>();
+  private Recomputation recomputation;
+  private int openReads;
+
+  ArchiveRepair(
+      Host host,
+      Feeds.Opener opener,
+      Liveness liveness,
+      OtherOwners others,
+      CopyThrottle throttle,
+      Function<ArchiveFolder, Station> stations) {
+    this.host = host;
+    this.settings = host.layout().settings();
+    this.opener = opener;
+    this.liveness = liveness;
+    this.others = others;
+    this.throttle = throttle;
+    this.stations = stations;
+    this.reader = host.worker("archive-copies", host.loop());
+  }
+
+  /** {@code shards} are those that the node runs now. */
+  void tick(List<ShardHandle> shards) {
+    for (Backfill backfill : List.copyOf(backfills.values())) {
+      if (!shards.contains(backfill.shard)) {
+        backfills.remove(backfill.shard.partition());
+        finishRecomputing(backfill.shard.partition());
+      }
+    }
+    for (ShardHandle shard : shards) {
+      backfills
+          .computeIfAbsent(shard.partition(), unused -> new Backfill(host, this, shard))
+          .tick();
+    }
+    if (recomputation == null || recomputation.isOver()) {
+      recomputation = startRecomputation();
+    } else if (recomputation.hasDelivered()
+        && backfills.values().stream()
+            .anyMatch(
+                one ->
+                    one.demandUnmetMicros() > settings.paced(READERS_PATIENCE_MICROS)
+                        && !recomputation.isAboutToFill(
+                            one.shard.partition(), one.demandedWindow()))) {
+      recomputation.close();
+    }
+  }
+
+  /** One runs at a time, for all partitions of a column that need it. Null if none does. */
+  private Recomputation startRecomputation() {
+    List<Backfill> needy =
+        backfills.values().stream().filter(one -> one.toRecompute().isPresent()).toList();
+    if (needy.isEmpty()) {
+      return null;
+    }
+    boolean urgent = needy.stream().anyMatch(Backfill::isUrgent);
+    Map<Integer, Gaps.Range> ranges = new TreeMap<>();
+    int column = -1;
+    for (Backfill backfill : needy) {
+      int partition = backfill.shard.partition();
+      if (backfill.isUrgent() == urgent
+          && (column < 0 || column == host.layout().columnOfPartition(partition))) {
+        column = host.layout().columnOfPartition(partition);
+        ranges.put(partition, backfill.toRecompute().orElseThrow());
+      }
+    }
+
+    LOG.info("No other node has these windows, so they are computed from the lanes: {}.", ranges);
+    host.counters().add(Counter.ARCHIVE_RECOMPUTATIONS, 1);
+    return new Recomputation(
+        host,
+        opener,
+        throttle,
+        ranges,
+        partition -> stations.apply(ArchiveFolder.recomputed(partition)));
+  }
+
+  void demand(int partition, long window) {
+    Backfill backfill = backfills.get(partition);
+    if (backfill != null) {
+      backfill.demand(window);
+    }
+  }
+
+  /**
+   * Whether this node should have all of a partition's history. An owner should. A stand-in should
+   * once an owner has been away for {@code copy_delay}, unless that owner's whole region is away.
+   */
+  boolean fillsAll(int partition) {
+    Layout layout = host.layout();
+    return IntStream.of(layout.owners(partition)).anyMatch(owner -> owner == host.self())
+        || IntStream.of(others.placed(partition)).anyMatch(node -> node == host.self())
+            && IntStream.of(layout.owners(partition)).anyMatch(this::hasOutstayedDelay);
+  }
+
+  private boolean hasOutstayedDelay(int owner) {
+    int[] region = host.layout().nodesIn(host.layout().cluster().region(owner));
+    return liveness.isAway(owner)
+        && liveness.silenceMicros(owner) >= settings.copyDelayMicros()
+        && (region.length == 1 || IntStream.of(region).anyMatch(liveness::isAvailable));
+  }
+
+  /** With all owners away, readers can get an old window only if a stand-in fetches it. */
+  boolean fillsOnDemand(int partition) {
+    return fillsAll(partition)
+        || IntStream.of(host.layout().owners(partition)).allMatch(liveness::isAway);
+  }
+
+  /** Where a partition's windows may be had. This node stands for its own recomputation. */
+  List<Integer> sources(int partition) {
+    List<Integer> sources = new ArrayList<>(others.sources(partition));
+    if (recomputation != null && recomputation.covers(partition)) {
+      sources.add(0, host.self());
+    }
+    return sources;
+  }
+
+  Recomputation recomputation() {
+    return recomputation;
+  }
+
+  void finishRecomputing(int partition) {
+    if (recomputation != null) {
+      recomputation.finish(partition);
+    }
+  }
+
+  CopyThrottle throttle() {
+    return throttle;
+  }
+
+  boolean isCurrent(Backfill backfill) {
+    return backfills.get(backfill.shard.partition()) == backfill;
+  }
+
+  void onFetch(int from, int partition, Reader in) {
+    long request = in.int64();
+    Gaps wanted = Gaps.read(in);
+    Excerpt.Resume resume = Excerpt.Resume.read(in);
+    if (openReads < MOST_OPEN_READS) {
+      read(
+          ArchiveFolder.finals(partition),
+          wanted,
+          resume,
+          excerpt -> {
+            Writer out = ArchiveMessage.EXCERPT.about(partition).int64(request);
+            int header = out.size();
+            boolean fits = excerpt.bytes() < Network.MAX_MESSAGE_BYTES / 2;
+            byte[] message = (fits ? excerpt : Excerpt.EMPTY).writeTo(out).toBytes();
+            host.network().send(from, message, message.length - header);
+          });
+    }
+  }
+
+  void onExcerpt(int partition, Reader in) {
+    long request = in.int64();
+    Excerpt excerpt = Excerpt.read(in, settings);
+    Backfill backfill = backfills.get(partition);
+    if (backfill != null) {
+      backfill.take(request, excerpt);
+    }
+  }
+
+  /** An archive that can't be read just now counts as having nothing. */
+  void read(ArchiveFolder folder, Gaps wanted, Excerpt.Resume resume, Consumer<Excerpt> done) {
+    int maxBytes = host.tuning().get(Size.ARCHIVE_COPY_BYTES);
+    openReads++;
+    reader.submit(
+        () -> {
+          try (Archive archive = new Archive(host.disk(), settings, folder)) {
+            return Excerpt.of(archive, wanted, resume, maxBytes);
+          } catch (IOException | DiskUnavailableException unreadable) {
+            return Excerpt.EMPTY;
+          }
+        },
+        excerpt -> {
+          openReads--;
+          done.accept(excerpt);
+        });
+  }
+}

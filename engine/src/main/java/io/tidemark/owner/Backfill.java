@@ -1,0 +1,230 @@
+package io.tidemark.owner;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Host;
+import io.tidemark.owner.archive.ArchiveFolder;
+import io.tidemark.owner.archive.Excerpt;
+import io.tidemark.owner.archive.Gaps;
+import io.tidemark.owner.archive.Reach;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Fills the gaps in one shard's archive. It stays with a source for as long as that has something,
+ * and otherwise asks the next. Used on the node's loop.
+ */
+final class Backfill {
+  private static final long ANSWER_MICROS = 5 * Micros.SECOND;
+  private static final long BETWEEN_ROUNDS_MICROS = 500 * Micros.MILLI;
+
+  /** Former owners get this long to announce themselves, before windows are computed again. */
+  private static final long RECOMPUTE_AFTER_MICROS = 2 * Micros.SECOND;
+
+  /**
+   * What a reader has asked for and all after it go first, until nobody has asked for this long.
+   */
+  private static final long DEMAND_MICROS = 30 * Micros.SECOND;
+
+  private static final int MOST_RANGES = 64;
+
+  private enum State {
+    IDLE,
+    THROTTLED,
+    ASKING,
+    WRITING
+  }
+
+  final ShardHandle shard;
+
+  private final Host host;
+  private final Settings settings;
+  private final Reach reach;
+  private final ArchiveRepair repair;
+  private State state = State.IDLE;
+  private long dueAt = Micros.BEGINNING;
+  private long request;
+  private Gaps requested = Gaps.NONE;
+  private boolean scratchWasComplete;
+  private int source = -1;
+  private Excerpt.Resume resume = Excerpt.Resume.NONE;
+
+  /** The sources that have had nothing since the last progress or pause. */
+  private final Set<Integer> fruitless = new HashSet<>();
+
+  private long fruitlessSince = Micros.NEVER;
+  private boolean nobodyHasIt;
+  private long demanded;
+  private long demandedAt = Micros.BEGINNING;
+  private long demandUnmetSince = Micros.NEVER;
+
+  Backfill(Host host, ArchiveRepair repair, ShardHandle shard) {
+    this.host = host;
+    this.settings = host.layout().settings();
+    this.reach = new Reach(settings);
+    this.repair = repair;
+    this.shard = shard;
+  }
+
+  /** A reader has been turned away from this window. One reader is served at a time. */
+  void demand(long window) {
+    if (!isWaitedFor() || window == demanded) {
+      demanded = window;
+      demandedAt = host.loop().now();
+    }
+  }
+
+  void tick() {
+    long now = host.loop().now();
+    demandUnmetSince = isWaitedFor() && isUrgent() ? Math.min(demandUnmetSince, now) : Micros.NEVER;
+    if (state == State.ASKING && now >= dueAt) {
+      gotNothing();
+    } else if (state == State.IDLE && now >= dueAt) {
+      next();
+    }
+  }
+
+  /** Whether what comes next is what a reader has asked for. */
+  boolean isUrgent() {
+    return !demandedGaps().isEmpty() && repair.fillsOnDemand(shard.partition());
+  }
+
+  long demandedWindow() {
+    return demanded;
+  }
+
+  long demandUnmetMicros() {
+    return host.loop().now() - demandUnmetSince;
+  }
+
+  /** The windows that should be computed again, since no other node has them. */
+  Optional<Gaps.Range> toRecompute() {
+    return nobodyHasIt
+        ? wanted().ranges().stream()
+            .filter(range -> range.until() > shard.report().oldest())
+            .findFirst()
+        : Optional.empty();
+  }
+
+  private boolean isWaitedFor() {
+    return demandedGaps().firstFrom(Micros.BEGINNING) <= demanded + reach.margin();
+  }
+
+  private Gaps fillable() {
+    Shard.Report report = shard.report();
+    return report.gaps().within(report.oldest() - reach.margin(), report.fillableBefore());
+  }
+
+  private Gaps demandedGaps() {
+    return host.loop().now() - demandedAt > DEMAND_MICROS
+        ? Gaps.NONE
+        : fillable().within(demanded - reach.margin(), Micros.NEVER);
+  }
+
+  private Gaps wanted() {
+    Gaps gaps =
+        shard.report().gaps().isEmpty()
+            ? Gaps.NONE
+            : isUrgent()
+                ? demandedGaps()
+                : repair.fillsAll(shard.partition()) ? fillable() : Gaps.NONE;
+    return new Gaps(gaps.ranges().subList(0, Math.min(MOST_RANGES, gaps.ranges().size())));
+  }
+
+  private void next() {
+    if (wanted().isEmpty()) {
+      state = State.IDLE;
+      madeProgress();
+      repair.finishRecomputing(shard.partition());
+    } else {
+      state = State.THROTTLED;
+      repair.throttle().whenAllowed(this::ask);
+    }
+  }
+
+  private void ask() {
+    int partition = shard.partition();
+    if (!repair.isCurrent(this)) {
+      return;
+    }
+    long now = host.loop().now();
+    List<Integer> sources = new ArrayList<>(repair.sources(partition));
+    sources.removeAll(fruitless);
+    fruitlessSince = Math.min(fruitlessSince, now);
+    if (sources.isEmpty()) {
+      fruitless.clear();
+      nobodyHasIt = now - fruitlessSince >= settings.paced(RECOMPUTE_AFTER_MICROS);
+      state = State.IDLE;
+      dueAt = now + settings.paced(BETWEEN_ROUNDS_MICROS);
+      return;
+    }
+    source = sources.contains(source) ? source : sources.get(0);
+    request = host.random().nextLong();
+    state = State.ASKING;
+    dueAt = now + settings.paced(ANSWER_MICROS);
+    if (source != host.self()) {
+      requested = wanted();
+      host.network()
+          .send(
+              source,
+              resume.writeTo(
+                  requested.writeTo(ArchiveMessage.FETCH.about(partition).int64(request))));
+      return;
+    }
+    requested = repair.recomputation().narrowTo(partition, fillable());
+    scratchWasComplete = requested.isEmpty() || repair.recomputation().hasStoredAll(partition);
+    long id = request;
+    repair.read(
+        ArchiveFolder.recomputed(partition), requested, resume, excerpt -> take(id, excerpt));
+  }
+
+  void take(long answered, Excerpt excerpt) {
+    if (state != State.ASKING || answered != request || !repair.isCurrent(this)) {
+      return;
+    }
+    if (requested.firstFrom(shard.report().oldest()) < excerpt.oldest()) {
+      // They are older than `keep`, so there is no point in looking for them any further.
+      shard.tell(one -> one.removeBefore(excerpt.oldest()));
+    } else if (excerpt.parts().isEmpty()) {
+      if (source == host.self() && scratchWasComplete) {
+        repair.finishRecomputing(shard.partition());
+        madeProgress();
+      }
+      gotNothing();
+      return;
+    }
+    if (source != host.self()) {
+      repair.throttle().charge(excerpt.bytes());
+      demandUnmetSince = Micros.NEVER;
+    }
+    state = State.WRITING;
+    shard.copyIn(
+        excerpt,
+        copied -> {
+          resume = copied == null ? Excerpt.Resume.NONE : copied.resume();
+          madeProgress();
+          if (copied == null || excerpt.parts().isEmpty()) {
+            state = State.IDLE;
+            dueAt = host.loop().now() + settings.paced(BETWEEN_ROUNDS_MICROS);
+          } else {
+            host.counters().add(Counter.ARCHIVE_BYTES_COPIED, excerpt.bytes());
+            next();
+          }
+        });
+  }
+
+  private void gotNothing() {
+    fruitless.add(source);
+    next();
+  }
+
+  private void madeProgress() {
+    fruitless.clear();
+    fruitlessSince = Micros.NEVER;
+    nobodyHasIt = false;
+  }
+}

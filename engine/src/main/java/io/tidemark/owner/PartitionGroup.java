@@ -1,0 +1,268 @@
+package io.tidemark.owner;
+
+import io.tidemark.clock.Clock;
+import io.tidemark.cluster.Settings;
+import io.tidemark.gossip.Progress;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Host;
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.Reach;
+import io.tidemark.owner.ledger.Station;
+import io.tidemark.owner.ledger.Usage;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.route.Feeds;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Partitions of one column that a node computes from one set of feeds, with their preview in a
+ * stall. In calm a node has one group for each column. A partition that it takes on later gets a
+ * group of its own, so that its catch-up does not touch the feeds of the others.
+ */
+final class PartitionGroup implements Crew.Policy {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionGroup.class);
+  private static final long SHORT_LEAD_MICROS = 2 * Micros.SECOND;
+  private static final long SPARE_LEAD_MICROS = 10 * Micros.SECOND;
+
+  /** Readers may be this far behind what the other owners have stored, and find no gap. */
+  private static final long READERS_LAG_MICROS = 5 * Micros.SECOND;
+
+  /** Feeds from the start of history get this long to show that it is short. */
+  private static final long FIRST_FRONTIER_MICROS = 3 * Micros.SECOND;
+
+  /** What all of a node's groups share. */
+  record Context(
+      Host host,
+      Clock clock,
+      Feeds.Opener opener,
+      Progress progress,
+      OtherOwners others,
+      Supplier<Usage> nodeUsage) {}
+
+  final int column;
+
+  private final Context context;
+  private final Host host;
+  private final Settings settings;
+  private final Reach reach;
+  private final Clock clock;
+  private boolean neededForReady;
+  private Crew exact;
+  private Preview preview;
+  private IntFunction<Consumer<Shard>> opening;
+  private long startedAt;
+  private long frontierLastSecond = Micros.BEGINNING;
+  private boolean stoodStill;
+
+  /** {@code neededForReady} is for the partitions that the node owns when it starts. */
+  PartitionGroup(Context context, int column, List<Station> stations, boolean neededForReady) {
+    this.context = context;
+    this.host = context.host();
+    this.settings = host.layout().settings();
+    this.reach = new Reach(settings);
+    this.clock = context.clock();
+    this.column = column;
+    this.neededForReady = neededForReady;
+    this.stoodStill = neededForReady;
+    start(stations, -1, Micros.NEVER);
+  }
+
+  private void start(List<Station> stations, int damagedPartition, long damagedFrom) {
+    long neededFrom = neededFrom();
+    long idBudget =
+        host.memoryBudget()
+            / 2
+            / Math.max(
+                stations.size(), Math.max(1, host.layout().partitionsOf(host.self()).length));
+    opening =
+        partition ->
+            shard ->
+                shard.openExact(
+                    partition == damagedPartition ? damagedFrom : Micros.NEVER,
+                    neededFrom,
+                    idBudget);
+    startedAt = host.loop().now();
+    exact = new Crew(host, context.opener(), this);
+    if (stations.isEmpty()) {
+      exact.openWithoutShards(neededFrom);
+    } else {
+      exact.open(stations);
+    }
+  }
+
+  private void restart(int damagedPartition, long damagedFrom) {
+    exact.close();
+    start(exact.stations(), damagedPartition, damagedFrom);
+  }
+
+  /**
+   * The first window that these shards must compute. Some owner has stored each earlier one, so it
+   * can be copied. It follows what is stored and no clock, so a stall leaves no window out.
+   */
+  private long neededFrom() {
+    long stored = context.progress().storedBefore(column);
+    return Math.max(
+        Micros.BEGINNING,
+        settings.windowOf(
+            stored - Math.min(READERS_LAG_MICROS, settings.horizon()) - reach.margin()));
+  }
+
+  /** Starts again near the present, if that saves more than it costs. */
+  void skipAheadIfFarBehind() {
+    long start = neededFrom() - reach.warmUp();
+    boolean known =
+        exact.frontier() > Micros.BEGINNING
+            || host.loop().now() - startedAt > settings.paced(FIRST_FRONTIER_MICROS);
+    if (exact.feeds() != null && known && start - reach.storePeriod() > exact.frontier()) {
+      LOG.info(
+          "Partitions {} are far behind. They go on from {}, and older windows are copied.",
+          partitions(),
+          start);
+      restart(-1, Micros.NEVER);
+    }
+  }
+
+  void everySecond() {
+    long frontier = exact.frontier();
+    boolean heldBack = frontier + exact.lead() < clock.passed() - settings.grace();
+    stoodStill = frontier == frontierLastSecond;
+    boolean stuck = stoodStill && frontier > Micros.BEGINNING;
+    frontierLastSecond = frontier;
+    if (preview == null && heldBack && stuck && !exact.shards().isEmpty() && isShortOfRoom()) {
+      LOG.warn(
+          "Finals are stuck at {} and memory is short. Newer events wait in the lanes, and give provisional results only.",
+          frontier);
+      preview = new Preview(host, clock, exact.stations(), context.opener());
+    } else if (frontier + SHORT_LEAD_MICROS >= clock.passed() - settings.grace()) {
+      closePreview();
+    }
+  }
+
+  Cancellable ask(Query query, long waitMicros, Consumer<Answer> reply) {
+    if (query instanceof Query.Changes && isPreviewing()) {
+      return preview.crew().ask(query, waitMicros, true, reply);
+    }
+    Cancellable[] asked = new Cancellable[1];
+    asked[0] =
+        exact.ask(
+            query,
+            waitMicros,
+            caughtUp(),
+            answer -> {
+              if (isPreviewing()
+                  && preview.crew().shard(query.partition()) != null
+                  && preview.improvesOn(query, answer)) {
+                asked[0] = preview.crew().ask(query, 0, true, reply);
+              } else {
+                reply.accept(answer);
+              }
+            });
+    return () -> asked[0].cancel();
+  }
+
+  Crew crew() {
+    return exact;
+  }
+
+  List<Integer> partitions() {
+    return exact.shards().stream().map(ShardHandle::partition).toList();
+  }
+
+  Feeds feeds() {
+    return exact.feeds() == null ? Unopened.FEEDS : exact.feeds();
+  }
+
+  boolean caughtUp() {
+    return exact.caughtUp() || isPreviewing();
+  }
+
+  boolean isNeededForReady() {
+    return neededForReady;
+  }
+
+  void release(List<Integer> partitions) {
+    closePreview();
+    exact.release(partitions);
+  }
+
+  /** Whether the two could share feeds without either waiting for the other. */
+  boolean isLevelWith(PartitionGroup other) {
+    return column == other.column
+        && exact.caughtUp()
+        && other.exact.caughtUp()
+        && Math.abs(exact.frontier() - other.exact.frontier()) < Micros.SECOND / 2;
+  }
+
+  void absorb(PartitionGroup other) {
+    closePreview();
+    other.closePreview();
+    neededForReady |= other.neededForReady;
+    exact.absorb(other.exact);
+  }
+
+  void close() {
+    closePreview();
+    exact.close();
+  }
+
+  private void closePreview() {
+    if (preview != null) {
+      preview.crew().close();
+      preview = null;
+    }
+  }
+
+  private boolean isPreviewing() {
+    return preview != null && preview.crew().caughtUp();
+  }
+
+  private boolean isShortOfRoom() {
+    return usage().unfinished() > host.memoryBudget() / 4;
+  }
+
+  @Override
+  public Consumer<Shard> opening(int partition) {
+    return opening.apply(partition);
+  }
+
+  @Override
+  public Usage usage() {
+    return context.nodeUsage().get();
+  }
+
+  /**
+   * While one lane is stuck and there is room, the others may run up to the present. Then their
+   * backlog waits on disk. A catch-up keeps them in step: what a long lead has let out can't be
+   * called back, and arrives whether there is room or not.
+   */
+  @Override
+  public long lead(Crew crew) {
+    if (isShortOfRoom()) {
+      return SHORT_LEAD_MICROS;
+    } else if (preview != null) {
+      return SPARE_LEAD_MICROS;
+    }
+    long toPresent = stoodStill ? clock.passed() - crew.frontier() : 0;
+    return Math.max(settings.horizon(), toPresent) + SPARE_LEAD_MICROS;
+  }
+
+  /** A catch-up is no reason to refuse events while others give the finals. */
+  @Override
+  public boolean maySlowIngest() {
+    return exact.caughtUp() || !partitions().stream().allMatch(context.others()::anyCaughtUp);
+  }
+
+  @Override
+  public void damaged(int partition, DamagedException damage) {
+    LOG.error("{} It will be computed again from the lanes.", damage.getMessage());
+    host.counters().add(Counter.ARCHIVE_REBUILDS, 1);
+    restart(partition, damage.window());
+  }
+}

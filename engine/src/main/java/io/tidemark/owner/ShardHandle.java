@@ -1,0 +1,178 @@
+package io.tidemark.owner;
+
+import io.tidemark.host.Host;
+import io.tidemark.host.Size;
+import io.tidemark.owner.answers.Question;
+import io.tidemark.owner.archive.ArchiveWriter;
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.Excerpt;
+import io.tidemark.owner.ledger.Station;
+import io.tidemark.owner.ledger.Usage;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** A {@link Shard} as the node's loop sees it: the way to the shard's loop, and its last report. */
+final class ShardHandle {
+  final Station station;
+
+  private final Host host;
+  private final Shard shard;
+
+  /** The shard counts this down itself: a message would wake the node's loop. */
+  private final AtomicLong untakenBytes = new AtomicLong();
+
+  /** Tasks that take turns with other shards' tasks. Used only on the shard's loop. */
+  private final Deque<Runnable> queued = new ArrayDeque<>();
+
+  private Crew crew;
+  private List<Shard.Run> gathered = new ArrayList<>();
+  private Shard.Report report = Shard.Report.NONE;
+  private OptionalLong openedFrom = OptionalLong.empty();
+  private boolean closed;
+
+  ShardHandle(Station station, Crew crew) {
+    this.station = station;
+    this.host = station.host;
+    this.crew = crew;
+    this.shard = new Shard(station, new Reports(), host.random().nextLong());
+  }
+
+  int partition() {
+    return station.partition;
+  }
+
+  Shard.Report report() {
+    return report;
+  }
+
+  /** From when on the shard needs events. Empty while it reads its archive. */
+  OptionalLong openedFrom() {
+    return openedFrom;
+  }
+
+  long backlogBytes() {
+    return untakenBytes.get() + report.owedBytes();
+  }
+
+  void moveTo(Crew other) {
+    crew = other;
+  }
+
+  void gather(Shard.Run run) {
+    gathered.add(run);
+    untakenBytes.addAndGet(run.length());
+  }
+
+  boolean hasGathered() {
+    return !gathered.isEmpty();
+  }
+
+  /** A catch-up is passed on in slices, so that it does not hold up other shards on its thread. */
+  void deliver(long frontier, Usage nodeUsage, boolean current) {
+    List<Shard.Run> runs = gathered;
+    gathered = new ArrayList<>();
+    int first = 0;
+    long bytes = 0;
+    for (int i = 0; !current && i < runs.size() - 1; i++) {
+      bytes += runs.get(i).length();
+      if (bytes >= host.tuning().get(Size.CATCH_UP_SLICE_BYTES)) {
+        List<Shard.Run> slice = runs.subList(first, i + 1);
+        post(() -> shard.deliver(slice, Micros.BEGINNING, nodeUsage, false), true);
+        first = i + 1;
+        bytes = 0;
+      }
+    }
+    List<Shard.Run> rest = runs.subList(first, runs.size());
+    post(() -> shard.deliver(rest, frontier, nodeUsage, current), !current);
+  }
+
+  Cancellable ask(Query query, long waitMicros, boolean current, Consumer<Answer> reply) {
+    Question question =
+        new Question(
+            query, waitMicros, current, answer -> host.loop().execute(() -> reply.accept(answer)));
+    tell(shard -> shard.ask(question));
+    return () -> post(question::end, false);
+  }
+
+  /** {@code done} is not called if the shard is closed first. */
+  void copyIn(Excerpt excerpt, Consumer<ArchiveWriter.Copied> done) {
+    tell(shard -> shard.copyIn(excerpt, copied -> onNodeLoop(() -> done.accept(copied))));
+  }
+
+  void tell(Consumer<Shard> message) {
+    post(() -> message.accept(shard), false);
+  }
+
+  /**
+   * Whatever the shard had not begun is dropped, so that a successor's jobs come after its last.
+   */
+  void close() {
+    closed = true;
+    station.loop.execute(shard::close);
+  }
+
+  /** Tasks run in order. One that yields waits behind what other shards have to do by then. */
+  private void post(Runnable task, boolean yields) {
+    station.loop.execute(
+        () -> {
+          if (queued.isEmpty() && !yields) {
+            task.run();
+          } else if (queued.add(task) && queued.size() == 1) {
+            station.loop.execute(this::runQueued);
+          }
+        });
+  }
+
+  private void runQueued() {
+    queued.remove().run();
+    if (!queued.isEmpty()) {
+      station.loop.execute(this::runQueued);
+    }
+  }
+
+  private void onNodeLoop(Runnable task) {
+    host.loop()
+        .execute(
+            () -> {
+              if (!closed) {
+                task.run();
+              }
+            });
+  }
+
+  /** Brings what the shard says over to the node's loop. */
+  private final class Reports implements Shard.Listener {
+    @Override
+    public void opened(long from) {
+      onNodeLoop(
+          () -> {
+            openedFrom = OptionalLong.of(from);
+            crew.openFeedsIfReady();
+          });
+    }
+
+    @Override
+    public void took(long bytes) {
+      untakenBytes.addAndGet(-bytes);
+    }
+
+    @Override
+    public void reported(Shard.Report newer) {
+      onNodeLoop(() -> report = newer);
+    }
+
+    @Override
+    public void damaged(DamagedException damage) {
+      onNodeLoop(() -> crew.damaged(partition(), damage));
+    }
+  }
+}

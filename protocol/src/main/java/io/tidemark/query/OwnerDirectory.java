@@ -1,0 +1,137 @@
+package io.tidemark.query;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Who computes each partition, as far as a reader has been told: the owners in its layout, and the
+ * stand-ins and newer owners that nodes have named. A wrong entry costs one ask.
+ */
+final class OwnerDirectory {
+  /** Nodes are asked about one partition no more often than this. */
+  static final long LOCATE_PERIOD_MICROS = 500 * Micros.MILLI;
+
+  private static final class Entry {
+    /** The most recently named comes last. */
+    final Set<Integer> named = new LinkedHashSet<>();
+
+    final List<Runnable> waiting = new ArrayList<>();
+    long askedAt = Micros.BEGINNING;
+    int asks;
+  }
+
+  private final Reads reads;
+  private final int self;
+  private final int region;
+  private final Map<Integer, Entry> entries = new HashMap<>();
+
+  /** {@code self} is negative for a client. */
+  OwnerDirectory(Reads reads, int self, int region) {
+    this.reads = reads;
+    this.self = self;
+    this.region = region;
+  }
+
+  Stream<Integer> owners(int partition) {
+    Layout layout = reads.layout();
+    Entry entry = entries.get(partition);
+    Stream<Integer> usual = IntStream.of(layout.owners(partition)).boxed();
+    return entry == null
+        ? usual
+        : Stream.concat(usual, entry.named.stream().filter(layout::isMember)).distinct();
+  }
+
+  /** Takes what a node has said. It knows best whether it computes the partition itself. */
+  void learn(int partition, int from, List<Integer> owners) {
+    Cluster cluster = reads.layout().cluster();
+    Set<Integer> named = entry(partition).named;
+    named.remove(from);
+    named.removeAll(owners);
+    owners.stream().filter(node -> node < cluster.size()).forEach(named::add);
+    while (named.size() > 3 * cluster.replicas()) {
+      named.remove(named.iterator().next());
+    }
+  }
+
+  /**
+   * Asks a node, unless one was asked just now. Calls back in a later turn, with or without news.
+   */
+  void locate(int partition, Runnable done) {
+    Entry entry = entry(partition);
+    Loop loop = reads.loop();
+    if (!entry.waiting.isEmpty()) {
+      entry.waiting.add(done);
+      return;
+    } else if (loop.now() - entry.askedAt < LOCATE_PERIOD_MICROS) {
+      loop.execute(done);
+      return;
+    }
+    entry.askedAt = loop.now();
+    entry.waiting.add(done);
+    int node = self >= 0 ? self : nextToAsk(partition, entry);
+    Cancellable[] timeout = new Cancellable[1];
+    Cancellable asking =
+        reads
+            .asker()
+            .ask(
+                node,
+                new Query.Locate(partition),
+                0,
+                answer ->
+                    loop.execute(
+                        () -> {
+                          if (answer instanceof Answer.Owners owners) {
+                            learn(partition, node, owners.nodes());
+                          }
+                          timeout[0].cancel();
+                          wake(entry);
+                        }));
+    timeout[0] =
+        loop.schedule(
+            reads.roundTrip(node) + Reads.HEDGE,
+            () -> {
+              asking.cancel();
+              wake(entry);
+            });
+  }
+
+  private static void wake(Entry entry) {
+    List<Runnable> waiting = List.copyOf(entry.waiting);
+    entry.waiting.clear();
+    waiting.forEach(Runnable::run);
+  }
+
+  /** A client asks the regions in turn, since any one node may be dead or cut off. */
+  private int nextToAsk(int partition, Entry entry) {
+    Layout layout = reads.layout();
+    int[] regions =
+        IntStream.of(layout.cluster().regions().byDistanceFrom(region))
+            .filter(one -> layout.nodesIn(one).length > 0)
+            .toArray();
+    int node = 0;
+    for (int tries = 0; tries < regions.length; tries++) {
+      int turn = entry.asks++ & Integer.MAX_VALUE;
+      int[] nodes = layout.nodesIn(regions[turn % regions.length]);
+      node = nodes[(partition + turn / regions.length) % nodes.length];
+      if (!reads.suspects().contains(node)) {
+        break;
+      }
+    }
+    return node;
+  }
+
+  private Entry entry(int partition) {
+    return entries.computeIfAbsent(partition, unused -> new Entry());
+  }
+}
