@@ -82,7 +82,7 @@ final class Producer {
     open.incrementAndGet();
     if (!site.sender()
         .trySend(
-            Site.Access.nodeFor(site.sender().layout(), batch.node()),
+            Site.Access.nodeFor(site.sender().layout(), batch.node(), batch.tick()),
             run,
             batch.size(),
             listener)) {

@@ -21,8 +21,17 @@ public record Site(Part part, TidemarkClient sender, TidemarkClient reader)
   public record Access(ClusterFile file, String token, SSLContext tls) {
     /** The cluster's node that plays a workload's node: the same, if it is laid out as usual. */
     public static int nodeFor(Layout layout, int node) {
+      return nodeFor(layout, node, 0);
+    }
+
+    /**
+     * The same for one tick's batch. Once the members have changed, a region's batches go round all
+     * the nodes that it now has.
+     */
+    static int nodeFor(Layout layout, int node, int tick) {
       int[] inRegion = layout.nodesIn(regionFor(layout.cluster(), node % Workload.REGIONS));
-      return inRegion.length == 0 ? node : inRegion[node / Workload.REGIONS % inRegion.length];
+      int place = node / Workload.REGIONS + (layout.version() == 0 ? 0 : tick);
+      return inRegion.length == 0 ? node : inRegion[place % inRegion.length];
     }
 
     private static int regionFor(Cluster cluster, int region) {

@@ -69,7 +69,7 @@ public final class LocalRun {
     this.options = options;
     this.log = log;
     settings = Settings.of(options.settings);
-    clocks = workload.clocks().draw(workload.nodes(), workload.seed());
+    clocks = workload.clocks().draw(workload.nodesEver(), workload.seed());
   }
 
   public Outcome run() throws IOException, InterruptedException {
@@ -155,21 +155,20 @@ public final class LocalRun {
     Meter meter =
         new Meter(
             seen.plan(),
-            access(),
-            IntStream.range(0, workload.nodes()).boxed().toList(),
+            this::access,
+            IntStream.range(0, workload.nodesEver()).boxed().toList(),
             local::pids);
     try (Saboteur saboteur = new Saboteur(local, seen.plan(), meter, time, seen.verdict(), log);
         Load load = new Load(sites, seen, finals, true, doubts::add)) {
       load.await(saboteur::isDone, log);
     }
     Usage usage = meter.finish(seen.verdict());
-    for (int node = 0; node < workload.nodes(); node++) {
-      int stopped = node;
+    for (int node : local.nodes()) {
       seen.verdict()
           .add(
               Failure.MISHAPS,
               local.running(node) ? 0 : 1,
-              () -> local.cluster().name(stopped) + " ended by itself:\n" + endOfLog(stopped));
+              () -> local.cluster().name(node) + " ended by itself:\n" + endOfLog(node));
     }
     local.stop();
     return usage;

@@ -6,9 +6,14 @@ import io.tidemark.bench.record.Failure;
 import io.tidemark.bench.record.Verdict;
 import io.tidemark.bench.workload.Fault;
 import io.tidemark.bench.workload.Plan;
+import io.tidemark.bench.workload.Workload;
 import io.tidemark.cli.local.Folders;
 import io.tidemark.cli.local.LocalCluster;
 import io.tidemark.cli.local.LocalFaults;
+import io.tidemark.cli.members.LocalAddition;
+import io.tidemark.cli.members.MembersClient;
+import io.tidemark.cli.members.Removal;
+import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -41,6 +46,7 @@ final class Saboteur implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> deeds = new ArrayList<>();
   private final List<Fault> cuts = new ArrayList<>();
+  private final Object changingMembers = new Object();
 
   Saboteur(
       LocalCluster local,
@@ -59,6 +65,8 @@ final class Saboteur implements AutoCloseable {
       start(fault, () -> announce(fault, log));
       if (fault.type() == Fault.Type.CUT) {
         start(fault, () -> cut(fault));
+      } else if (fault.type().changesMembers()) {
+        start(fault, () -> changeMembers(fault, log));
       } else {
         fault.victims().forEach(node -> start(fault, () -> hurt(fault, node)));
       }
@@ -97,7 +105,7 @@ final class Saboteur implements AutoCloseable {
     }
     await(fault.at());
     String victims =
-        fault.victims().size() > 4
+        fault.victims().size() > 4 || fault.type() == Fault.Type.ADD
             ? fault.victims().size() + " nodes"
             : fault.victims().stream().map(local.cluster()::name).collect(Collectors.joining(", "));
     log.printf(
@@ -124,7 +132,32 @@ final class Saboteur implements AutoCloseable {
           tell(fault, node, () -> faults.driftClock(node, fault.size()), resetClock);
       case CLOCK_FREEZE -> tell(fault, node, () -> faults.freezeClock(node), resetClock);
       case CLOCK_WIDEN -> tell(fault, node, () -> faults.widenClock(node, ms), resetClock);
-      case CUT -> throw new IllegalStateException("A cut is not done node by node.");
+      case CUT, ADD, REMOVE ->
+          throw new IllegalStateException(fault.type() + " is not done node by node.");
+    }
+  }
+
+  /** One change at a time, since a later one may remove what an earlier one adds. */
+  private void changeMembers(Fault fault, PrintWriter log)
+      throws IOException, InterruptedException {
+    await(fault.at());
+    synchronized (changingMembers) {
+      var client = new MembersClient(local.addresses(), local.token(), local.sslContext());
+      if (fault.type() == Fault.Type.ADD) {
+        Workload workload = plan.workload();
+        List<ClockSpec> clocks = workload.clocks().draw(workload.nodesEver(), workload.seed());
+        String region =
+            fault.region() == Workload.ANY_REGION
+                ? null
+                : local.cluster().regions().names().get(fault.region());
+        fault.victims().forEach(node -> time.restarted(node, Wall.now()));
+        new LocalAddition(local, client, log)
+            .add(fault.victims().size(), region, clocks::get, workload.stoppedNodes());
+      } else {
+        List<String> names = fault.victims().stream().map(local.cluster()::name).toList();
+        new Removal(client, names, log).remove();
+        local.forget(names);
+      }
     }
   }
 
@@ -218,6 +251,10 @@ final class Saboteur implements AutoCloseable {
 
   @Override
   public void close() {
+    verdict.add(
+        Failure.MISHAPS,
+        deeds.stream().filter(deed -> !deed.isDone()).count(),
+        () -> "a fault was still being done when the run ended");
     threads.shutdownNow();
   }
 }

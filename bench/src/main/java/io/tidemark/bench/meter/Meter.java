@@ -45,7 +45,8 @@ public final class Meter {
    * @param pids the nodes' processes; null if they are on other machines, and must report
    *     themselves
    */
-  public Meter(Plan plan, Site.Access access, List<Integer> nodes, Supplier<List<Long>> pids) {
+  public Meter(
+      Plan plan, Supplier<Site.Access> access, List<Integer> nodes, Supplier<List<Long>> pids) {
     this.plan = plan;
     this.nodes = nodes;
     this.pids = pids;

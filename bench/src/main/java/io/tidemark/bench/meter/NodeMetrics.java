@@ -8,6 +8,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -17,11 +18,12 @@ final class NodeMetrics {
       Pattern.compile("^(\\w+) (-?[\\d.]+(?:[eE][-+]?\\d+)?)$", Pattern.MULTILINE);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-  private final Site.Access access;
+  private final Supplier<Site.Access> current;
   private final HttpClient http;
 
-  NodeMetrics(Site.Access access) {
-    this.access = access;
+  NodeMetrics(Supplier<Site.Access> current) {
+    this.current = current;
+    Site.Access access = current.get();
     HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -29,8 +31,12 @@ final class NodeMetrics {
     http = (access.tls() == null ? builder : builder.sslContext(access.tls())).build();
   }
 
-  /** By name; empty if the node does not answer. */
+  /** By name; empty if the node does not answer, or is not a member now. */
   CompletableFuture<Map<String, Double>> of(int node) {
+    Site.Access access = current.get();
+    if (!access.file().present().contains(node)) {
+      return CompletableFuture.completedFuture(Map.of());
+    }
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(access.file().clientUrl(node) + "/metrics"))
             .timeout(PATIENCE);

@@ -41,7 +41,7 @@ public final class PartRun {
     Observations seen = Observations.empty(new Traffic(plan));
     Checksums checksums = new Checksums(seen.traffic().busiestKeys());
     Inquiry inquiry = new Inquiry(site.reader(), seen);
-    Meter meter = new Meter(plan, access, ownNodes(plan, part, site.reader().layout()), null);
+    Meter meter = new Meter(plan, () -> access, ownNodes(plan, part, site.reader().layout()), null);
     try (Load load = new Load(List.of(site), seen, checksums, false, inquiry::add)) {
       load.await(() -> inquiry.pursue(load.completeBefore()), log);
     }

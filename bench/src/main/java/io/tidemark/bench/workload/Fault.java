@@ -13,14 +13,18 @@ import java.util.TreeMap;
  * Something done to some nodes from {@code at} until {@code end}.
  *
  * @param size its {@code ms} in microseconds, or its {@code ppm}; 0 if it has neither
+ * @param region the one that the file names, or {@link Workload#ANY_REGION}
+ * @param victims for an {@code add}, the numbers that the new nodes get
  */
-public record Fault(long at, long end, Type type, long size, List<Integer> victims) {
+public record Fault(long at, long end, Type type, long size, int region, List<Integer> victims) {
   public enum Type {
     KILL,
     RESTART,
+    REMOVE,
     PAUSE,
     WIPE,
     ROLLBACK,
+    ADD,
     CUT,
     SLOW,
     CLOCK_JUMP,
@@ -37,6 +41,10 @@ public record Fault(long at, long end, Type type, long size, List<Integer> victi
       return compareTo(ROLLBACK) <= 0;
     }
 
+    public boolean changesMembers() {
+      return this == ADD || this == REMOVE;
+    }
+
     public boolean losesData() {
       return this == WIPE || this == ROLLBACK;
     }
@@ -46,13 +54,9 @@ public record Fault(long at, long end, Type type, long size, List<Integer> victi
     }
   }
 
-  static List<Integer> chooseVictims(long seed, long pick, int nodes, int region, int count) {
+  static List<Integer> chooseVictims(long seed, long pick, List<Integer> candidates, int count) {
     Map<String, Integer> byDigest = new TreeMap<>();
-    for (int node = 0; node < nodes; node++) {
-      if (region == Workload.ANY_REGION || node % Workload.REGIONS == region) {
-        byDigest.put(sha256(seed + ":" + pick + ":" + node), node);
-      }
-    }
+    candidates.forEach(node -> byDigest.put(sha256(seed + ":" + pick + ":" + node), node));
     return byDigest.values().stream().limit(count).toList();
   }
 

@@ -93,6 +93,15 @@ public record Workload(
         .collect(Collectors.toSet());
   }
 
+  /** The nodes at the start, and all that are added later. */
+  public int nodesEver() {
+    return nodes
+        + faults.stream()
+            .filter(fault -> fault.type() == Fault.Type.ADD)
+            .mapToInt(fault -> fault.victims().size())
+            .sum();
+  }
+
   public int nodesIn(int region) {
     return (nodes - region + REGIONS - 1) / REGIONS;
   }

@@ -31,6 +31,7 @@ public final class WorkloadFile {
   private final long length;
   private final Rate rate;
   private final double factor;
+  private final Fleet fleet;
 
   private WorkloadFile(Fields file, Flags flags) {
     this.flags = flags;
@@ -39,6 +40,7 @@ public final class WorkloadFile {
             flags.seed(), file.whole("seed", Long.MIN_VALUE, Long.MAX_VALUE));
     nodesInFile = (int) file.whole("nodes", Workload.REGIONS, 100_000);
     nodes = Objects.requireNonNullElse(flags.nodes(), nodesInFile);
+    fleet = new Fleet(nodes);
     length =
         seconds(
             Objects.requireNonNullElse(
@@ -200,7 +202,16 @@ public final class WorkloadFile {
     }
     long pick = fault.has("pick") ? fault.whole("pick", Long.MIN_VALUE, Long.MAX_VALUE) : position;
     int wanted = count == 1 || count == MOST ? count : scaled(count, (double) nodes / nodesInFile);
-    List<Integer> victims = Fault.chooseVictims(seed, pick, nodes, region, wanted);
+    if (type == Fault.Type.ADD && count == MOST) {
+      throw fault.bad("nodes", "is needed for an add");
+    }
+    List<Integer> victims =
+        type == Fault.Type.ADD
+            ? fleet.add(wanted, region)
+            : Fault.chooseVictims(seed, pick, fleet.in(region), wanted);
+    if (type == Fault.Type.REMOVE) {
+      fleet.remove(victims);
+    }
     if (type.losesData() && victims.size() != 1) {
       throw fault.bad("nodes", "must be 1 for a wipe or a rollback");
     }
@@ -209,6 +220,7 @@ public final class WorkloadFile {
         flags.seconds() == null ? end : Math.min(end, length),
         type,
         size(fault, type),
+        region,
         victims);
   }
 
@@ -236,6 +248,9 @@ public final class WorkloadFile {
         "The %s at %s and the %s at %s"
             .formatted(
                 a.type().label(), Micros.format(a.at()), b.type().label(), Micros.format(b.at()));
+    require(
+        !a.type().changesMembers() && !b.type().changesMembers() || a.at() <= b.at(),
+        both + " must be listed in order of time, since one changes the members.");
     require(
         !a.type().losesData() || !b.type().losesData() || gap >= DATA_LOSS_GAP,
         both + " must be at least 30 s apart.");

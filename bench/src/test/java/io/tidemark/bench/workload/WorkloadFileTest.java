@@ -52,6 +52,22 @@ class WorkloadFileTest {
   }
 
   @Test
+  void addedNodesGetTheNextNumbersAndCanBeVictimsLater() throws IOException {
+    Workload maintenance = shipped("maintenance", new Flags(48, null, null, null));
+    List<Fault> faults =
+        WorkloadFile.parse(
+                Examples.json(
+                    "'faults': [{'at': 1, 'for': 0, 'do': 'add', 'nodes': 1, 'region': 2}, {'at': 2, 'for': 0, 'do': 'remove', 'region': 2}]"),
+                Flags.NONE)
+            .faults();
+
+    assertThat(maintenance.faults().get(3).victims()).containsExactly(48, 49, 50, 51, 52, 53);
+    assertThat(maintenance.nodesEver()).isEqualTo(54);
+    assertThat(maintenance.stoppedNodes()).containsAll(maintenance.faults().get(4).victims());
+    assertThat(faults.get(1).victims()).containsExactlyInAnyOrder(2, 6);
+  }
+
+  @Test
   void aShortRunKeepsSomethingToMeasureAndEndsItsFaults() throws IOException {
     assertThat(shipped("steady", new Flags(null, null, 6.0, null)).warmup()).isEqualTo(3_000_000);
     assertThat(shipped("failures", new Flags(null, null, 30.0, null)).faults())
