@@ -58,7 +58,7 @@ class Cluster:
         self.command("down")
 
     def command(self, name, *arguments, **options):
-        return tidemark(name, "--dir", self.folder, *arguments, **options)
+        return tidemark(*name.split(), "--dir", self.folder, *arguments, **options)
 
     def must(self, name, *arguments):
         done = self.command(name, *arguments)

@@ -52,21 +52,23 @@ def keep(v):
     yield exits("audit", v.cluster.command("audit"), 0)
 
 
-def salvage(v):
+def accepted_loss(v):
     cluster, results = v.cluster, save_everywhere(v)
     cluster.must("down")
     for node in cluster.names[:2]:
         cluster.wipe(node)
-    cluster.command("salvage")  # without --yes, this must change nothing
     cluster.start(cluster.names)
     web.eventually(lambda: all(map(cluster.status, cluster.names)))
+    gone = ("members remove", "--gone", *cluster.names[:2])
+    web.sleep_until(now() + 2 * SECOND)
+    yield exits("--gone without --accept-loss", cluster.command(*gone), 1)  # and it must change nothing
     web.sleep_until(now() + 5 * SECOND)
     for node in cluster.names:
-        yield same("saves without salvage", v.send(v.event(), node)["status"] == "saved", False)
+        yield same("saves before the loss is accepted", v.send(v.event(), node)["status"] == "saved", False)
         reply = v.get("windows", results[0]["window"], "keys", results[0]["key"], node=node, local="true")
         yield reply.status != 200 or reply.body["totals"]["status"] != "final" or reply.body["totals"] == results[0]["totals"], reply
-    cluster.must("down")
-    yield exits("salvage", cluster.command("salvage", "--yes"), 0)
-    cluster.up()
-    yield from unchanged(v, "after salvage", results + save_everywhere(v))
+    # Three nodes can't spare two, so those stay members, with their empty disks.
+    yield exits("--accept-loss", cluster.command(*gone, "--accept-loss"), 1)
+    web.eventually(lambda: all(cluster.status(node).get("whole") for node in cluster.names))
+    yield from unchanged(v, "after the loss was accepted", results + save_everywhere(v))
     yield exits("audit", cluster.command("audit"), 0)

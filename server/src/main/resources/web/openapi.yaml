@@ -285,6 +285,34 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Effect"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/members/gone:
+    post:
+      operationId: declareGone
+      x-right: administer
+      summary: Tell this node that the disks of some nodes are lost. It works during a stall.
+      description: It acts on the lanes that this node holds, so call it on every node, and again until finals resume. `members remove --gone` does that.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [nodes]
+              properties:
+                nodes: {type: array, items: {type: string}}
+                accept_loss: {type: boolean, description: Go on even with lanes that may lose saved events.}
+                dry_run: {type: boolean}
+      responses:
+        "200":
+          description: Whether it was done. It is not if a lane has lost its majority and the loss is not accepted.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [declared, lanes_without_majority]
+                properties: {declared: {type: boolean}, lanes_without_majority: {type: array, items: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /metrics:
     get:
       operationId: getMetrics

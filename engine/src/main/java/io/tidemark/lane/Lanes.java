@@ -26,6 +26,9 @@ public interface Lanes {
    */
   List<String> declareGone(Set<Integer> nodes, boolean acceptLoss);
 
+  /** What {@link #declareGone} would return. It declares nothing. */
+  List<String> atRiskWithout(Set<Integer> nodes);
+
   /** Passes on every lane that this node leads. Calls back when others lead, or after 3 s. */
   void handOver(Runnable done);
 

@@ -243,6 +243,11 @@ public final class Node implements Service {
     return lanes.declareGone(nodes, acceptLoss);
   }
 
+  @Override
+  public List<String> lanesAtRiskWithout(Set<Integer> nodes) {
+    return lanes.atRiskWithout(nodes);
+  }
+
   private Change avoidingAbsentNodes(Change change) {
     return change instanceof Change.Join join
         ? new Change.Join(
@@ -356,9 +361,7 @@ public final class Node implements Service {
             .map(
                 lane ->
                     new Copies.LaneCopy(
-                        lane.id(),
-                        lane.caughtUp(),
-                        IntStream.of(layout.holders(lane.id())).boxed().toList()))
+                        lane.id(), lane.caughtUp(), IntStream.of(lane.holders()).boxed().toList()))
             .toList(),
         owner.caughtUpPartitions(),
         notReady(),

@@ -8,7 +8,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -71,18 +70,6 @@ public final class Redundancy {
   /** The nodes whose failure alone would stall finals, each with the reasons. */
   public SortedMap<Integer, List<String>> singlePointsOfFailure() {
     return singlePoints;
-  }
-
-  /** The open lanes of which a majority of holders is among {@code gone}. */
-  public List<Integer> lanesLosingMajority(Set<Integer> gone) {
-    return IntStream.of(layout.members())
-        .filter(lane -> layout.state(lane) != MemberState.JOINING)
-        .filter(
-            lane ->
-                holders(lane).stream().filter(node -> !gone.contains(node)).count()
-                    < majorityOf(holders(lane).size()))
-        .boxed()
-        .toList();
   }
 
   private void judgeLane(int lane) {

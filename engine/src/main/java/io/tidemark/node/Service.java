@@ -49,6 +49,9 @@ public interface Service {
   /** As {@link io.tidemark.lane.Lanes#declareGone}. Call it on every node that answers. */
   List<String> declareGone(Set<Integer> nodes, boolean acceptLoss);
 
+  /** What {@link #declareGone} would return. It changes nothing. */
+  List<String> lanesAtRiskWithout(Set<Integer> nodes);
+
   /**
    * Why a subscriber that has waited so long for a window's finals should go to another node. Null
    * if no other would do better, as when the window is still open or the whole cluster is stalled.

@@ -6,7 +6,6 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -51,8 +50,6 @@ class RedundancyTest {
     var replaced = new Redundancy(layout, seen);
     assertThat(replaced.singlePointsOfFailure()).isEmpty();
     assertThat(replaced.missingCopies()).singleElement().asString().contains("does not answer");
-    assertThat(replaced.lanesLosingMajority(Set.of(usual[0], usual[1]))).doesNotContain(0);
-    assertThat(without().lanesLosingMajority(Set.of(usual[0], usual[1]))).contains(0);
   }
 
   private boolean shareALane(int one, int other) {

@@ -14,6 +14,11 @@ public record Members(JsonNode json) {
     return texts(json.get("removed"));
   }
 
+  /** Why finals stand still; empty if they do not. */
+  public List<String> stalls() {
+    return texts(json.get("stalls"));
+  }
+
   List<String> regions() {
     return texts(json.get("regions"));
   }

@@ -27,6 +27,13 @@ public final class MembersClient {
     }
   }
 
+  /** The cluster's rules forbid the change. */
+  static final class Objection extends SetupException {
+    Objection(String detail) {
+      super(detail);
+    }
+  }
+
   static final ObjectMapper JSON = new ObjectMapper();
 
   private static final Duration CONNECT_PATIENCE = Duration.ofSeconds(2);
@@ -148,6 +155,8 @@ public final class MembersClient {
     } else if (response.statusCode() == 401) {
       throw new SetupException(
           "This cluster wants a valid token. Give --token, or set TIDEMARK_TOKEN.");
+    } else if (response.statusCode() == 409) {
+      throw new Objection(body.path("detail").asText());
     } else if (response.statusCode() != 200) {
       throw new SetupException(body.path("detail").asText());
     }

@@ -1,6 +1,7 @@
 package io.tidemark.cli.use;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.cli.members.Members;
 import io.tidemark.cli.members.MembersClient;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -35,6 +36,14 @@ public final class MembersCommand {
               outcome.get("partition_copies_moved").asInt(),
               outcome.get("partition_copies").asInt(),
               outcome.get("lane_copies_moved").asInt());
+      if (!outcome.path("lanes_without_majority").isEmpty()) {
+        options
+            .out()
+            .println(
+                "These lanes may lose saved events: "
+                    + String.join(", ", Members.texts(outcome.get("lanes_without_majority")))
+                    + ".");
+      }
     }
     options.out().flush();
   }

@@ -49,7 +49,7 @@ final class MembersListCommand implements Runnable {
   private void printFindings(Members members) {
     JsonNode json = members.json();
     section("Removed:", members.removed(), null);
-    section("Finals are stalled:", Members.texts(json.get("stalls")), null);
+    section("Finals are stalled:", members.stalls(), null);
     section("Missing copies:", Members.texts(json.get("missing_copies")), "No copy is missing.");
     section("Work under way:", members.work(), null);
     section(

@@ -124,6 +124,15 @@ public final class FencedLanes implements Lanes {
 
   @Override
   public List<String> declareGone(Set<Integer> nodes, boolean acceptLoss) {
+    List<String> atRisk = atRiskWithout(nodes);
+    if (atRisk.isEmpty() || acceptLoss) {
+      byNumber.values().forEach(lane -> lane.forcedChange.declareGone(nodes, acceptLoss));
+    }
+    return atRisk;
+  }
+
+  @Override
+  public List<String> atRiskWithout(Set<Integer> nodes) {
     Layout layout = host.layout();
     for (int lane = 0; lane < layout.cluster().size(); lane++) {
       // If all of a lane's holders are gone, its first stand-in answers for it.
@@ -134,15 +143,10 @@ public final class FencedLanes implements Lanes {
         open(lane);
       }
     }
-    List<String> atRisk =
-        byNumber.values().stream()
-            .filter(lane -> lane.forcedChange.risksLossWithout(nodes))
-            .map(lane -> layout.cluster().name(lane.id()))
-            .toList();
-    if (atRisk.isEmpty() || acceptLoss) {
-      byNumber.values().forEach(lane -> lane.forcedChange.declareGone(nodes, acceptLoss));
-    }
-    return atRisk;
+    return byNumber.values().stream()
+        .filter(lane -> lane.forcedChange.risksLossWithout(nodes))
+        .map(lane -> layout.cluster().name(lane.id()))
+        .toList();
   }
 
   @Override

@@ -99,6 +99,7 @@ public final class HttpApi {
         Route.of("GET /v1/members", READ, members::list),
         Route.of("POST /v1/members/add", ADMINISTER, members::add),
         Route.of("POST /v1/members/remove", ADMINISTER, members::remove),
+        Route.of("POST /v1/members/gone", ADMINISTER, members::declareGone),
         Route.of("PUT /v1/nodes/{name}/address", ADMINISTER, admin::move),
         Route.of("POST /v1/nodes/{name}/faults/{fault}", ADMINISTER, admin::passOn),
         Route.of("POST /v1/clock/accept", ADMINISTER, status::acceptClockJump),

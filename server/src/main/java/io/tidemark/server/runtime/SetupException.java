@@ -1,7 +1,7 @@
 package io.tidemark.server.runtime;
 
 /** Something that the operator must put right. The message says what, and needs no stack trace. */
-public final class SetupException extends RuntimeException {
+public class SetupException extends RuntimeException {
   public SetupException(String message) {
     super(message);
   }

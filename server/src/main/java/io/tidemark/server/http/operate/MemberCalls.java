@@ -79,6 +79,24 @@ public final class MemberCalls {
         });
   }
 
+  /** Acts on this node's lanes alone, so that it works while nothing can be agreed. */
+  public CompletableFuture<Reply> declareGone(Call call) {
+    JsonNode body = bodyOf(call, NAMES_EXAMPLE, "dry_run", "accept_loss");
+    Set<Integer> gone = numbersIn(body);
+    boolean dryRun = flag(body, "dry_run");
+    boolean acceptLoss = flag(body, "accept_loss");
+    return engine
+        .call(
+            service ->
+                dryRun ? service.lanesAtRiskWithout(gone) : service.declareGone(gone, acceptLoss))
+        .thenApply(
+            lanes ->
+                Reply.json(
+                    Json.object()
+                        .put("declared", !dryRun && (acceptLoss || lanes.isEmpty()))
+                        .set("lanes_without_majority", Json.tree(lanes))));
+  }
+
   /** {@code remaining} gives what is left to do in a layout: nothing, if an earlier call did it. */
   private CompletableFuture<Reply> change(
       JsonNode body, Function<Layout, Optional<Change>> remaining) {
