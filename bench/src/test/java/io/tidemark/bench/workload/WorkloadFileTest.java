@@ -53,7 +53,11 @@ class WorkloadFileTest {
 
   @Test
   void addedNodesGetTheNextNumbersAndCanBeVictimsLater() throws IOException {
-    Workload maintenance = shipped("maintenance", new Flags(48, null, null, null));
+    Workload scaled =
+        WorkloadFile.parse(
+            Examples.json(
+                "'faults': [{'at': 1, 'for': 0, 'do': 'add', 'nodes': 2}, {'at': 2, 'for': 0, 'do': 'remove', 'nodes': 2}]"),
+            new Flags(12, null, null, null));
     List<Fault> faults =
         WorkloadFile.parse(
                 Examples.json(
@@ -61,9 +65,9 @@ class WorkloadFileTest {
                 Flags.NONE)
             .faults();
 
-    assertThat(maintenance.faults().get(3).victims()).containsExactly(48, 49, 50, 51, 52, 53);
-    assertThat(maintenance.nodesEver()).isEqualTo(54);
-    assertThat(maintenance.stoppedNodes()).containsAll(maintenance.faults().get(4).victims());
+    assertThat(scaled.faults().get(0).victims()).containsExactly(12, 13, 14, 15);
+    assertThat(scaled.nodesEver()).isEqualTo(16);
+    assertThat(scaled.stoppedNodes()).hasSize(4).containsAll(scaled.faults().get(1).victims());
     assertThat(faults.get(1).victims()).containsExactlyInAnyOrder(2, 6);
   }
 
