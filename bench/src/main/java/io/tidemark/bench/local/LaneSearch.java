@@ -1,5 +1,9 @@
 package io.tidemark.bench.local;
 
+import io.tidemark.server.runtime.SetupException;
+import io.tidemark.lane.Entry;
+import io.tidemark.cli.audit.DataFolders;
+import io.tidemark.cli.audit.CommittedLane;
 import io.tidemark.bench.record.Copy;
 import io.tidemark.bench.record.Doubt;
 import io.tidemark.bench.record.Failure;
@@ -40,14 +44,13 @@ final class LaneSearch {
 
   /** The cluster must have stopped. */
   static void resolve(Collection<Doubt> doubts, LocalCluster local, Observations seen) {
-    Layout layout = new Layout(local.cluster());
     doubts.stream().collect(Collectors.groupingBy(Doubt::node)).entrySet().parallelStream()
         .forEach(
             ofLane -> {
               LaneSearch search = new LaneSearch(seen, ofLane.getKey(), ofLane.getValue());
               try {
-                search.read(search.bestCopy(local, layout));
-              } catch (IOException | UnusableFolderException e) {
+                search.read(DataFolders.find(List.of(local.dir())));
+              } catch (IOException | SetupException | UnusableFolderException e) {
                 seen.verdict()
                     .add(
                         Failure.UNRESOLVED,
@@ -57,42 +60,20 @@ final class LaneSearch {
             });
   }
 
-  private JournalReader bestCopy(LocalCluster local, Layout layout) throws IOException {
-    JournalReader best = null;
-    UnusableFolderException trouble = null;
-    for (int holder : layout.holders(lane)) {
-      try {
-        JournalReader copy = JournalReader.open(new FolderDisk(local.dataFolder(holder)));
-        best = best == null || copy.committed(lane) > best.committed(lane) ? copy : best;
-      } catch (UnusableFolderException stillEmpty) {
-        trouble = stillEmpty;
-      }
-    }
-    if (best == null) {
-      throw new IOException("No holder has it.", trouble);
-    }
-    return best;
-  }
-
-  private void read(JournalReader journal) throws IOException {
+  private void read(DataFolders folders) throws IOException {
     long firstDoubt =
         seen.plan().start()
             + doubtful.longStream().map(serial -> draw.at(serial).elapsed()).min().orElseThrow();
-    if (journal.reachAt(lane, journal.removed(lane))
-        >= firstDoubt - seen.plan().settings().maxUncertainty()) {
-      throw new IOException("The setting keep has removed the entries that could tell.");
-    }
-    for (JournalReader.Cursor entries = journal.entries(lane, 0);
-        entries.next() && entries.number() <= journal.committed(lane); ) {
-      if (entries.entry() == null) {
-        throw new IOException("Entry " + entries.number() + " is damaged.");
-      }
-      for (Sections sections = entries.entry().sections(); sections.next(); ) {
-        for (EventCursor event = sections.events(); event.next(); ) {
-          long serial = draw.serialOf(event);
-          if (doubtful.contains(serial)) {
-            enter(serial, event);
-          }
+    long from = firstDoubt - seen.plan().settings().maxUncertainty();
+    CommittedLane.forEachCommitted(folders, lane, from, this::search);
+  }
+
+  private void search(Entry entry) {
+    for (Sections sections = entry.sections(); sections.next(); ) {
+      for (EventCursor event = sections.events(); event.next(); ) {
+        long serial = draw.serialOf(event);
+        if (doubtful.contains(serial)) {
+          enter(serial, event);
         }
       }
     }

@@ -109,9 +109,10 @@ public final class Audit {
       comparisons.add(new Comparison(folders, partition, findings));
       partitions.add(new Tape(scratch));
     }
+    folders.readChanges();
     List<Extent> extents =
         crew.run(
-            layout.cluster().size(),
+            folders.layout().cluster().size(),
             "Read %d of %d lanes",
             () -> "%,d copies".formatted(copies.sum()),
             lane -> deal(lane, partitions, records));
@@ -141,6 +142,11 @@ public final class Audit {
   }
 
   private Extent deal(int lane, List<Tape> partitions, Export records) throws IOException {
+    // The lane of a node that is joining, or never finished, has nothing, and nobody waits for it.
+    long countedFrom = folders.layout().countedFrom(lane);
+    if (countedFrom == Micros.NEVER) {
+      return new Extent(Micros.BEGINNING, Micros.NEVER);
+    }
     Span deciding = span.deciding(layout.settings());
     CommittedLane entries = new CommittedLane(folders, lane, deciding.from(), findings);
     new LaneScan(layout, folders.name(lane), entries, findings)
@@ -159,7 +165,7 @@ public final class Audit {
               records.write(lines);
               copies.add(run.count());
             });
-    return new Extent(entries.removedReach(), entries.frontier());
+    return new Extent(entries.removedReach(), Math.max(countedFrom, entries.frontier()));
   }
 
   /** Just after what {@code keep} has removed, a repeat can't be told from a first copy. */

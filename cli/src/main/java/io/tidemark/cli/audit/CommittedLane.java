@@ -1,5 +1,9 @@
 package io.tidemark.cli.audit;
 
+import java.util.Collection;
+import io.tidemark.lane.store.Ranges;
+import io.tidemark.lane.store.Range;
+import io.tidemark.lane.Lane;
 import io.tidemark.host.Disk;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.store.JournalReader;
@@ -15,69 +19,73 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * One lane, put together from its holders' copies, which are checked against each other on the way.
+ * One lane, put together from whichever folders have its entries, which are checked against each
+ * other on the way. Its holders may have changed, so no one folder need have all of it.
  *
- * <p>The lane is the copy with the highest last term, and then the most entries. Even with a disk
- * lost, that copy has every acknowledged entry, and it is the one that a restart would go on from.
- * Another copy's uncommitted tail may differ from it, and is no damage.
+ * <p>The lane ends as the copy with the highest last term, and then the most entries. Even with a
+ * disk lost, that copy reaches every acknowledged entry, and it is the one that a restart would go
+ * on from. Another copy's uncommitted tail may differ from it, and is no damage.
  */
 public final class CommittedLane {
+  private final DataFolders folders;
   private final int lane;
   private final String name;
   private final Findings findings;
-  private final List<Copy> copies = new ArrayList<>();
-  private final Copy best;
+  private final long last;
+  private final long frontier;
+  private List<Copy> copies;
+  private Copy best;
   private long number;
   private long removedReach = Micros.BEGINNING;
 
-  /** Gives every entry of the lane to the visitor, in order. Throws if one is lost or in doubt. */
-  public static void forEach(DataFolders folders, int lane, Consumer<Entry> visitor)
-      throws IOException {
-    Findings findings = new Findings();
-    CommittedLane entries = new CommittedLane(folders, lane, Micros.BEGINNING, findings);
-    while (entries.hasNext()) {
+  /**
+   * Gives the visitor, in order, every entry that some folder knows to be committed and that {@code
+   * keep} has left. Throws if one is lost, or if events from {@code neededFrom} on were removed.
+   */
+  public static void forEachCommitted(
+      DataFolders folders, int lane, long neededFrom, Consumer<Entry> visitor) throws IOException {
+    CommittedLane entries = new CommittedLane(folders, lane, Micros.BEGINNING, new Findings());
+    if (entries.removedReach >= neededFrom) {
+      throw new IOException("The setting keep has removed entries that are needed.");
+    }
+    long committed =
+        entries.copies.stream()
+            .mapToLong(Copy::committed)
+            .max()
+            .orElseThrow(() -> new IOException("No folder has the lane."));
+    while (entries.number < committed) {
       visitor.accept(
           entries
               .next()
               .orElseThrow(
-                  () -> new IOException("No holder has a sound copy of " + entries.place() + ".")));
+                  () -> new IOException("No folder has a sound copy of " + entries.place() + ".")));
     }
   }
 
   /** Starts early enough to miss no event with {@code earliest >= from}. */
   CommittedLane(DataFolders folders, int lane, long from, Findings findings) throws IOException {
+    this.folders = folders;
     this.lane = lane;
     this.findings = findings;
     name = folders.name(lane);
-    for (int node : folders.layout().holders(lane)) {
-      Optional<Disk> disk = folders.disk(node);
-      if (disk.isPresent()) {
-        copies.add(new Copy(folders.name(node), disk.get()));
-      }
-    }
-    best =
-        copies.stream()
-            .max(
-                Comparator.<Copy>comparingLong(copy -> copy.termAt(copy.last()))
-                    .thenComparingLong(Copy::last))
-            .orElse(null);
+    open(folders.nodesWithLane(lane));
+    last = best == null ? 0 : best.last();
+    frontier = best == null ? Micros.BEGINNING : best.journal.frontierAt(lane, last);
     if (best == null) {
       findings.damage(name, "none of the data folders holds its lane");
       return;
     }
-    Copy oldest =
-        copies.stream()
-            .filter(copy -> copy.committed() >= best.removed())
-            .min(Comparator.comparingLong(Copy::removed))
-            .orElse(best);
-    number = Math.max(oldest.removed(), oldest.journal.seek(lane, from).after());
-    removedReach = oldest.journal.reachAt(lane, oldest.removed());
-    copies.forEach(this::checkEnd);
+    passWhatKeepRemoved();
+    for (Copy copy : copies) {
+      Lane.Start start = copy.journal.seek(lane, from);
+      number = start.reach() < from ? Math.max(number, start.after()) : number;
+      checkEnd(copy);
+    }
   }
 
   /** The frontier of the lane's last entry. */
   long frontier() {
-    return best == null ? Micros.BEGINNING : best.journal.frontierAt(lane, best.last());
+    return frontier;
   }
 
   /** The highest {@code earliest} among the events that {@code keep} has removed. */
@@ -86,17 +94,16 @@ public final class CommittedLane {
   }
 
   boolean hasNext() {
-    return best != null && number < best.last();
+    return number < last;
   }
 
-  /** The next entry as most of its holders have it, or empty if none has it whole. */
+  /** The next entry as most of its copies have it, or empty if none has it whole. */
   Optional<Entry> next() throws IOException {
     number++;
     Map<Copy, byte[]> versions = new LinkedHashMap<>();
     for (Copy copy : copies) {
-      Entry entry = hasThisEntry(copy) ? copy.read(number) : null;
-      if (entry != null) {
-        versions.put(copy, entry.bytes());
+      if (copy.moveTo(number) && copy.cursor.entry() != null && isThisEntry(copy)) {
+        versions.put(copy, copy.cursor.entry().bytes());
       }
     }
     Optional<byte[]> agreed =
@@ -117,19 +124,36 @@ public final class CommittedLane {
   }
 
   /**
-   * For an entry that no holder had: whether {@code keep} has just removed it. If so, the lane goes
-   * on with what is left.
+   * For an entry that no copy gave. If some folder has it, it is damaged, and this returns false.
+   * Else the folders are read again, since running nodes copy and delete files. The lane then goes
+   * on with what is there, and a range that is on no disk is reported as a whole.
    */
-  boolean skipRemoved() throws IOException {
+  boolean skipAbsent() throws IOException {
+    boolean deleted = false;
+    boolean damaged = false;
     for (Copy copy : copies) {
-      if (copy.cursor != null && copy.cursor.number() == number && copy.cursor.wasRemoved()) {
-        JournalReader now = JournalReader.open(copy.disk);
-        number = Math.max(number, now.removed(lane));
-        removedReach = Math.max(removedReach, now.reachAt(lane, now.removed(lane)));
-        return true;
+      if (copy.moveTo(number) && copy.cursor.entry() == null) {
+        deleted |= copy.cursor.wasRemoved();
+        damaged |= !copy.cursor.wasRemoved();
       }
     }
-    return false;
+    if (damaged && !deleted) {
+      return false;
+    }
+    Ranges before = allRanges();
+    finish();
+    open(folders.byNode().keySet());
+    number--;
+    long absentAfter = number;
+    if (copies.stream().anyMatch(copy -> copy.removed() > absentAfter)) {
+      passWhatKeepRemoved();
+    }
+    if (number > absentAfter || allRanges().contains(number + 1) && (deleted || !before.contains(number + 1))) {
+      return true;
+    }
+    number = Math.min(last, Math.max(number + 1, allRanges().absentUpTo(number)));
+    findings.damage(name, "no data folder has " + new Range(absentAfter, number) + " of its lane");
+    return true;
   }
 
   String place() {
@@ -141,18 +165,57 @@ public final class CommittedLane {
     copies.forEach(copy -> copy.journal.damage().forEach(what -> findings.damage(copy.node, what)));
   }
 
-  private boolean hasThisEntry(Copy copy) {
-    if (number <= copy.removed() || number > copy.last()) {
-      return false;
+  private void open(Collection<Integer> nodes) throws IOException {
+    copies = new ArrayList<>();
+    for (int node : nodes) {
+      Copy copy = new Copy(folders.name(node), folders.disk(node).orElseThrow());
+      if (Arrays.stream(copy.journal.lanes()).anyMatch(held -> held == lane)) {
+        copies.add(copy);
+      }
     }
-    if (number <= best.removed()) {
-      return number <= copy.committed();
+    best =
+        copies.stream()
+            .max(
+                Comparator.<Copy>comparingLong(copy -> copy.journal.termAt(lane, copy.last()))
+                    .thenComparingLong(Copy::last))
+            .orElse(null);
+  }
+
+  /**
+   * Nodes remove entries at different moments. The lane starts where the oldest copies do, if
+   * together they reach the entry up to which any node has removed.
+   */
+  private void passWhatKeepRemoved() {
+    Ranges committed = new Ranges();
+    copies.forEach(copy -> committed.addAll(copy.committedRanges()));
+    long removed = copies.stream().mapToLong(Copy::removed).max().orElseThrow();
+    Copy oldest =
+        copies.stream()
+            .filter(copy -> committed.unbrokenUpTo(Math.max(number, copy.removed())) >= removed)
+            .min(Comparator.comparingLong(Copy::removed))
+            .orElseThrow();
+    if (oldest.removed() > number) {
+      number = oldest.removed();
+      removedReach = Math.max(removedReach, oldest.journal.reachAt(lane, number));
     }
-    boolean same = copy.termAt(number) == best.termAt(number);
-    if (!same && number <= copy.committed()) {
+  }
+
+  private Ranges allRanges() {
+    Ranges all = new Ranges();
+    copies.forEach(copy -> all.addAll(copy.ranges));
+    return all;
+  }
+
+  /** Whether the entry at the copy's cursor is the lane's, and not one that was never committed. */
+  private boolean isThisEntry(Copy copy) {
+    if (copy == best || best.journal.hasTerm(lane, number, copy.cursor.term())) {
+      return true;
+    }
+    boolean contradicts = best.journal.hasInJournal(lane, number);
+    if (contradicts && copy.cursor.isCommitted()) {
       findings.damage(copy.node, "committed " + place() + " is of another term on " + best.node);
     }
-    return same;
+    return !contradicts && copy.cursor.isCommitted();
   }
 
   private void checkEnd(Copy copy) {
@@ -166,14 +229,14 @@ public final class CommittedLane {
 
   private final class Copy {
     final String node;
-    final Disk disk;
     final JournalReader journal;
-    private JournalReader.Cursor cursor;
+    final Ranges ranges;
+    JournalReader.Cursor cursor;
 
     Copy(String node, Disk disk) throws IOException {
       this.node = node;
-      this.disk = disk;
-      this.journal = JournalReader.open(disk);
+      journal = JournalReader.open(disk);
+      ranges = journal.ranges(lane);
     }
 
     long removed() {
@@ -188,15 +251,22 @@ public final class CommittedLane {
       return journal.committed(lane);
     }
 
-    long termAt(long entry) {
-      return journal.termAt(lane, entry);
+    Ranges committedRanges() {
+      return new Ranges().addAll(ranges).remove(committed(), last());
     }
 
-    Entry read(long entry) throws IOException {
+    /** Puts the cursor at that entry, if the folder has it. */
+    boolean moveTo(long entry) throws IOException {
+      if (!ranges.contains(entry)) {
+        return false;
+      }
+      if (cursor != null && cursor.number() == entry) {
+        return true;
+      }
       if (cursor == null || cursor.number() != entry - 1) {
         cursor = journal.entries(lane, entry - 1);
       }
-      return cursor.next() ? cursor.entry() : null;
+      return cursor.next();
     }
   }
 }

@@ -1,5 +1,8 @@
 package io.tidemark.cli.audit;
 
+import java.util.ArrayList;
+import io.tidemark.membership.SavedChanges;
+import io.tidemark.lane.store.JournalReader;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Disk;
@@ -25,6 +28,7 @@ public final class DataFolders {
   private final Map<Integer, Path> byNode = new TreeMap<>();
   private final Map<Path, String> unreadable = new TreeMap<>();
   private final Map<String, Set<Integer>> nodesByPartition = new HashMap<>();
+  private Map<Integer, List<Integer>> nodesByLane;
   private Layout layout;
   private String clusterId;
 
@@ -50,6 +54,7 @@ public final class DataFolders {
               + roots
               + ". A node's data folder has a file lanes/cluster.");
     }
+    folders.readChanges();
     return folders;
   }
 
@@ -67,6 +72,29 @@ public final class DataFolders {
     return Optional.ofNullable(byNode.get(node)).map(FolderDisk::forReading);
   }
 
+  /** The nodes that hold the lane or once did, as of the first call for any lane. */
+  synchronized List<Integer> nodesWithLane(int lane) throws IOException {
+    if (nodesByLane == null) {
+      nodesByLane = new HashMap<>();
+      for (int node : byNode.keySet()) {
+        for (int held : JournalReader.open(disk(node).orElseThrow()).lanes()) {
+          nodesByLane.computeIfAbsent(held, unused -> new ArrayList<>()).add(node);
+        }
+      }
+    }
+    return nodesByLane.getOrDefault(lane, List.of());
+  }
+
+  /** Takes the newest layout that any folder has, since nodes may have been added or removed. */
+  void readChanges() throws IOException {
+    for (Path folder : byNode.values()) {
+      SavedChanges.read(FolderDisk.forReading(folder))
+          .map(SavedChanges::layout)
+          .filter(saved -> saved.version() > layout.version())
+          .ifPresent(newer -> layout = newer);
+    }
+  }
+
   /**
    * The partition's owners, and nodes that once computed it, as far as they have stored any of it.
    */
@@ -79,7 +107,7 @@ public final class DataFolders {
    */
   void reportNodesWithoutFinals(Findings findings) throws IOException {
     for (int node : byNode.keySet()) {
-      if (layout.partitionsOf(node).length > 0
+      if (layout.isMember(node) && layout.partitionsOf(node).length > 0
           && disk(node).orElseThrow().list("finals").isEmpty()) {
         findings.damage(
             name(node), "it has logs, but no stored finals at all. Let it run until it is whole");
@@ -88,12 +116,17 @@ public final class DataFolders {
   }
 
   String name(int node) {
-    return layout.cluster().name(node);
+    return node < layout.cluster().size() ? layout.cluster().name(node) : "node " + node;
   }
 
   void reportTo(Findings findings) {
     unreadable.forEach((folder, why) -> findings.damage(folder.toString(), why));
-    for (int node = 0; node < layout.cluster().size(); node++) {
+    for (int node : byNode.keySet()) {
+      if (node >= layout.cluster().size()) {
+        findings.damage(name(node), "it was added, but no folder's members/layout says so");
+      }
+    }
+    for (int node : layout.members()) {
       if (!byNode.containsKey(node)) {
         findings.note("There is no data folder of " + name(node) + ".");
       }
@@ -128,7 +161,7 @@ public final class DataFolders {
       layout = new Layout(cluster);
       clusterId = saved.get().clusterId();
     } else if (!saved.get().clusterId().equals(clusterId)
-        || !cluster.members().equals(layout.cluster().members())
+        || !cluster.members().equals(layout.founding().members())
         || !cluster.settings().binding().equals(layout.settings().binding())) {
       throw new SetupException(
           "%s and %s are of different clusters. Audit one at a time."

@@ -38,7 +38,7 @@ final class LaneScan {
   void run(long end, Sink sink) throws IOException {
     while (entries.hasNext() && frontier < end) {
       Optional<Entry> entry = entries.next();
-      if (entry.isEmpty() && entries.skipRemoved()) {
+      if (entry.isEmpty() && entries.skipAbsent()) {
         continue;
       }
       try {

@@ -1,5 +1,6 @@
 package io.tidemark.lane.store;
 
+import java.util.ArrayList;
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
 import io.tidemark.host.Worker;
@@ -25,6 +26,8 @@ final class JournalLog implements LaneLog {
       Consumer<Header> onDamage,
       LongConsumer onHeadersLost,
       BooleanSupplier stalled) {}
+
+  private static final int MOST_TERM_ENDS = 128;
 
   private final int lane;
   private final LaneCopy copy;
@@ -99,14 +102,38 @@ final class JournalLog implements LaneLog {
   }
 
   @Override
-  public void skipTo(long number, long term, long frontier, long reach) {
-    if (number <= committed()) {
-      throw new IllegalArgumentException(
-          "Lane %d has committed %d, and can't skip to %d.".formatted(lane, committed(), number));
+  public List<TermEnd> termEnds(long after) {
+    List<TermEnd> ends = new ArrayList<>();
+    for (long number = after; number < committed(); ) {
+      long term = index.ceiling(Math.max(number + 1, removed())).term();
+      Header end = index.lastWhere(entry -> entry.term() <= term && entry.number() <= committed());
+      if (end.number() <= number) {
+        break;
+      }
+      number = end.number();
+      ends.add(new TermEnd(number, end.term(), end.frontier(), end.reach()));
     }
-    // Also when there is nothing to drop: it tells a replay where the gap starts.
-    recordAt(Header.Type.TRUNCATE, committed());
-    record(Header.Type.SKIP, number, term, frontier, reach, Appender.NO_BODY);
+    // The oldest tell the follower about its own entries, and the newest about other followers'.
+    if (ends.size() > MOST_TERM_ENDS) {
+      ends.subList(MOST_TERM_ENDS / 2, ends.size() - MOST_TERM_ENDS / 2).clear();
+    }
+    return ends;
+  }
+
+  @Override
+  public void skipTo(List<TermEnd> ends) {
+    for (TermEnd end : ends) {
+      Header own =
+          index.lastWhere(entry -> entry.term() <= end.term() && entry.number() <= end.number());
+      if (own.term() == end.term()) {
+        committed(own.number());
+      }
+      if (end.number() > committed()) {
+        // Also when there is nothing to drop: it tells a replay where the gap starts.
+        recordAt(Header.Type.TRUNCATE, committed());
+        record(Header.Type.SKIP, end.number(), end.term(), end.frontier(), end.reach(), Appender.NO_BODY);
+      }
+    }
   }
 
   @Override
@@ -247,7 +274,8 @@ final class JournalLog implements LaneLog {
   /** Gives up a committed entry, which may be in a gap, and all before it. */
   void removeUpTo(Boundary entry) {
     if (entry.number() > removed()) {
-      long term = termAt(entry.number());
+      // In a gap, the term is that of the next term's end.
+      long term = index.has(entry.number()) ? termAt(entry.number()) : index.ceiling(entry.number()).term();
       record(
           Header.Type.REMOVE,
           entry.number(),

@@ -118,6 +118,16 @@ public final class JournalReader {
     return index(lane).floor(number).term();
   }
 
+  /** Whether the folder has that term at that number, in an entry or in its record of a gap. */
+  public boolean hasTerm(int lane, long number, long term) {
+    return index(lane).hasTerm(number, term);
+  }
+
+  /** Whether replication gave the folder that entry, so that {@link #termAt} is exact. */
+  public boolean hasInJournal(int lane, long number) {
+    return index(lane).has(number);
+  }
+
   public long frontierAt(int lane, long number) {
     return index(lane).floor(number).frontier();
   }

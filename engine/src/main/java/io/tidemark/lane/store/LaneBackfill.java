@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Damaged entries of the journal. Their headers are known, so what comes is checked against
  *       those and written back in place.
- *   <li>Gaps, from the newest to the oldest, into {@link HistoryFile}s. Only entries that the
- *       sender knows to be committed are taken. Old ones wait for the throttle.
+ *   <li>Gaps, from the newest to the oldest, into {@link HistoryFile}s. An entry is taken if the
+ *       sender knows that it is committed, or if its term shows that. Old ones wait for the throttle.
  * </ol>
  *
  * On a former holder it deletes those files, once every proper holder has the whole lane.
@@ -180,7 +180,7 @@ final class LaneBackfill {
 
   private boolean askForDamaged() {
     for (Range range : damagedRanges().newestFirst()) {
-      Sources.Offer offer = sources.newestWithin(range, false);
+      Sources.Offer offer = sources.newestWithin(range);
       unavailable |= offer == null || offer.range().upTo() < range.upTo();
       if (offer != null) {
         ask(offer.source(), offer.range(), false);
@@ -200,7 +200,7 @@ final class LaneBackfill {
             && !gaps.isEmpty()
             && isRecent(gaps.get(0))
             && gaps.get(0).after() >= draft.range.upTo();
-    Sources.Offer offer = sources.newestWithin(draft.rest(), true);
+    Sources.Offer offer = sources.newestWithin(draft.rest());
     if (offer != null
         && offer.range().after() == draft.rest().after()
         && draft.bytes() < shared.fileBytes()
@@ -224,7 +224,7 @@ final class LaneBackfill {
       if (!isDue(gap)) {
         return false;
       }
-      Sources.Offer offer = sources.newestWithin(gap, true);
+      Sources.Offer offer = sources.newestWithin(gap);
       unavailable |= offer == null || offer.range().upTo() < gap.upTo();
       if (offer != null) {
         boolean recent = isRecent(gap);
@@ -283,10 +283,10 @@ final class LaneBackfill {
     if (draft == null || draft.rest().after() != after) {
       return false;
     }
-    long count = Math.min(entries.size(), Math.min(committed, draft.range.upTo()) - after);
-    for (int i = 0; i < count && after + 1 + i <= log.committed(); i++) {
+    for (int i = 0; i < entries.size() && draft.rest().size() > 0; i++) {
       long number = after + 1 + i;
-      if (number <= log.removed() || copy.has(number)) {
+      boolean isCommitted = number <= committed || copy.index.hasTerm(number, entries.get(i).term());
+      if (!isCommitted || !copy.index.skipped().contains(number) || copy.has(number)) {
         break;
       }
       if (!draft.add(entries.get(i), copy.boundaryFrom(number))) {

@@ -90,9 +90,16 @@ final class LaneIndex {
     return at(countUpTo(number));
   }
 
-  /** That entry's header, or the nearest listed after it. There must be one. */
+  /** That entry's header, or the nearest listed after it; if there is none, the last one's. */
   Header ceiling(long number) {
-    return listed.get(countUpTo(number - 1));
+    return number <= removed() ? base : at(Math.min(listed.size(), countUpTo(number - 1) + 1));
+  }
+
+  /** Whether this log, or the record of a gap in it, has that term at that number. */
+  boolean hasTerm(long number, long term) {
+    return has(number)
+        ? floor(number).term() == term
+        : skipped.contains(number) && ceiling(number).term() == term;
   }
 
   /** The last listed entry that passes a test which, once failed, fails for all later ones. */

@@ -47,10 +47,17 @@ public interface LaneLog {
   void truncateAfter(long number);
 
   /**
-   * Goes on after an entry that is committed, and later than {@link #committed}. This copy keeps
-   * its committed entries, drops the others, and has a gap up to and including that entry.
+   * For a follower that has committed {@code after} and is to skip ahead: where each term since then
+   * ends. The last is this copy's {@link #committed} entry.
    */
-  void skipTo(long number, long term, long frontier, long reach);
+  List<TermEnd> termEnds(long after);
+
+  /**
+   * Goes on after the last of a leader's {@link #termEnds}, which becomes this copy's committed
+   * entry. Of its own entries it keeps all that the terms show to be committed: it may have
+   * acknowledged them, and be one of only two nodes that have them. The rest is a gap.
+   */
+  void skipTo(List<TermEnd> ends);
 
   /** What was last given to {@link #saveState}, or no bytes. */
   byte[] state();

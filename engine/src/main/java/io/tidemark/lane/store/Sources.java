@@ -85,12 +85,10 @@ final class Sources {
   }
 
   /** The newest of those entries that any node has, from the nearest such node; or null. */
-  Offer newestWithin(Range wanted, boolean committedOnly) {
+  Offer newestWithin(Range wanted) {
     Offer best = null;
     for (Source source : byNode.values()) {
-      Inventory has = source.inventory();
-      long upTo = committedOnly ? Math.min(wanted.upTo(), has.committed()) : wanted.upTo();
-      Range range = has.entries().newestWithin(new Range(wanted.after(), upTo));
+      Range range = source.inventory().entries().newestWithin(wanted);
       if (range != null
           && (best == null
               || range.upTo() > best.range().upTo()

@@ -1,5 +1,6 @@
 package io.tidemark.lane.store;
 
+import java.util.Set;
 import io.tidemark.host.Disk;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
@@ -110,20 +111,25 @@ final class Summary {
     }
   }
 
-  /** Leaves out the committed entries in the middle of a run. */
+  /** Leaves out the committed entries in the middle of a run, unless the run was cut off there. */
   private static List<Header> outlineOf(List<Header> headers) {
     Map<Integer, List<Header>> byLane =
         headers.stream().collect(Collectors.groupingBy(Header::lane));
     List<Header> outline = new ArrayList<>();
     for (List<Header> lane : byLane.values()) {
       long committed = lane.get(lane.size() - 1).committed();
+      Set<Long> cuts =
+          lane.stream()
+              .filter(header -> header.type() == Header.Type.TRUNCATE)
+              .map(Header::number)
+              .collect(Collectors.toSet());
       for (int i = 0; i < lane.size(); i++) {
         boolean inner =
             i > 0
                 && i < lane.size() - 1
                 && lane.get(i).sharesRunWith(lane.get(i - 1))
                 && lane.get(i).sharesRunWith(lane.get(i + 1));
-        if (!inner || lane.get(i).number() >= committed) {
+        if (!inner || lane.get(i).number() >= committed || cuts.contains(lane.get(i).number())) {
           outline.add(lane.get(i));
         }
       }
