@@ -1,5 +1,6 @@
 package io.tidemark.simulator.lane;
 
+import io.tidemark.lane.store.TermEnd;
 import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -270,9 +271,9 @@ class JournalTest {
       log().append(1, entry(number));
     }
     log().committed(7);
-    log().skipTo(100, 1, 100, 100);
+    log().skipTo(List.of(new TermEnd(100, 2, 100, 100)));
     for (long number = 101; number <= 300; number++) {
-      log().append(1, entry(number));
+      log().append(2, entry(number));
       log().committed(number);
       journals[0].sync(() -> {});
       world.runFor(5 * MILLI);
@@ -284,7 +285,7 @@ class JournalTest {
         .isEqualTo(LongStream.rangeClosed(8, 100).boxed().toList());
     assertThat(log().base()).isEqualTo(100);
     assertThat(log().removed()).isZero();
-    assertThat(journals[0].missingHistory()).isNotEmpty();
+    assertThat(journals[0].missingHistory()).anyMatch(line -> line.contains("entries 8 to 100"));
   }
 
   @Test
