@@ -1,5 +1,6 @@
 package io.tidemark.cli.audit;
 
+import io.tidemark.cluster.Member;
 import java.util.ArrayList;
 import io.tidemark.membership.SavedChanges;
 import io.tidemark.lane.store.JournalReader;
@@ -146,6 +147,11 @@ public final class DataFolders {
     }
   }
 
+  private static boolean startAlike(List<Member> one, List<Member> other) {
+    int common = Math.min(one.size(), other.size());
+    return one.subList(0, common).equals(other.subList(0, common));
+  }
+
   private void add(Path folder) throws IOException {
     Disk disk = FolderDisk.forReading(folder);
     Optional<SavedCluster> saved = SavedCluster.read(disk);
@@ -161,11 +167,15 @@ public final class DataFolders {
       layout = new Layout(cluster);
       clusterId = saved.get().clusterId();
     } else if (!saved.get().clusterId().equals(clusterId)
-        || !cluster.members().equals(layout.founding().members())
+        || !startAlike(cluster.members(), layout.founding().members())
         || !cluster.settings().binding().equals(layout.settings().binding())) {
       throw new SetupException(
           "%s and %s are of different clusters. Audit one at a time."
               .formatted(folder, byNode.values().iterator().next()));
+    }
+    // The folder of a node that was added lists more nodes than the founders.
+    if (cluster.size() < layout.founding().size()) {
+      layout = new Layout(cluster);
     }
     for (String partition : disk.list("finals")) {
       nodesByPartition

@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.lane.store.TermEnd;
 import io.tidemark.lane.Entry;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
@@ -13,14 +14,14 @@ import java.util.List;
  * @param synced how much of its log the leader has on its own disk, if that and the receiver's are
  *     a quorum; else 0
  * @param after the entry before the first
- * @param skipTo if the receiver may skip all up to {@code after}, that entry's header; else null
+ * @param skipTo if the receiver may skip all up to {@code after}, where the terms up to there end; else empty
  */
 record Append(
     long term,
     long committed,
     long synced,
     Position after,
-    Entry skipTo,
+    List<TermEnd> skipTo,
     long[] terms,
     List<Entry> entries) {
   static Append read(Reader in) {
@@ -28,7 +29,11 @@ record Append(
     long committed = Position.natural(in);
     long synced = Position.natural(in);
     Position after = Position.read(in);
-    Entry skipTo = in.bool() ? entry(in) : null;
+    List<TermEnd> skipTo = in.list(TermEnd::read);
+    if (skipTo.stream().anyMatch(end -> end.number() > after.number())
+        || !skipTo.isEmpty() && skipTo.get(skipTo.size() - 1).number() != after.number()) {
+      throw new MalformedException("A skip does not end at entry " + after.number() + ".");
+    }
     long[] terms = new long[in.count()];
     List<Entry> entries = new ArrayList<>();
     for (int i = 0; i < terms.length; i++) {
@@ -40,10 +45,7 @@ record Append(
 
   Writer writeTo(Writer out) {
     after.writeTo(Terms.write(out, term).varint(committed).varint(synced));
-    out.bool(skipTo != null);
-    if (skipTo != null) {
-      out.bytes(skipTo.bytes());
-    }
+    out.list(skipTo, (to, end) -> end.writeTo(to));
     out.varint(terms.length);
     for (int i = 0; i < terms.length; i++) {
       Terms.write(out, terms[i]).bytes(entries.get(i).bytes());

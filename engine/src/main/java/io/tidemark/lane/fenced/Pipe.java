@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.lane.store.TermEnd;
 import io.tidemark.host.Size;
 import io.tidemark.host.Tuning;
 import io.tidemark.lane.Entry;
@@ -34,10 +35,11 @@ final class Pipe {
   private long sent;
   private long sentAt;
 
-  /** The committed entry that the follower is to skip to, and its header; or -1 and null. */
+  /** The committed entry that the follower is to skip to, or -1; and where terms end before it. */
   private long skipAt = -1;
 
-  private Entry skipTo;
+  private List<TermEnd> skipTo = List.of();
+
   private long rewoundAt;
   private boolean reading;
   private boolean pumping;
@@ -153,9 +155,9 @@ final class Pipe {
 
   /** The follower starts from the present, and its store fetches the older entries by itself. */
   private void skip() {
+    skipTo = log.termEnds(sent);
     sent = log.committed();
     skipAt = sent;
-    skipTo = new Entry(Entry.header(log.frontierAt(sent), log.reachAt(sent), 0).toBytes());
   }
 
   private void send(List<Entry> entries) {
@@ -172,7 +174,7 @@ final class Pipe {
             log.committed(),
             isQuorumWithLeader() ? replica.saved().matched() : 0,
             new Position(log.termAt(after), after),
-            after == skipAt ? skipTo : null,
+            after == skipAt ? skipTo : List.of(),
             terms,
             entries);
     sent = after + entries.size();

@@ -126,8 +126,9 @@ final class Replica {
   void accept(Append append) {
     Position after = append.after();
     boolean fits = after.number() <= matched || has(after.number(), after.term());
-    if (!fits && append.skipTo() != null) {
-      log.skipTo(after.number(), after.term(), append.skipTo().frontier(), append.skipTo().reach());
+    if (!fits && !append.skipTo().isEmpty()) {
+      log.committed(matched);
+      log.skipTo(append.skipTo());
       fits = true;
     }
     gap = !fits;

@@ -66,7 +66,7 @@ public final class Journal implements LaneStore {
 
   /** With segments of another size. */
   public static Journal open(Host host, long segmentBytes) throws IOException {
-    new SavedCluster(host.clusterId(), host.layout().cluster(), host.self()).claim(host.disk());
+    SavedCluster.of(host).claim(host.disk());
     Replay replay = new Replay(host.disk());
     Recovery.run(host, replay);
     return new Journal(

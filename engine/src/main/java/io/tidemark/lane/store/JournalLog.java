@@ -107,10 +107,8 @@ final class JournalLog implements LaneLog {
     for (long number = after; number < committed(); ) {
       long term = index.ceiling(Math.max(number + 1, removed())).term();
       Header end = index.lastWhere(entry -> entry.term() <= term && entry.number() <= committed());
-      if (end.number() <= number) {
-        break;
-      }
-      number = end.number();
+      boolean isLast = end.number() <= number || end.term() == termAt(committed());
+      number = isLast ? committed() : end.number();
       ends.add(new TermEnd(number, end.term(), end.frontier(), end.reach()));
     }
     // The oldest tell the follower about its own entries, and the newest about other followers'.

@@ -1,5 +1,6 @@
 package io.tidemark.lane.store;
 
+import io.tidemark.host.Host;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Regions;
@@ -20,11 +21,21 @@ import java.util.function.Supplier;
 /**
  * Whose folder this is. The logs mean nothing in another cluster, under other settings or with
  * another list of nodes.
+ *
+ * @param cluster the founders and, for a node that was added, all who came before it and itself.
+ *     Later changes to the members leave that list as it is
  */
 public record SavedCluster(String clusterId, Cluster cluster, int node) {
   private static final String FILE = "cluster";
   private static final String PATH = Folder.NAME + "/" + FILE;
   private static final int MAX_BYTES = 16 << 20;
+
+  static SavedCluster of(Host host) {
+    Cluster now = host.layout().cluster();
+    int size = Math.max(host.layout().founding().size(), host.self() + 1);
+    Cluster then = new Cluster(now.members().subList(0, size), now.regions(), now.settings());
+    return new SavedCluster(host.clusterId(), then, host.self());
+  }
 
   /** Empty if the file is missing or damaged. */
   public static Optional<SavedCluster> read(Disk disk) throws IOException {
