@@ -1,21 +1,18 @@
 package io.tidemark.bench.local;
 
-import io.tidemark.server.runtime.SetupException;
-import io.tidemark.lane.Entry;
-import io.tidemark.cli.audit.DataFolders;
-import io.tidemark.cli.audit.CommittedLane;
 import io.tidemark.bench.record.Copy;
 import io.tidemark.bench.record.Doubt;
 import io.tidemark.bench.record.Failure;
 import io.tidemark.bench.record.Observations;
 import io.tidemark.bench.traffic.Draw;
+import io.tidemark.cli.audit.CommittedLane;
+import io.tidemark.cli.audit.DataFolders;
 import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.cluster.Layout;
 import io.tidemark.event.EventCursor;
+import io.tidemark.lane.Entry;
 import io.tidemark.lane.Sections;
-import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.UnusableFolderException;
-import io.tidemark.server.runtime.FolderDisk;
+import io.tidemark.server.runtime.SetupException;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;

@@ -1,16 +1,17 @@
 package io.tidemark.cli.audit;
 
-import java.util.Collection;
-import io.tidemark.lane.store.Ranges;
-import io.tidemark.lane.store.Range;
-import io.tidemark.lane.Lane;
+import java.util.Collections;
 import io.tidemark.host.Disk;
 import io.tidemark.lane.Entry;
+import io.tidemark.lane.Lane;
 import io.tidemark.lane.store.JournalReader;
+import io.tidemark.lane.store.Range;
+import io.tidemark.lane.store.Ranges;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,7 +69,7 @@ public final class CommittedLane {
     this.lane = lane;
     this.findings = findings;
     name = folders.name(lane);
-    open(folders.nodesWithLane(lane));
+    open(folders.nodesWithLane(lane, findings));
     last = best == null ? 0 : best.last();
     frontier = best == null ? Micros.BEGINNING : best.journal.frontierAt(lane, last);
     if (best == null) {
@@ -124,8 +125,8 @@ public final class CommittedLane {
   }
 
   /**
-   * For an entry that no copy gave. If some folder has it, it is damaged, and this returns false.
-   * Else the folders are read again, since running nodes copy and delete files. The lane then goes
+   * For an entry that no copy gave. If it is damaged, and no node's {@code keep} has removed it, this returns false.
+   * If no folder has it, the folders are read again, since running nodes copy and delete files. The lane then goes
    * on with what is there, and a range that is on no disk is reported as a whole.
    */
   boolean skipAbsent() throws IOException {
@@ -138,7 +139,12 @@ public final class CommittedLane {
       }
     }
     if (damaged && !deleted) {
-      return false;
+      Copy trimmed = Collections.max(copies, Comparator.comparingLong(Copy::removed));
+      if (trimmed.removed() < number) {
+        return false;
+      }
+      startAfterRemoved(trimmed);
+      return true;
     }
     Ranges before = allRanges();
     finish();
@@ -148,7 +154,8 @@ public final class CommittedLane {
     if (copies.stream().anyMatch(copy -> copy.removed() > absentAfter)) {
       passWhatKeepRemoved();
     }
-    if (number > absentAfter || allRanges().contains(number + 1) && (deleted || !before.contains(number + 1))) {
+    if (number > absentAfter
+        || allRanges().contains(number + 1) && (deleted || !before.contains(number + 1))) {
       return true;
     }
     number = Math.min(last, Math.max(number + 1, allRanges().absentUpTo(number)));
@@ -195,9 +202,13 @@ public final class CommittedLane {
             .min(Comparator.comparingLong(Copy::removed))
             .orElseThrow();
     if (oldest.removed() > number) {
-      number = oldest.removed();
-      removedReach = Math.max(removedReach, oldest.journal.reachAt(lane, number));
+      startAfterRemoved(oldest);
     }
+  }
+
+  private void startAfterRemoved(Copy copy) {
+    number = copy.removed();
+    removedReach = Math.max(removedReach, copy.journal.reachAt(lane, number));
   }
 
   private Ranges allRanges() {

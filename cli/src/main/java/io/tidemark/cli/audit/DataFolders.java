@@ -1,18 +1,18 @@
 package io.tidemark.cli.audit;
 
-import io.tidemark.cluster.Member;
-import java.util.ArrayList;
-import io.tidemark.membership.SavedChanges;
-import io.tidemark.lane.store.JournalReader;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Member;
 import io.tidemark.host.Disk;
+import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.SavedCluster;
+import io.tidemark.membership.SavedChanges;
 import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.server.runtime.SetupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,12 +73,17 @@ public final class DataFolders {
     return Optional.ofNullable(byNode.get(node)).map(FolderDisk::forReading);
   }
 
-  /** The nodes that hold the lane or once did, as of the first call for any lane. */
-  synchronized List<Integer> nodesWithLane(int lane) throws IOException {
+  /**
+   * The nodes that hold the lane or once did, as of the first call for any lane. That call also
+   * reports damaged journals, since one may be too damaged to show any lane.
+   */
+  synchronized List<Integer> nodesWithLane(int lane, Findings findings) throws IOException {
     if (nodesByLane == null) {
       nodesByLane = new HashMap<>();
       for (int node : byNode.keySet()) {
-        for (int held : JournalReader.open(disk(node).orElseThrow()).lanes()) {
+        JournalReader journal = JournalReader.open(disk(node).orElseThrow());
+        journal.damage().forEach(what -> findings.damage(name(node), what));
+        for (int held : journal.lanes()) {
           nodesByLane.computeIfAbsent(held, unused -> new ArrayList<>()).add(node);
         }
       }
@@ -108,7 +113,8 @@ public final class DataFolders {
    */
   void reportNodesWithoutFinals(Findings findings) throws IOException {
     for (int node : byNode.keySet()) {
-      if (layout.isMember(node) && layout.partitionsOf(node).length > 0
+      if (layout.isMember(node)
+          && layout.partitionsOf(node).length > 0
           && disk(node).orElseThrow().list("finals").isEmpty()) {
         findings.damage(
             name(node), "it has logs, but no stored finals at all. Let it run until it is whole");

@@ -1,7 +1,7 @@
 package io.tidemark.lane.fenced;
 
-import io.tidemark.lane.store.TermEnd;
 import io.tidemark.lane.Entry;
+import io.tidemark.lane.store.TermEnd;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
@@ -14,7 +14,8 @@ import java.util.List;
  * @param synced how much of its log the leader has on its own disk, if that and the receiver's are
  *     a quorum; else 0
  * @param after the entry before the first
- * @param skipTo if the receiver may skip all up to {@code after}, where the terms up to there end; else empty
+ * @param skipTo if the receiver may skip all up to {@code after}, where the terms up to there end;
+ *     else empty
  */
 record Append(
     long term,

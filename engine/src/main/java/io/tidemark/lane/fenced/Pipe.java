@@ -1,11 +1,11 @@
 package io.tidemark.lane.fenced;
 
-import io.tidemark.lane.store.TermEnd;
 import io.tidemark.host.Size;
 import io.tidemark.host.Tuning;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.store.LaneLog;
+import io.tidemark.lane.store.TermEnd;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;

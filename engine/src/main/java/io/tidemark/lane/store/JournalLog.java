@@ -1,11 +1,11 @@
 package io.tidemark.lane.store;
 
-import java.util.ArrayList;
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
 import io.tidemark.host.Worker;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -107,7 +107,7 @@ final class JournalLog implements LaneLog {
     for (long number = after; number < committed(); ) {
       long term = index.ceiling(Math.max(number + 1, removed())).term();
       Header end = index.lastWhere(entry -> entry.term() <= term && entry.number() <= committed());
-      boolean isLast = end.number() <= number || end.term() == termAt(committed());
+      boolean isLast = end.term() == termAt(committed());
       number = isLast ? committed() : end.number();
       ends.add(new TermEnd(number, end.term(), end.frontier(), end.reach()));
     }
@@ -129,7 +129,13 @@ final class JournalLog implements LaneLog {
       if (end.number() > committed()) {
         // Also when there is nothing to drop: it tells a replay where the gap starts.
         recordAt(Header.Type.TRUNCATE, committed());
-        record(Header.Type.SKIP, end.number(), end.term(), end.frontier(), end.reach(), Appender.NO_BODY);
+        record(
+            Header.Type.SKIP,
+            end.number(),
+            end.term(),
+            end.frontier(),
+            end.reach(),
+            Appender.NO_BODY);
       }
     }
   }
@@ -273,7 +279,8 @@ final class JournalLog implements LaneLog {
   void removeUpTo(Boundary entry) {
     if (entry.number() > removed()) {
       // In a gap, the term is that of the next term's end.
-      long term = index.has(entry.number()) ? termAt(entry.number()) : index.ceiling(entry.number()).term();
+      long term =
+          index.has(entry.number()) ? termAt(entry.number()) : index.ceiling(entry.number()).term();
       record(
           Header.Type.REMOVE,
           entry.number(),

@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
  *   <li>Damaged entries of the journal. Their headers are known, so what comes is checked against
  *       those and written back in place.
  *   <li>Gaps, from the newest to the oldest, into {@link HistoryFile}s. An entry is taken if the
- *       sender knows that it is committed, or if its term shows that. Old ones wait for the throttle.
+ *       sender knows that it is committed, or if its term shows that. Old ones wait for the
+ *       throttle.
  * </ol>
  *
  * On a former holder it deletes those files, once every proper holder has the whole lane.
@@ -35,6 +36,9 @@ final class LaneBackfill {
 
   /** Recent entries go into small files, since none of a file can be read before all has come. */
   private static final int RECENT_FILE_ENTRIES = 1 << 10;
+
+  /** A file fills from its oldest entry, so too low a guess would put the newest off. */
+  private static final int FIRST_GUESS_BYTES_PER_ENTRY = 64 << 10;
 
   private record Request(int node, Range range, boolean throttled, long deadline) {}
 
@@ -56,7 +60,7 @@ final class LaneBackfill {
   private Permit permit = Permit.NONE;
   private boolean writing;
   private boolean unavailable;
-  private long bytesPerEntry = Entry.HEADER_BYTES;
+  private long bytesPerEntry = FIRST_GUESS_BYTES_PER_ENTRY;
   private long surveyedAt = Micros.BEGINNING;
   private long standInSince = Micros.NEVER;
   private long uncommittedDamageSince = Micros.NEVER;
@@ -248,8 +252,8 @@ final class LaneBackfill {
    * it, that is believed when it would be removed here too, or when no holder has it any more.
    */
   private boolean acceptRemoval(Range gap) {
-    Boundary removed = sources.removedElsewhere().orElse(copy.removed());
-    if (removed.number() > gap.after()
+    Boundary removed = sources.firstRemovalAfter(gap.after()).orElse(null);
+    if (removed != null
         && (shared.policy().hasExpired(removed) || sources.haveAnswered(holdersOfBothKinds()))) {
       Boundary own = copy.boundaryFrom(gap.upTo());
       log.removeUpTo(own.number() < removed.number() ? own : removed);
@@ -285,7 +289,8 @@ final class LaneBackfill {
     }
     for (int i = 0; i < entries.size() && draft.rest().size() > 0; i++) {
       long number = after + 1 + i;
-      boolean isCommitted = number <= committed || copy.index.hasTerm(number, entries.get(i).term());
+      boolean isCommitted =
+          number <= committed || copy.index.hasTerm(number, entries.get(i).term());
       if (!isCommitted || !copy.index.skipped().contains(number) || copy.has(number)) {
         break;
       }

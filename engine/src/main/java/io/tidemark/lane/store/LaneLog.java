@@ -47,8 +47,8 @@ public interface LaneLog {
   void truncateAfter(long number);
 
   /**
-   * For a follower that has committed {@code after} and is to skip ahead: where each term since then
-   * ends. The last is this copy's {@link #committed} entry.
+   * For a follower that has committed {@code after} and is to skip ahead: where each term since
+   * then ends. The last is this copy's {@link #committed} entry.
    */
   List<TermEnd> termEnds(long after);
 

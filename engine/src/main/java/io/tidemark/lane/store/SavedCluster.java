@@ -1,12 +1,12 @@
 package io.tidemark.lane.store;
 
-import io.tidemark.host.Host;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.Host;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;

@@ -100,11 +100,12 @@ final class Sources {
     return best;
   }
 
-  /** The last entry that {@code keep} is known to have removed on any node. */
-  Optional<Boundary> removedElsewhere() {
+  /** Of the nodes on which {@code keep} has gone beyond that entry, where it has gone least far. */
+  Optional<Boundary> firstRemovalAfter(long number) {
     return byNode.values().stream()
         .map(source -> source.inventory().removed())
-        .max(Comparator.comparingLong(Boundary::number));
+        .filter(removed -> removed.number() > number)
+        .min(Comparator.comparingLong(Boundary::number));
   }
 
   boolean haveAnswered(int[] nodes) {

@@ -1,6 +1,5 @@
 package io.tidemark.lane.store;
 
-import java.util.Set;
 import io.tidemark.host.Disk;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**

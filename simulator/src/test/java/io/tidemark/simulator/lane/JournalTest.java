@@ -1,6 +1,5 @@
 package io.tidemark.simulator.lane;
 
-import io.tidemark.lane.store.TermEnd;
 import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import io.tidemark.lane.Entry;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.LaneLog;
+import io.tidemark.lane.store.TermEnd;
 import io.tidemark.lane.store.UnusableFolderException;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.SimulatedDisk;
