@@ -106,7 +106,7 @@ record Scenario(
         Settings.DEFAULTS.partitions(),
         dice.pick(1_000, 1_000, 2_000, 5_000) * Micros.MILLI,
         Settings.DEFAULTS.copyBytesPerSecond(),
-        Settings.DEFAULTS.copyDelayMicros());
+        dice.pick(0, 1, 3, 300) * Micros.SECOND);
   }
 
   /** In a third of the seeds, each size has an even chance of being far smaller than usual. */

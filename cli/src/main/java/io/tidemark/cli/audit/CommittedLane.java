@@ -1,6 +1,5 @@
 package io.tidemark.cli.audit;
 
-import java.util.Collections;
 import io.tidemark.host.Disk;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -125,9 +125,10 @@ public final class CommittedLane {
   }
 
   /**
-   * For an entry that no copy gave. If it is damaged, and no node's {@code keep} has removed it, this returns false.
-   * If no folder has it, the folders are read again, since running nodes copy and delete files. The lane then goes
-   * on with what is there, and a range that is on no disk is reported as a whole.
+   * For an entry that no copy gave. If it is damaged, and no node's {@code keep} has removed it,
+   * this returns false. If no folder has it, the folders are read again, since running nodes copy
+   * and delete files. The lane then goes on with what is there, and a range that is on no disk is
+   * reported as a whole.
    */
   boolean skipAbsent() throws IOException {
     boolean deleted = false;

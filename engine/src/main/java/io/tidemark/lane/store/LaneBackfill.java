@@ -2,7 +2,6 @@ package io.tidemark.lane.store;
 
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
-import io.tidemark.lane.Entry;
 import io.tidemark.time.Micros;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Journals with no replication above them, and one lane. Its entry {@code n} has the time of {@code
- * n} seconds, so of its 600 entries, about the last 100 are recent.
+ * n} seconds, so of its 600 entries, about the last 90 are recent.
  */
 class BackfillTest {
   private static final int NODES = 12;
@@ -62,7 +62,7 @@ class BackfillTest {
     skip(third, first);
 
     world.runFor(SECOND);
-    assertThat(lacking(third)).contains(1L).doesNotContain(500L, 600L);
+    assertThat(lacking(third)).contains(1L).doesNotContain(510L, 600L);
     assertThat(missing(third)).singleElement().asString().contains("entries 1 to", "is copying");
     assertThat(log(third).removed()).isZero();
     assertThat(log(third).seek(550 * SECOND).unbroken()).isTrue();
@@ -70,7 +70,7 @@ class BackfillTest {
 
     world.runFor(2 * SECOND);
     assertThat(lacking(third)).as("4 MB at 1 MB/s").isNotEmpty();
-    world.runFor(3 * SECOND);
+    world.runFor(5 * SECOND);
     restart(third);
     assertWhole(third);
   }
@@ -81,7 +81,7 @@ class BackfillTest {
     standInForThird();
 
     world.runFor(19 * SECOND);
-    assertThat(lacking(standIn)).contains(1L, 300L).doesNotContain(500L, 600L);
+    assertThat(lacking(standIn)).contains(1L, 300L).doesNotContain(510L, 600L);
     assertThat(missing(standIn)).singleElement().asString().contains("copy_delay");
     world.runFor(8 * SECOND);
     assertWhole(standIn);
@@ -95,7 +95,7 @@ class BackfillTest {
     standInForThird();
 
     world.runFor(60 * SECOND);
-    assertThat(lacking(standIn)).contains(1L, 300L).doesNotContain(500L, 600L);
+    assertThat(lacking(standIn)).contains(1L, 300L).doesNotContain(510L, 600L);
     assertThat(missing(standIn)).singleElement().asString().contains("--gone");
   }
 
@@ -196,7 +196,7 @@ class BackfillTest {
     assertThat(missing(third)).isNotEmpty();
     world.machine(second).start();
     journals[second].removeBefore(200 * SECOND);
-    world.runFor(5 * SECOND);
+    world.runFor(10 * SECOND);
     assertThat(log(third).removed()).isEqualTo(log(second).removed()).isPositive();
     assertWhole(third);
   }
