@@ -124,6 +124,8 @@ final class Replica {
 
   /** As a follower, from the leader of the current term. */
   void accept(Append append) {
+    // While this node was no holder, keep may have taken the entries that it had not committed.
+    matched = Math.min(matched, log.last());
     Position after = append.after();
     boolean fits = after.number() <= matched || has(after.number(), after.term());
     if (!fits && !append.skipTo().isEmpty()) {
