@@ -174,7 +174,10 @@ final class RowFeeds implements Feeds {
   private final class Row implements Follower.Listener {
     private final int number;
     private final List<Integer> lanes;
-    private final long newLanesFrom;
+
+    /** The lanes that the predecessor lacks, or all if there never was one, start here. */
+    private long newLanesFrom;
+
     private Row predecessor;
     private Follower follower;
     private long frontier = Micros.BEGINNING;
@@ -242,6 +245,7 @@ final class RowFeeds implements Feeds {
       if (predecessor != null) {
         predecessor.close();
         predecessor = null;
+        newLanesFrom = Micros.BEGINNING;
       }
     }
 
