@@ -1,4 +1,5 @@
-// Every node's clock as an interval about the median of them all, a column to a region.
+// Every node's clock as an interval about the median of them all, a column to a region. The pale
+// bar is what the node's own clock claims, and the solid one what is left after narrowing.
 import { byId, duration, html, offset, say, some, svg } from "./dom.js";
 
 const MOST_LABELLED = 8;
@@ -50,18 +51,26 @@ function drawClock(node, top, pitch, labelled, reach) {
   const bounded = node.answered && node.clock.earliest !== null;
   const left = bounded ? Math.min(96, Math.max(0, percent(node.clock.earliest))) : 0;
   const right = bounded ? Math.max(4, left + 1, Math.min(100, percent(node.clock.latest))) : 100;
+  const narrowed = node.clock?.narrowed;
+  const bar = (from, to, kind) =>
+    svg("rect", {
+      class: kind,
+      x: `${from}%`,
+      width: `${to - from}%`,
+      y: labelled ? top + 16 : top,
+      height: labelled ? 8 : Math.ceil(pitch * 0.66),
+      rx: labelled ? 2 : 1,
+    });
   const group = svg(
     "g",
     { class: `clock ${toneOf(node)}`, "data-node": node.name },
     svg("title", {}, describe(node)),
-    svg("rect", {
-      x: `${left}%`,
-      width: `${right - left}%`,
-      y: labelled ? top + 16 : top,
-      height: labelled ? 8 : Math.ceil(pitch * 0.66),
-      rx: labelled ? 4 : 1,
-    }),
+    bar(left, right, narrowed ? "own" : ""),
   );
+  if (narrowed) {
+    const from = percent(narrowed.earliest);
+    group.append(bar(from, Math.max(from + 1, percent(narrowed.latest)), "narrowed"));
+  }
   if (labelled) group.append(svg("text", { x: 0, y: top + 12 }, node.name));
   return group;
 }
@@ -74,10 +83,10 @@ function toneOf(node) {
 
 function describe(node) {
   if (!node.answered) return `${node.name}: no answer`;
-  const { earliest, latest, trusted } = node.clock;
-  const claim =
-    earliest === null
-      ? "no known bound"
-      : `${offset((earliest + latest) / 2)} ± ${duration((latest - earliest) / 2)}`;
+  const { trusted, narrowed } = node.clock;
+  const words = ({ earliest, latest }) =>
+    `${offset((earliest + latest) / 2)} ± ${duration((latest - earliest) / 2)}`;
+  const own = node.clock.earliest === null ? "no known bound" : words(node.clock);
+  const claim = narrowed ? `${own}, narrowed to ${words(narrowed)}` : own;
   return `${node.name}: ${claim}${trusted ? (node.ready ? "" : " (not ready)") : " (untrusted)"}`;
 }

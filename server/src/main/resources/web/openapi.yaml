@@ -548,6 +548,11 @@ components:
         earliest: {type: [integer, "null"], format: int64}
         latest: {type: [integer, "null"], format: int64}
         trusted: {type: boolean}
+        narrowed:
+          type: object
+          description: The part of the interval that its peers' clocks leave, which it stamps with. Absent if it is not trusted.
+          required: [earliest, latest]
+          properties: {earliest: {type: integer, format: int64}, latest: {type: integer, format: int64}}
 
     Status:
       type: object

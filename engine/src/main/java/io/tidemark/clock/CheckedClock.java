@@ -4,13 +4,13 @@ import io.tidemark.host.Host;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -118,7 +118,9 @@ public final class CheckedClock implements Clock {
     if (agreed == null || guard.jumpMicros() != 0) {
       return false;
     }
-    return seats.count() == 1 ? guard.isNear(own) : agreed.carriedTo(own.takenAt()).meets(own);
+    return seats.count() == 1 && seats.of(host.self()) != Seats.NONE
+        ? guard.isNear(own)
+        : agreed.carriedTo(own.takenAt()).meets(own);
   }
 
   @Override
@@ -209,10 +211,13 @@ public final class CheckedClock implements Clock {
 
   /** A starting node gives every seat some time to say that it runs, and knows better. */
   private boolean hasHeardEnough(long now) {
-    BitSet heard = new BitSet();
-    heard.set(seats.of(host.self()));
-    samples.keySet().forEach(peer -> heard.set(seats.of(peer)));
-    return heard.cardinality() == seats.count() || now - firstMajorityAt >= STARTING_WAIT_MICROS;
+    long heard =
+        Stream.concat(Stream.of(host.self()), samples.keySet().stream())
+            .map(seats::of)
+            .filter(seat -> seat != Seats.NONE)
+            .distinct()
+            .count();
+    return heard == seats.count() || now - firstMajorityAt >= STARTING_WAIT_MICROS;
   }
 
   /**
@@ -246,6 +251,7 @@ public final class CheckedClock implements Clock {
     byNode.forEach(
         (node, band) ->
             bySeat.computeIfAbsent(seats.of(node), seat -> new ArrayList<>()).add(band));
+    bySeat.remove(Seats.NONE);
     List<Band> votes =
         bySeat.values().stream()
             .filter(bands -> bands.stream().allMatch(one -> bands.stream().allMatch(one::meets)))

@@ -4,6 +4,20 @@ import io.tidemark.time.Stamp;
 
 /** The node's clock, after it has been held against its peers'. */
 public interface Clock {
+  /**
+   * The clock at one moment.
+   *
+   * @param own what this node's own clock claims
+   * @param narrowed the part of that which its peers' clocks leave, or all of it
+   */
+  record Reading(Stamp own, Stamp narrowed) {}
+
+  /** As {@link #trusted}, together with the interval before it was narrowed. */
+  default Reading read() {
+    Stamp own = trusted();
+    return own == null ? null : new Reading(own, own);
+  }
+
   /** An interval to stamp with, or null while the clock is wrong, too wide or not yet checked. */
   Stamp trusted();
 

@@ -1,50 +1,74 @@
 package io.tidemark.clock;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.host.Host;
 import java.util.Arrays;
-import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * Who has a say about the time. Each region has one seat, because a whole region can be wrong
- * together. With fewer than three regions, nodes are dealt to seats instead.
+ * Who has a say about the time: the active and the leaving members of the newest layout. Each
+ * region has one seat, because a whole region can be wrong together. With fewer than three regions,
+ * nodes are dealt to seats instead.
  */
 public final class Seats {
-  private static final int MOST_DEALT_SEATS = 5;
-  private final List<int[]> nodes;
+  /** The seat of a node that has no say. */
+  static final int NONE = -1;
 
-  public Seats(Layout layout) {
-    List<int[]> regions =
-        IntStream.range(0, layout.cluster().regions().names().size())
-            .mapToObj(layout::nodesIn)
-            .filter(region -> region.length > 0)
-            .toList();
-    int size = layout.cluster().size();
-    int dealt = Math.min(size, MOST_DEALT_SEATS);
-    nodes =
-        regions.size() >= 3
-            ? regions
-            : IntStream.range(0, dealt)
-                .mapToObj(
-                    seat ->
-                        IntStream.iterate(seat, node -> node < size, node -> node + dealt)
-                            .toArray())
-                .toList();
+  private static final int MOST_DEALT_SEATS = 5;
+
+  private final Host host;
+  private Layout layout;
+  private int[][] nodesBySeat;
+  private int[] seatByNode;
+
+  public Seats(Host host) {
+    this.host = host;
+  }
+
+  /** The nodes that have a say, in order. */
+  static int[] voters(Layout layout) {
+    return IntStream.of(layout.members())
+        .filter(node -> layout.state(node) != MemberState.JOINING)
+        .toArray();
   }
 
   public int count() {
-    return nodes.size();
+    followLayout();
+    return nodesBySeat.length;
   }
 
   public int[] nodes(int seat) {
-    return nodes.get(seat);
+    followLayout();
+    return nodesBySeat[seat];
   }
 
   int of(int node) {
-    int seat = 0;
-    while (Arrays.binarySearch(nodes.get(seat), node) < 0) {
-      seat++;
+    followLayout();
+    return node < seatByNode.length ? seatByNode[node] : NONE;
+  }
+
+  private void followLayout() {
+    if (layout == host.layout()) {
+      return;
     }
-    return seat;
+    layout = host.layout();
+    int[] voters = voters(layout);
+    int[] regions =
+        IntStream.of(voters).map(layout.cluster()::region).distinct().sorted().toArray();
+    boolean byRegion = regions.length >= 3;
+    int count = byRegion ? regions.length : Math.min(voters.length, MOST_DEALT_SEATS);
+    IntUnaryOperator seatOf =
+        byRegion
+            ? node -> Arrays.binarySearch(regions, layout.cluster().region(node))
+            : node -> Arrays.binarySearch(voters, node) % count;
+    seatByNode = new int[layout.cluster().size()];
+    Arrays.fill(seatByNode, NONE);
+    IntStream.of(voters).forEach(node -> seatByNode[node] = seatOf.applyAsInt(node));
+    nodesBySeat = new int[count][];
+    Arrays.setAll(
+        nodesBySeat,
+        seat -> IntStream.of(voters).filter(node -> seatByNode[node] == seat).toArray());
   }
 }

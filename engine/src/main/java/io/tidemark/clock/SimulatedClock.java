@@ -20,13 +20,14 @@ public final class SimulatedClock implements ClockSource {
   private long declaredBound;
 
   /**
+   * @param start the true time at which its error is {@code offset}
    * @param bound the half-width that it declares
    * @param driftPpm honest drift, which stops at {@code bound} or {@code maxOffset}
    */
   public SimulatedClock(
-      LongSupplier trueTime, long offset, long bound, long driftPpm, long maxOffset) {
+      LongSupplier trueTime, long start, long offset, long bound, long driftPpm, long maxOffset) {
     this.trueTime = trueTime;
-    this.start = trueTime.getAsLong();
+    this.start = start;
     this.offset = offset;
     this.bound = bound;
     this.driftPpm = driftPpm;

@@ -1,6 +1,7 @@
 package io.tidemark.gossip;
 
 import io.tidemark.clock.CheckedClock;
+import io.tidemark.clock.Readings;
 import io.tidemark.clock.Seats;
 import io.tidemark.host.Host;
 import io.tidemark.host.Topic;
@@ -23,9 +24,10 @@ public final class Gossip {
   private final Seats seats;
   private final CheckedClock clock;
   private final Progress progress;
-  private final View view;
+
   private final Liveness liveness;
   private final ChangeLog changes;
+  private View view;
   private final ClusterStart start;
 
   /** Tells answers to this run from answers to an earlier one, whose monotonic time was another. */
@@ -74,6 +76,9 @@ public final class Gossip {
 
   private void round() {
     liveness.review();
+    if (view.layoutVersion() != host.layout().version()) {
+      view = new View(host, seats);
+    }
     start.review();
     for (int pings = clock.isChecked() ? 1 : seats.count(); pings > 0; pings--) {
       host.network().send(view.next(), message(PING, run, host.loop().now()));

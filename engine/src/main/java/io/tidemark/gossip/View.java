@@ -16,22 +16,29 @@ final class View {
   private final Seats seats;
   private final int[] peers;
   private final int[] misses;
+  private final int layoutVersion;
   private int turn;
 
   View(Host host, Seats seats) {
     this.host = host;
     this.seats = seats;
+    layoutVersion = host.layout().version();
     peers = new int[seats.count() * PEERS_PER_SEAT];
     misses = new int[peers.length];
     Arrays.fill(peers, host.self());
     // All of a region's nodes draw the same steps, each from its own rank. Free draws would leave
     // some nodes known to twice as many as others, at a connection each.
     int region = host.layout().cluster().region(host.self());
-    int rank = Arrays.binarySearch(host.layout().nodesIn(region), host.self());
+    int rank = Math.abs(Arrays.binarySearch(host.layout().nodesIn(region), host.self()));
     SplittableRandom steps = new SplittableRandom(region);
     for (int place = 0; place < peers.length; place++) {
       draw(place, rank + steps.nextInt(1 << 30));
     }
+  }
+
+  /** The version of the layout that the peers were drawn from. */
+  int layoutVersion() {
+    return layoutVersion;
   }
 
   /** The next peer, seat by seat. This node itself, where a seat has nobody else. */

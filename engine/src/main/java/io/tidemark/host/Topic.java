@@ -14,7 +14,8 @@ public enum Topic {
   SURVEY,
   ARCHIVE,
   RELIEF,
-  RETENTION;
+  RETENTION,
+  CLOCK;
 
   public Writer message() {
     return message(64);

@@ -62,8 +62,8 @@ public final class Ingest {
   private final Draft draft;
   private final LaneWriter writer;
 
-  /** The trusted reading that has moved the frontier furthest. */
-  private Stamp furthest = new Stamp(Micros.BEGINNING, Micros.BEGINNING);
+  /** The trusted reading that has moved the frontier furthest, if any has. */
+  private Clock.Reading furthest;
 
   private final Throttle throttle;
   private boolean shuttingDown;
@@ -94,7 +94,7 @@ public final class Ingest {
 
   public int submit(byte[] events, int offset, int length, Consumer<Receipts> done) {
     int count = countWhole(new EventCursor(events, offset, length));
-    Stamp now = clock.trusted();
+    Clock.Reading now = clock.read();
     Receipt.Refused obstacle = obstacle(now);
     if (obstacle == null && (isBackedUp() || !throttle.admits(length))) {
       // Not judged one by one: a refusal must cost far less than the work that it sheds.
@@ -103,13 +103,10 @@ public final class Ingest {
       return 0;
     }
     long frontier = promised();
-    Stamp stamp =
-        now == null || frontier > now.latest()
-            ? null
-            : new Stamp(Math.max(frontier, now.earliest()), now.latest());
+    Stamp stamp = now == null ? null : cutAt(frontier, now.narrowed());
 
     Rules rules = new Rules(host.layout().settings());
-    Submission submission = new Submission(host.counters(), done);
+    Submission submission = new Submission(host.counters(), now == null ? null : now.own(), done);
     EventCursor event = new EventCursor(events, offset, length);
     for (int position = 0; event.next(); position++) {
       Receipt.Refused refused = judge(rules, event, now, stamp, frontier);
@@ -185,7 +182,7 @@ public final class Ingest {
 
   /** Why this node takes no events now, overload apart, or null if it does. */
   public Receipt.Refused obstacle() {
-    return obstacle(clock.trusted());
+    return obstacle(clock.read());
   }
 
   /** Takes no more events or holds. Those that were taken still get their receipts. */
@@ -198,7 +195,7 @@ public final class Ingest {
     return writer.owesReceipts();
   }
 
-  private Receipt.Refused obstacle(Stamp now) {
+  private Receipt.Refused obstacle(Clock.Reading now) {
     if (shuttingDown) {
       return SHUTTING_DOWN;
     }
@@ -209,13 +206,13 @@ public final class Ingest {
     if (laneObstacle() != null) {
       return laneObstacle();
     }
-    if (home.promised() > now.latest()) {
+    if (home.promised() > now.own().latest()) {
       return new Receipt.Refused(
           Refusal.CLOCK_UNTRUSTED,
           "This node's clock is %d ms behind its own frontier. Send to another node."
-              .formatted((home.promised() - now.latest()) / Micros.MILLI));
+              .formatted((home.promised() - now.own().latest()) / Micros.MILLI));
     }
-    if (home.promised() > now.earliest() && !vouchesForFrontier(now)) {
+    if (home.promised() > now.narrowed().earliest() && !vouchesForFrontier(now)) {
       return FRONTIER_AHEAD;
     }
     if (home.hasTooFewHolders()) {
@@ -254,34 +251,43 @@ public final class Ingest {
 
   /**
    * A stamp is cut off at the frontier, and must still hold the true time if this clock is honest.
-   * So the frontier must have come from this clock, which has since only widened, and not from
+   * So the frontier must have come from this clock, which has not stepped back since, and not from
    * another.
    */
-  private boolean vouchesForFrontier(Stamp now) {
-    return home.promised() <= furthest.earliest() && now.latest() >= furthest.latest();
+  private boolean vouchesForFrontier(Clock.Reading now) {
+    return furthest != null
+        && home.promised() <= furthest.narrowed().earliest()
+        && now.own().latest() >= furthest.own().latest()
+        && home.promised() <= now.narrowed().latest();
+  }
+
+  private static Stamp cutAt(long frontier, Stamp now) {
+    return frontier > now.latest()
+        ? null
+        : new Stamp(Math.max(frontier, now.earliest()), now.latest());
   }
 
   private long wantedFrontier() {
     if (isLeaving(host.self())) {
       return Micros.NEVER;
     }
-    Stamp own = clock.trusted();
-    if (own != null && own.earliest() > furthest.earliest()) {
-      furthest = own;
+    Clock.Reading now = clock.read();
+    long passed = now != null ? now.narrowed().earliest() : clock.passed();
+    if (now != null && (furthest == null || passed > furthest.narrowed().earliest())) {
+      furthest = now;
     }
-    long passed = own != null ? own.earliest() : clock.passed();
     return Math.min(passed - host.layout().settings().grace(), holds.limit(passed));
   }
 
   /** Without a stamp the clock is not trusted, and then no time rule is applied. */
   private Receipt.Refused judge(
-      Rules rules, EventCursor event, Stamp now, Stamp stamp, long frontier) {
+      Rules rules, EventCursor event, Clock.Reading now, Stamp stamp, long frontier) {
     Receipt.Refused refused = rules.judgeForm(event);
     if (refused != null || stamp == null) {
       return refused;
     }
     long earliest = event.hasStamp() ? event.earliest() : stamp.earliest();
-    refused = rules.judgeTimes(event, now, earliest);
+    refused = rules.judgeTimes(event, now.own(), earliest);
     return refused == null && earliest < frontier
         ? rules.frontierPassed("earliest", earliest, frontier)
         : refused;

@@ -12,11 +12,13 @@ import java.util.function.Consumer;
 /** One producer's batch, from when it was judged until its receipts are out. */
 final class Submission {
   private final Counters counters;
+  private final Stamp ownClock;
   private final Consumer<Receipts> done;
   private final Map<Integer, Receipt> exceptions = new HashMap<>();
   private int accepted;
 
-  Submission(Counters counters, Consumer<Receipts> done) {
+  Submission(Counters counters, Stamp ownClock, Consumer<Receipts> done) {
+    this.ownClock = ownClock;
     this.counters = counters;
     this.done = done;
   }
@@ -55,6 +57,6 @@ final class Submission {
         counters.add(Counter.EVENTS_UNKNOWN, accepted);
       }
     }
-    done.accept(new Receipts(fate, exceptions));
+    done.accept(new Receipts(fate, exceptions, ownClock));
   }
 }

@@ -1,6 +1,8 @@
 package io.tidemark.node;
 
 import io.tidemark.clock.CheckedClock;
+import io.tidemark.clock.Clock;
+import io.tidemark.clock.NarrowedClock;
 import io.tidemark.clock.Seats;
 import io.tidemark.cluster.Change;
 import io.tidemark.cluster.ChangeOutcome;
@@ -55,7 +57,8 @@ public final class Node implements Service {
   private static final long OVERDUE_MICROS = 10 * Micros.SECOND;
 
   private final Host host;
-  private final CheckedClock clock;
+  private final CheckedClock checkedClock;
+  private final NarrowedClock clock;
   private final ChangeLog changes;
   private final Gossip gossip;
   private final Progress progress;
@@ -87,10 +90,11 @@ public final class Node implements Service {
     this.host = host;
     this.store = store;
     changes = new ChangeLog(host);
-    Seats seats = new Seats(host.layout());
+    Seats seats = new Seats(host);
     progress = new Progress(host.layout());
-    clock = new CheckedClock(host, seats);
-    gossip = new Gossip(host, seats, clock, progress, changes);
+    checkedClock = new CheckedClock(host, seats);
+clock = new NarrowedClock(host, checkedClock);
+gossip = new Gossip(host, seats, checkedClock, progress, changes);
     lanes =
         new FencedLanes(
             PacedHost.of(host),
@@ -136,6 +140,7 @@ public final class Node implements Service {
         case QUERY -> queries.receive(from, in);
         case ARCHIVE -> owner.receive(from, in);
         case SURVEY -> survey.receive(from, in);
+        case CLOCK -> clock.receive(from, in);
         case RETENTION -> retention.receive(from, in);
       }
     } catch (MalformedException e) {
@@ -169,7 +174,7 @@ public final class Node implements Service {
 
   @Override
   public long acceptClockJump() {
-    return clock.acceptJump();
+    return checkedClock.acceptJump();
   }
 
   @Override
@@ -198,15 +203,16 @@ public final class Node implements Service {
   @Override
   public Status status() {
     Feeds feeds = owner.feeds();
+    Clock.Reading now = clock.read();
     return new Status(
         name(host.self()),
         copies(),
         feeds.frontier(),
         Arrays.stream(feeds.heldBackBy()).mapToObj(this::name).toList(),
-        host.clock().read(),
-        clock.trusted() != null,
-        clock.jumpMicros(),
-        clock.estimate(),
+        now == null ? host.clock().read() : now.own(),
+        now == null ? null : now.narrowed(),
+        checkedClock.jumpMicros(),
+        checkedClock.estimate(),
         owner.caughtUp(),
         lanes.all().stream()
             .map(
@@ -344,10 +350,10 @@ public final class Node implements Service {
 
   private Sighting sighting() {
     Counters counters = host.counters();
+    Clock.Reading now = clock.read();
     return new Sighting(
         host.self(),
-        host.clock().read(),
-        clock.trusted() != null,
+        now == null ? host.clock().read() : now.own(), now == null ? null : now.narrowed(),
         counters.get(Counter.EVENTS_SAVED),
         Arrays.stream(Refusal.values()).mapToLong(counters::get).sum(),
         copies());

@@ -7,7 +7,12 @@ import io.tidemark.time.Stamp;
  *
  * @param clock its clock's claim, in microseconds relative to the asker's best idea of the true
  *     time; null if it knows no bound
+ * @param narrowed what it stamps with, on the same scale; null if its clock is not trusted
  * @param saved all copies that it has saved since it started; {@code refused} likewise
  */
 public record Sighting(
-    int node, Stamp clock, boolean clockTrusted, long saved, long refused, Copies copies) {}
+    int node, Stamp clock, Stamp narrowed, long saved, long refused, Copies copies) {
+public boolean clockTrusted() {
+return narrowed != null;
+}
+}

@@ -10,6 +10,7 @@ import java.util.Map;
  *
  * @param frontier the cluster's, as known here; {@code Micros.BEGINNING} if not yet
  * @param clock what the node's own clock claims, trusted or not; null if it knows no bound
+ * @param narrowed the part of that which it stamps with; null if its clock is not trusted
  * @param clockJumpMicros how far ahead most clocks have jumped, while that is not believed; else 0
  */
 public record Status(
@@ -18,7 +19,7 @@ public record Status(
     long frontier,
     List<String> heldBackBy,
     Stamp clock,
-    boolean clockTrusted,
+    Stamp narrowed,
     long clockJumpMicros,
     long now,
     boolean ownerCaughtUp,
@@ -31,6 +32,10 @@ public record Status(
    */
   public record LaneStatus(
       String lane, boolean leads, boolean caughtUp, long committed, List<String> holders) {}
+
+  public boolean clockTrusted() {
+    return narrowed != null;
+  }
 
   public boolean ready() {
     return copies.ready();

@@ -1,8 +1,9 @@
 package io.tidemark.node;
 
+import io.tidemark.clock.Readings;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
-import io.tidemark.gossip.Readings;
+
 import io.tidemark.host.Host;
 import io.tidemark.host.Topic;
 import io.tidemark.time.Micros;
@@ -69,7 +70,7 @@ final class Survey {
             seen -> {
               long[] midpoints =
                   seen.stream()
-                      .map(Sighting::clock)
+                      .map(one -> one.clockTrusted() ? one.narrowed() : one.clock())
                       .filter(Objects::nonNull)
                       .mapToLong(Stamp::midpoint)
                       .sorted()
@@ -130,7 +131,7 @@ final class Survey {
 
   private static Sighting read(Reader in) {
     return new Sighting(
-        in.natural(), Readings.read(in), in.bool(), in.varint(), in.varint(), Copies.read(in));
+        in.natural(), Readings.read(in), Readings.read(in), in.varint(), in.varint(), Copies.read(in));
   }
 
   private long poll(
@@ -157,8 +158,8 @@ final class Survey {
     Writer out =
         Topic.SURVEY.message().varint(ANSWER).int64(id).varint(now - askedAt).varint(seen.size());
     for (Sighting one : seen) {
-      Readings.write(out.varint(one.node()), shifted(one, now).clock())
-          .bool(one.clockTrusted())
+      Readings.write(out.varint(one.node()), shifted(one.clock(), now));
+Readings.write(out, shifted(one.narrowed(), now))
           .varint(one.saved())
           .varint(one.refused());
       one.copies().writeTo(out);
@@ -166,12 +167,12 @@ final class Survey {
     host.network().send(to, out);
   }
 
+  private static Stamp shifted(Stamp clock, long by) {
+    return clock == null ? null : new Stamp(clock.earliest() + by, clock.latest() + by);
+  }
+
   private static Sighting shifted(Sighting one, long by) {
-    Stamp clock =
-        one.clock() == null
-            ? null
-            : new Stamp(one.clock().earliest() + by, one.clock().latest() + by);
-    return new Sighting(
-        one.node(), clock, one.clockTrusted(), one.saved(), one.refused(), one.copies());
+return new Sighting(
+        one.node(), shifted(one.clock(), by), shifted(one.narrowed(), by), one.saved(), one.refused(), one.copies());
   }
 }

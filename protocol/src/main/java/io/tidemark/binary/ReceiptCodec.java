@@ -20,9 +20,11 @@ public final class ReceiptCodec {
 
   public static Writer write(Writer out, Receipts receipts) {
     write(out, receipts.usual());
-    return out.list(
+    out.list(
         receipts.exceptions().entrySet(),
         (to, each) -> write(to.varint(each.getKey()), each.getValue()));
+    Stamp clock = receipts.ownClock();
+    return clock == null ? out.bool(false) : writeStamp(out.bool(true), clock);
   }
 
   public static Receipts read(Reader in) {
@@ -31,12 +33,12 @@ public final class ReceiptCodec {
     for (int left = in.count(); left > 0; left--) {
       exceptions.put(in.natural(), readOne(in));
     }
-    return new Receipts(usual, exceptions);
+    return new Receipts(usual, exceptions, in.bool() ? readStamp(in) : null);
   }
 
   private static void write(Writer out, Receipt receipt) {
     if (receipt instanceof Receipt.Saved saved) {
-      out.int8(SAVED).int64(saved.stamp().earliest()).varint(saved.stamp().uncertainty());
+      writeStamp(out.int8(SAVED), saved.stamp());
     } else if (receipt instanceof Receipt.Refused refused) {
       writeRefused(out.int8(REFUSED), refused);
     } else {
@@ -58,6 +60,10 @@ public final class ReceiptCodec {
 
   public static Receipt.Refused readRefused(Reader in) {
     return new Receipt.Refused(in.oneOf(Refusal.values()), in.string());
+  }
+
+  private static Writer writeStamp(Writer out, Stamp stamp) {
+    return out.int64(stamp.earliest()).varint(stamp.uncertainty());
   }
 
   private static Stamp readStamp(Reader in) {

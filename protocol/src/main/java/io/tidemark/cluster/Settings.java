@@ -34,7 +34,8 @@ public record Settings(
     int partitions,
     long awayAfter,
     long copyBytesPerSecond,
-    long copyDelayMicros) {
+    long copyDelayMicros,
+    ClockFaults clockFaults) {
 
   public static final Settings DEFAULTS =
       new Settings(
@@ -53,11 +54,20 @@ public record Settings(
           8,
           5 * Micros.SECOND,
           32 << 20,
-          300 * Micros.SECOND);
+          300 * Micros.SECOND,
+          ClockFaults.AUTO);
 
   /** These change only timing and space, so they may differ between nodes and between starts. */
   private static final Set<String> FREE =
-      Set.of("grace", "keep", "memory_mb", "pace", "away_after", "copy_mb_per_s", "copy_delay");
+      Set.of(
+          "grace",
+          "keep",
+          "memory_mb",
+          "pace",
+          "away_after",
+          "copy_mb_per_s",
+          "copy_delay",
+          "clock_faults");
 
   public Settings {
     require(
@@ -109,7 +119,8 @@ public record Settings(
         number(all, "partitions"),
         duration(all, "away_after"),
         (long) number(all, "copy_mb_per_s") << 20,
-        duration(all, "copy_delay"));
+        duration(all, "copy_delay"),
+        new ClockFaults(all.get("clock_faults")));
   }
 
   public Map<String, String> toMap() {
@@ -130,6 +141,7 @@ public record Settings(
     map.put("away_after", Micros.format(awayAfter));
     map.put("copy_mb_per_s", String.valueOf(copyBytesPerSecond >> 20));
     map.put("copy_delay", Micros.format(copyDelayMicros));
+    map.put("clock_faults", clockFaults.text());
     return map;
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.event;
 
+import io.tidemark.time.Stamp;
 import java.util.Map;
 
 /**
@@ -7,8 +8,14 @@ import java.util.Map;
  *
  * @param usual the receipt of every event not in {@code exceptions}
  * @param exceptions by position in the batch: refusals, and events that brought their own stamps
+ * @param ownClock the node's own interval when the batch arrived, before its peers narrowed it;
+ *     null if it had none, or if these are not one node's receipts
  */
-public record Receipts(Receipt usual, Map<Integer, Receipt> exceptions) {
+public record Receipts(Receipt usual, Map<Integer, Receipt> exceptions, Stamp ownClock) {
+  public Receipts(Receipt usual, Map<Integer, Receipt> exceptions) {
+    this(usual, exceptions, null);
+  }
+
   public Receipt get(int position) {
     return exceptions.isEmpty() ? usual : exceptions.getOrDefault(position, usual);
   }

@@ -3,9 +3,13 @@ package io.tidemark.simulator;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.event.Receipt;
 import io.tidemark.host.Topic;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.query.Interest;
+import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
 import io.tidemark.simulator.check.Fleet;
@@ -13,15 +17,18 @@ import io.tidemark.simulator.client.Merchants;
 import io.tidemark.simulator.client.Subscriber;
 import io.tidemark.simulator.fault.Dice;
 import io.tidemark.simulator.log.SimulatedLog;
+import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.Traffic;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -38,6 +45,17 @@ final class CalmRun {
 
   private static final int WINDOWS = 3;
 
+  /** How the clocks are drawn. The last two are those of the workloads of the same names. */
+  enum Clocks {
+    /** Each declares 100 ms either way, and is anywhere within that. */
+    WIDE,
+    EVERYDAY,
+    VAGUE
+  }
+
+  private final LongSummaryStatistics stampWidths = new LongSummaryStatistics();
+  private final LongArrayList authorizationLags = new LongArrayList();
+  private boolean measuring;
   private final World world;
   private final Fleet fleet;
   private final Merchants merchants;
@@ -50,8 +68,19 @@ final class CalmRun {
     merchants = new Merchants(world, 100 * size, new Dice(world.random()));
   }
 
-  static Outcome run(long seed, int nodes) {
-    World world = new World(seed, Cluster.standard(nodes, Settings.DEFAULTS));
+  private static void fit(Machine machine, Clocks clocks, Dice dice) {
+    long most = 100 * Micros.MILLI;
+    int side = machine.node() == 0 ? 1 : machine.node() == 5 ? -1 : 0;
+    long bound = clocks == Clocks.VAGUE || side != 0 ? most : dice.between(Micros.MILLI, most);
+    long limit = clocks == Clocks.VAGUE ? most / 10 : bound;
+    machine.setClock(side == 0 ? dice.between(-limit, limit) : side * limit, bound, 0);
+  }
+
+  static Outcome run(long seed, int nodes, Settings settings, Clocks clocks) {
+    World world = new World(seed, Cluster.standard(nodes, settings));
+    if (clocks != Clocks.WIDE) {
+      world.machines().forEach(machine -> fit(machine, clocks, new Dice(world.random())));
+    }
     SimulatedLog.follow(world);
     return Outcome.of(seed, world, new CalmRun(world)::play);
   }
@@ -59,50 +88,87 @@ final class CalmRun {
   private Map<String, Double> play() {
     fleet.boot(Scenario.AMPLE, FencedLanes.LONG_ABSENCE);
     new Recovery(fleet).awaitReady();
-    long window = Settings.DEFAULTS.window();
-    long start = Settings.DEFAULTS.windowOf(world.now() + WARM_UP) + window;
-    List<Subscriber> subscribers = subscribe(start - window);
+    Settings settings = world.layout().settings();
+    long window = settings.window();
+    long start = settings.windowOf(world.now() + WARM_UP) + window;
+    List<Subscriber> subscribers = subscribe(start - window, Stage.TOTALS_FINAL);
+    List<Subscriber> pairSubscribers = subscribe(start - window, Stage.FINAL);
     for (int node = 0; node < size; node++) {
       offerLoad(node);
     }
     world.runFor(start - world.now());
     int peersAtStart = peers().getMax();
     world.network().resetTraffic();
+    measuring = true;
     world.runFor(WINDOWS * window);
+    measuring = false;
     Map<String, Double> figures = traffic();
     figures.put("peers_per_node_max_at_start", (double) peersAtStart);
 
-    long[] lags = new long[WINDOWS];
-    Arrays.setAll(
-        lags,
-        i -> subscribers.stream().mapToLong(s -> s.lag(start + i * window)).max().orElseThrow());
-    figures.put("totals_final_ms_mean", Arrays.stream(lags).average().orElseThrow() / 1e3);
-    figures.put("totals_final_ms_max", Arrays.stream(lags).max().orElseThrow() / 1e3);
-    subscribers.forEach(Subscriber::close);
+    world.runFor(Micros.SECOND);
+    putLags(figures, "totals_final_ms", subscribers, start);
+    putLags(figures, "pairs_final_ms", pairSubscribers, start);
+    figures.put("stamp_width_ms_mean", stampWidths.getAverage() / 1e3);
+    LongSummaryStatistics single = authorizationLags.longStream().summaryStatistics();
+    figures.put("authorization_final_ms_mean", single.getAverage() / 1e3);
+    figures.put("authorization_final_ms_max", single.getMax() / 1e3);
     fleet.reckon();
     return figures;
   }
 
+  private void putLags(
+      Map<String, Double> figures, String name, List<Subscriber> subscribers, long start) {
+    long window = world.layout().settings().window();
+    long[] lags = new long[WINDOWS];
+    Arrays.setAll(
+        lags,
+        i -> subscribers.stream().mapToLong(s -> s.lag(start + i * window)).max().orElseThrow());
+    figures.put(name + "_mean", Arrays.stream(lags).average().orElseThrow() / 1e3);
+    figures.put(name + "_max", Arrays.stream(lags).max().orElseThrow() / 1e3);
+    subscribers.forEach(Subscriber::close);
+  }
+
   /** The first nodes of a standard cluster are one from each region. */
-  private List<Subscriber> subscribe(long from) {
+  private List<Subscriber> subscribe(long from, Stage stage) {
     int shares = Math.min(size, Regions.STANDARD.names().size());
     return IntStream.range(0, shares)
         .mapToObj(
             share -> {
               KeyFilter keys = new KeyFilter(share, shares, List.of());
               return new Subscriber(
-                  fleet,
-                  new Interest(Stage.TOTALS_FINAL, keys, false),
-                  from,
-                  fleet.reads(share, true));
+                  fleet, new Interest(stage, keys, false), from, fleet.reads(share, true));
             })
         .toList();
   }
 
   private void offerLoad(int node) {
-    Runnable send = () -> fleet.submit(node, List.of(merchants.plain()), receipts -> {});
+    Runnable send = () -> send(node, merchants.plain());
     Loop loop = world.loop();
     loop.schedule(world.random().nextLong(BATCH_PERIOD), () -> loop.every(BATCH_PERIOD, send));
+  }
+
+  private void send(int node, Event event) {
+    long sentAt = world.now();
+    fleet.submit(
+        node,
+        List.of(event),
+        receipts -> {
+          if (measuring && receipts.get(0) instanceof Receipt.Saved saved) {
+            stampWidths.accept(saved.stamp().uncertainty());
+            if (event.kind() == Kind.AUTHORIZATION && world.random().nextInt(size) == 0) {
+              awaitPairs(node, event, sentAt);
+            }
+          }
+        });
+  }
+
+  private void awaitPairs(int node, Event event, long sentAt) {
+    Query query =
+        new Query.FindEvent(
+            world.layout().partitionOf(event.key()), event.key(), event.kind(), event.id(), null);
+    fleet
+        .reads(node, true)
+        .ask(query, 2 * Micros.SECOND, answer -> authorizationLags.add(world.now() - sentAt));
   }
 
   private Map<String, Double> traffic() {

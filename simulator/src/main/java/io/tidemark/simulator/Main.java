@@ -2,6 +2,7 @@ package io.tidemark.simulator;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.cluster.Settings;
 import io.tidemark.simulator.log.SimulatedLog;
 import io.tidemark.simulator.log.SimulatedLogProvider;
 import java.io.PrintWriter;
@@ -62,6 +63,18 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--calm", description = "No faults: measure messages and time to final instead.")
   private boolean calm;
 
+  @Option(
+      names = "--set",
+      paramLabel = "NAME=VALUE",
+      description = "With --calm: overrides a setting.")
+  private Map<String, String> settings = new TreeMap<>();
+
+  @Option(
+      names = "--clocks",
+      paramLabel = "KIND",
+      description = "With --calm: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+  private CalmRun.Clocks clocks = CalmRun.Clocks.WIDE;
+
   @Option(names = "--threads", paramLabel = "N", description = "By default, one for each core.")
   private int threads = Runtime.getRuntime().availableProcessors();
 
@@ -80,13 +93,20 @@ public final class Main implements Callable<Integer> {
     // Chosen by name, because the launcher's class path has the server's provider too.
     System.setProperty("slf4j.provider", SimulatedLogProvider.class.getName());
     System.setProperty("slf4j.internal.verbosity", "WARN");
-    System.exit(new CommandLine(new Main()).execute(args));
+    System.exit(
+        new CommandLine(new Main()).setCaseInsensitiveEnumValuesAllowed(true).execute(args));
   }
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
     long[] range = parseSeeds();
     require(nodes >= 0 && threads > 0, "--nodes and --threads must be 1 or more.");
+    require(calm || settings.isEmpty(), "--set needs --calm: other runs draw their settings.");
+    try {
+      Settings.of(settings);
+    } catch (IllegalArgumentException e) {
+      require(false, e.getMessage());
+    }
     SimulatedLog.show(verbose);
     ExecutorService pool = Executors.newFixedThreadPool(verbose ? 1 : threads);
     try {
@@ -100,7 +120,9 @@ public final class Main implements Callable<Integer> {
   }
 
   private Outcome run(long seed) {
-    return calm ? CalmRun.run(seed, nodes == 0 ? CALM_NODES : nodes) : Trial.run(seed, nodes);
+    return calm
+        ? CalmRun.run(seed, nodes == 0 ? CALM_NODES : nodes, Settings.of(settings), clocks)
+        : Trial.run(seed, nodes);
   }
 
   private List<Outcome> gather(List<Future<Outcome>> runs)

@@ -1,6 +1,8 @@
 package io.tidemark.simulator;
 
+import io.tidemark.cluster.ClockFaults;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Size;
 import io.tidemark.lane.fenced.FencedLanes;
@@ -10,6 +12,7 @@ import io.tidemark.time.Micros;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -71,7 +74,7 @@ record Scenario(
     }
     boolean tolerable = size >= 3 && dice.oneIn(4);
     return new Scenario(
-        Cluster.standard(size, settings(dice, tolerable)),
+        spread(dice, Cluster.standard(size, settings(dice, tolerable))),
         tolerable ? dice.pick(List.of(WRONG_CLOCKS, OUTAGES)) : someFaults(dice),
         tolerable,
         (dice.oneIn(40) ? 70 : dice.between(6, size > 6 ? 12 : 20)) * Micros.SECOND,
@@ -80,6 +83,21 @@ record Scenario(
         (int) dice.roughly(2, 100),
         dice.roughly(25 * Micros.MILLI, 250 * Micros.MILLI),
         dice.pick(300, 1_000, 1_000, 2_000, 30_000) * Micros.MILLI);
+  }
+
+  /**
+   * Now and then the nodes share three regions, so that they have near peers to narrow clocks by.
+   */
+  private static Cluster spread(Dice dice, Cluster standard) {
+    if (standard.size() < 6 || !dice.oneIn(3)) {
+      return standard;
+    }
+    List<String> regions = standard.regions().names();
+    List<Member> members =
+        IntStream.range(0, standard.size())
+            .mapToObj(node -> new Member(regions.get(node % 3) + "-" + node / 3, node % 3))
+            .toList();
+    return new Cluster(members, standard.regions(), standard.settings());
   }
 
   private static List<Fault> someFaults(Dice dice) {
@@ -106,7 +124,8 @@ record Scenario(
         Settings.DEFAULTS.partitions(),
         dice.pick(1_000, 1_000, 2_000, 5_000) * Micros.MILLI,
         Settings.DEFAULTS.copyBytesPerSecond(),
-        dice.pick(0, 1, 3, 300) * Micros.SECOND);
+        dice.pick(0, 1, 3, 300) * Micros.SECOND,
+        new ClockFaults(dice.pick(List.of("auto", "auto", "auto", "auto", "2", "off"))));
   }
 
   /** In a third of the seeds, each size has an even chance of being far smaller than usual. */

@@ -93,11 +93,17 @@ final class Trial {
   }
 
   private void boot() {
+    if (dice.oneIn(2)) {
+      LOG.info("Paths are asymmetric");
+      world.network().makePathsAsymmetric();
+    }
     Map<Size, Integer> sizes = Scenario.drawSizes(dice.split());
     LOG.info("Sizes that differ from the usual: {}", sizes);
     for (Machine machine : world.machines()) {
       long bound = dice.pick(1, 20, 100, 100, 100) * Micros.MILLI;
-      machine.setClock(dice.between(-bound, bound), bound, (int) dice.between(-100, 100));
+      // A clock with the truth on its very edge leaves no room to hide a mistake.
+      long offset = dice.oneIn(3) ? dice.pick(-1, 1) * bound : dice.between(-bound, bound);
+      machine.setClock(offset, bound, (int) dice.between(-100, 100));
       machine.monotonic().setRate(dice.between(-100, 100));
       machine.setMemoryBudget(scenario.memoryBudget());
       machine.setTuning(size -> sizes.getOrDefault(size, size.usual()));

@@ -1,17 +1,22 @@
 package io.tidemark.bench.check;
 
+import io.tidemark.bench.record.Copy;
 import io.tidemark.bench.record.Failure;
 import io.tidemark.bench.record.Observations;
+import io.tidemark.bench.record.Tally;
 import io.tidemark.bench.traffic.Hex;
 import io.tidemark.bench.workload.Plan;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.HdrHistogram.Histogram;
 
 /** Works out every final from the receipts, window by window on all cores, and compares. */
 public final class Check {
@@ -21,6 +26,7 @@ public final class Check {
   private final Observations seen;
   private final Plan plan;
   private final Finals finals;
+  private final TrueTime trueTime;
   private final boolean knowsTruth;
   private final Recount recount;
   private final PairRule pairRule;
@@ -29,6 +35,7 @@ public final class Check {
   private Check(Observations seen, Finals finals, TrueTime trueTime) {
     this.seen = seen;
     this.finals = finals;
+    this.trueTime = trueTime;
     plan = seen.plan();
     knowsTruth = trueTime != TrueTime.UNKNOWN;
     recount = new Recount(seen.traffic(), seen.ledger(), trueTime);
@@ -74,10 +81,29 @@ public final class Check {
               .map(CompletableFuture::join)
               .reduce(Findings.Counts.NONE, Findings.Counts::plus);
       samples.finish();
-      return new Findings(counts, samples.authorizationTimes(), samples.provisionalTimes());
+      return new Findings(
+          counts, samples.authorizationTimes(), samples.provisionalTimes(), stamps());
     } finally {
       pool.shutdownNow();
     }
+  }
+
+  private Findings.Stamps stamps() {
+    Histogram widths = Tally.newHistogram();
+    Map<Long, Long> lagBySecond = new HashMap<>();
+    for (int tick = plan.tickOf(plan.workload().warmup()); tick < plan.ticks(); tick++) {
+      for (int node = 0; node < plan.workload().nodes(); node++) {
+        Copy copy = seen.ledger().batch(node, tick);
+        if (copy != null) {
+          widths.recordValue(copy.latest() - copy.earliest());
+          lagBySecond.merge(
+              plan.due(tick) / Micros.SECOND, trueTime.of(copy) - copy.earliest(), Math::max);
+        }
+      }
+    }
+    List<Long> lags = lagBySecond.values().stream().sorted().toList();
+    return new Findings.Stamps(
+        widths, knowsTruth && !lags.isEmpty() ? lags.get(lags.size() / 2) : Double.NaN);
   }
 
   private int threads() {
@@ -118,11 +144,20 @@ public final class Check {
       counts =
           counts.plus(
               new Findings.Counts(
-                  1, figures.events(), key.straddling(), pairs.possible(), 0, 0, 0));
+                  1, figures.events(), key.straddling(), pairs.possible(), 0, 0, 0, 0, 0));
       if (hasTruth) {
         counts =
             counts.plus(
-                new Findings.Counts(0, 0, 0, 0, figures.events(), key.misfiled(), pairs.truly()));
+                new Findings.Counts(
+                    0,
+                    0,
+                    0,
+                    0,
+                    figures.events(),
+                    key.misfiled(),
+                    pairs.truly(),
+                    pairs.possible(),
+                    pairs.certain()));
         checkBounds(merchant, events, figures, key.trueSum(), pairs.truly());
       }
     }

@@ -3,10 +3,19 @@ package io.tidemark.bench.check;
 import org.HdrHistogram.Histogram;
 
 /** What the check learned on its way, apart from failures. */
-public record Findings(Counts counts, Histogram authorizationFinal, Histogram provisional) {
+public record Findings(
+    Counts counts, Histogram authorizationFinal, Histogram provisional, Stamps stamps) {
+  /**
+   * The stamps of the measured period, in microseconds.
+   *
+   * @param slowestClock how far the most trailing {@code earliest} is behind the true time, in the
+   *     median second; NaN if true times are not known
+   */
+  public record Stamps(Histogram widths, double slowestClock) {}
+
   /**
    * @param eventsWithTruth those in windows where true times are known and no clock was at fault;
-   *     {@code misfiled} and {@code truePairs} are counted only there
+   *     {@code misfiled} and the counts after it are counted only there
    */
   public record Counts(
       long results,
@@ -15,8 +24,10 @@ public record Findings(Counts counts, Histogram authorizationFinal, Histogram pr
       long possiblePairs,
       long eventsWithTruth,
       long misfiled,
-      long truePairs) {
-    static final Counts NONE = new Counts(0, 0, 0, 0, 0, 0, 0);
+      long truePairs,
+      long possibleWithTruth,
+      long certainWithTruth) {
+    static final Counts NONE = new Counts(0, 0, 0, 0, 0, 0, 0, 0, 0);
 
     Counts plus(Counts other) {
       return new Counts(
@@ -26,7 +37,9 @@ public record Findings(Counts counts, Histogram authorizationFinal, Histogram pr
           possiblePairs + other.possiblePairs,
           eventsWithTruth + other.eventsWithTruth,
           misfiled + other.misfiled,
-          truePairs + other.truePairs);
+          truePairs + other.truePairs,
+          possibleWithTruth + other.possibleWithTruth,
+          certainWithTruth + other.certainWithTruth);
     }
   }
 }

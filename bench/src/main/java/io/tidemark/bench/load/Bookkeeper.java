@@ -97,6 +97,9 @@ final class Bookkeeper {
     private final boolean[] isSettled;
     private int newlySettled;
 
+    /** Of the attempt whose receipts are being entered. */
+    private Stamp ownClock;
+
     private Account(Batch batch, long due) {
       this.batch = batch;
       this.due = due;
@@ -109,6 +112,7 @@ final class Bookkeeper {
      */
     void attempted(int node, int[] positions, Receipts replied, long now) {
       Receipts receipts = replied == null ? NO_RECEIPTS : replied;
+      ownClock = receipts.ownClock();
       int[] carried = positions == null ? IntStream.range(0, batch.size()).toArray() : positions;
       boolean together = shareOneReceipt(carried, receipts);
       if (together) {
@@ -233,7 +237,9 @@ final class Bookkeeper {
           sharesClock
               && (stamp.latest() < due || stamp.earliest() > now)
               && !plan.clockFaultNear(due, now);
-      if (misses || stamp.uncertainty() > plan.settings().maxUncertainty()) {
+      Stamp own = ownClock == null ? stamp : ownClock;
+      boolean leavesOwn = stamp.earliest() < own.earliest() || stamp.latest() > own.latest();
+      if (misses || leavesOwn || stamp.uncertainty() > plan.settings().maxUncertainty()) {
         seen.verdict()
             .add(
                 Failure.BROKEN_BOUNDS,
@@ -242,7 +248,7 @@ final class Bookkeeper {
                     "node %d gave %s to events sent at %d and confirmed at %d"
                         .formatted(node, stamp, due, now));
       }
-      return new Copy(stamp, node);
+      return new Copy(stamp.earliest(), stamp.latest(), node, own.midpoint());
     }
 
     private void count(Receipt.Refused refused, int copies, long now) {

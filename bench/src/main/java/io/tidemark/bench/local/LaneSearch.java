@@ -79,11 +79,8 @@ final class LaneSearch {
   /** After an overload there may be millions, so those with one stamp share one object. */
   private void enter(long serial, EventCursor event) {
     if (seen.confirms(serial, event.toEvent())) {
-      Copy copy =
-          new Copy(
-              event.earliest(),
-              event.latest(),
-              draw.at(serial).ownStamp() == null ? lane : Copy.NO_NODE);
+      // Only a receipt tells what the node's own clock read.
+      Copy copy = new Copy(event.earliest(), event.latest(), Copy.NO_NODE);
       previous = copy.equals(previous) ? previous : copy;
       seen.ledger().savedSingle(serial, previous);
     }

@@ -61,7 +61,7 @@ public final class LocalRun {
   private final List<ClockSpec> clocks;
   private final Collection<Doubt> doubts = new ConcurrentLinkedQueue<>();
   private Path dir;
-  private SimulatedTime time;
+
   private volatile LocalCluster local;
 
   public LocalRun(Workload workload, Options options, PrintWriter log) {
@@ -69,7 +69,11 @@ public final class LocalRun {
     this.options = options;
     this.log = log;
     settings = Settings.of(options.settings);
-    clocks = workload.clocks().draw(workload.nodesEver(), workload.seed());
+    long now = Wall.now();
+    clocks =
+        workload.clocks().draw(workload.nodesEver(), workload.seed()).stream()
+            .map(clock -> clock.driftingFrom(now))
+            .toList();
   }
 
   public Outcome run() throws IOException, InterruptedException {
@@ -101,7 +105,7 @@ public final class LocalRun {
     Optional.ofNullable(options.port).ifPresent(spec::port);
     log.printf("Starting %d nodes in %s%n", workload.nodes(), dir);
     long started = Wall.now();
-    time = new SimulatedTime(clocks, started);
+
     var progress = new Progress(log, workload.nodes(), System.nanoTime());
     local = LocalCluster.start(spec);
     local.awaitReady(progress);
@@ -135,7 +139,7 @@ public final class LocalRun {
           "Checking every final; %,d copies without a receipt are looked up in the lanes.%n",
           inDoubt);
       LaneSearch.resolve(doubts, local, seen);
-      Findings findings = Check.run(seen, finals, time);
+      Findings findings = Check.run(seen, finals, new SimulatedTime(clocks));
       return new Outcome(
           seen,
           findings,
@@ -158,7 +162,7 @@ public final class LocalRun {
             this::access,
             IntStream.range(0, workload.nodesEver()).boxed().toList(),
             local::pids);
-    try (Saboteur saboteur = new Saboteur(local, seen.plan(), meter, time, seen.verdict(), log);
+    try (Saboteur saboteur = new Saboteur(local, seen.plan(), meter, seen.verdict(), log);
         Load load = new Load(sites, seen, finals, true, doubts::add)) {
       load.await(saboteur::isDone, log);
     }

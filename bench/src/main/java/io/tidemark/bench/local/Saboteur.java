@@ -41,24 +41,19 @@ final class Saboteur implements AutoCloseable {
   private final LocalFaults faults;
   private final Plan plan;
   private final Meter meter;
-  private final SimulatedTime time;
+
   private final Verdict verdict;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> deeds = new ArrayList<>();
   private final List<Fault> cuts = new ArrayList<>();
   private final Object changingMembers = new Object();
 
-  Saboteur(
-      LocalCluster local,
-      Plan plan,
-      Meter meter,
-      SimulatedTime time,
-      Verdict verdict,
-      PrintWriter log) {
+  Saboteur(LocalCluster local, Plan plan, Meter meter, Verdict verdict, PrintWriter log) {
+
     this.local = local;
     this.plan = plan;
     this.meter = meter;
-    this.time = time;
+
     this.verdict = verdict;
     faults = local.faults();
     for (Fault fault : plan.workload().faults()) {
@@ -230,7 +225,7 @@ final class Saboteur implements AutoCloseable {
   }
 
   private void restart(int node) {
-    time.restarted(node, Wall.now());
+
     local.startNode(node);
   }
 

@@ -6,9 +6,15 @@ import io.tidemark.time.Stamp;
  * A saved copy's stamp.
  *
  * @param node whose clock it is from, or {@link #NO_NODE} if the event's own or not known
+ * @param reading the middle of that clock's own interval, which the stamp may be only a part of
  */
-public record Copy(long earliest, long latest, int node) {
+public record Copy(long earliest, long latest, int node, long reading) {
   public static final int NO_NODE = -1;
+
+  /** For a stamp that was not narrowed. */
+  public Copy(long earliest, long latest, int node) {
+    this(earliest, latest, node, Stamp.midpoint(earliest, latest));
+  }
 
   public Copy(Stamp stamp, int node) {
     this(stamp.earliest(), stamp.latest(), node);

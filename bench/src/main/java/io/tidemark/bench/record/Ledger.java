@@ -27,7 +27,8 @@ public final class Ledger {
   private final int nodes;
 
   /**
-   * Two longs for each tick and node: {@code earliest} (0 if none), then the width and the node.
+   * Three longs for each tick and node: {@code earliest} (0 if none), the width and the node, and
+   * the reading.
    */
   private final long[][] pages;
 
@@ -54,11 +55,12 @@ public final class Ledger {
   public synchronized void savedBatch(int node, int tick, Copy copy) {
     int page = tick / TICKS_PER_PAGE;
     if (pages[page] == null) {
-      pages[page] = new long[2 * TICKS_PER_PAGE * nodes];
+      pages[page] = new long[3 * TICKS_PER_PAGE * nodes];
     }
     Copy first = Copy.first(batch(node, tick), copy);
     pages[page][place(node, tick)] = first.earliest();
     pages[page][place(node, tick) + 1] = first.latest() - first.earliest() << 24 | first.node() + 1;
+    pages[page][place(node, tick) + 2] = first.reading();
     pageEarliest[page] = Math.min(pageEarliest[page], first.earliest());
     pageLatest[page] = Math.max(pageLatest[page], first.latest());
     reach(copy);
@@ -94,7 +96,8 @@ public final class Ledger {
     return new Copy(
         page[place],
         page[place] + (page[place + 1] >>> 24),
-        (int) (page[place + 1] & 0xFFFFFF) - 1);
+        (int) (page[place + 1] & 0xFFFFFF) - 1,
+        page[place + 2]);
   }
 
   /** The single copies that count, by serial number: those not beaten by their batch's. */
@@ -128,6 +131,6 @@ public final class Ledger {
   }
 
   private int place(int node, int tick) {
-    return 2 * (tick % TICKS_PER_PAGE * nodes + node);
+    return 3 * (tick % TICKS_PER_PAGE * nodes + node);
   }
 }

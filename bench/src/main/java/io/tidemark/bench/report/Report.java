@@ -15,20 +15,16 @@ import io.tidemark.bench.workload.Workload;
 import io.tidemark.cluster.Regions;
 import io.tidemark.event.Refusal;
 import io.tidemark.host.Milestone;
-import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.time.Micros;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 
 /** The figures of a run. {@code docs/benchmarking.md} says what each means. */
 public final class Report {
@@ -57,7 +53,7 @@ public final class Report {
     latencies(outcome.findings());
     // A node that catches up reaches each stage late, though no final waits for it.
     if (workload.faults().isEmpty()) {
-      breakdown(outcome.usage());
+      breakdown(outcome.usage(), outcome.findings().stamps());
     }
     usage(outcome.usage());
     workload.faults().forEach(fault -> fault(out.withArrayProperty("faults").addObject(), fault));
@@ -108,6 +104,7 @@ public final class Report {
     put(out, "pairs_final_ms", Latency.of(pairs.measured()));
     put(out, "authorization_final_ms", Latency.of(findings.authorizationFinal()));
     put(out, "provisional_ms", Latency.of(findings.provisional()));
+    put(out, "stamp_width_ms", Latency.of(findings.stamps().widths()));
     ObjectNode byRegion = out.putObject("ack_ms_by_region");
     for (int region = 0; region < Workload.REGIONS; region++) {
       put(byRegion, Regions.STANDARD.names().get(region), Latency.of(tally.ackByRegion[region]));
@@ -124,16 +121,9 @@ public final class Report {
   }
 
   /** The usual window's wait: for the slowest clock, for a save, and for all that follows. */
-  private void breakdown(Usage usage) {
-    List<ClockSpec> clocks = workload.clocks().draw(workload.nodes(), workload.seed());
-    int slowest =
-        IntStream.range(0, clocks.size())
-            .boxed()
-            .max(
-                Comparator.comparingLong(
-                    node -> clocks.get(node).bound() - clocks.get(node).offset()))
-            .orElseThrow();
-    double clock = Latency.ms(clocks.get(slowest).bound() - clocks.get(slowest).offset());
+  private void breakdown(Usage usage, Findings.Stamps stamps) {
+    double clock =
+        Double.isNaN(stamps.slowestClock()) ? 0 : Latency.ms((long) stamps.slowestClock());
     double grace = Latency.ms(plan.settings().grace());
     ObjectNode parts = out.putObject("totals_breakdown_ms").put("clock", clock).put("grace", grace);
     double before = clock + grace;
@@ -204,6 +194,11 @@ public final class Report {
         .put("possible_pairs", counts.possiblePairs())
         .put("events_against_true_time", counts.eventsWithTruth())
         .put("true_pairs", counts.truePairs());
+    out.put(
+        "possible_per_true_pair",
+        round((double) counts.possibleWithTruth() / counts.truePairs(), 2));
+    out.put(
+        "certain_per_true_pair", round((double) counts.certainWithTruth() / counts.truePairs(), 3));
     out.put("straddling_share", round((double) counts.straddling() / counts.events(), 4));
     out.put(
         "outside_true_window_share",

@@ -7,10 +7,10 @@ import io.tidemark.event.EventCursor;
 import io.tidemark.event.Kind;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import java.nio.charset.StandardCharsets;
 
 /** One event of a {@link Traffic} at a time. Each property is worked out when it is asked for. */
 public final class Draw {
-  public static final int ID_LENGTH = 16;
 
   private static final long COMPANION_SPREAD = Traffic.COMPANION_SLOTS * Traffic.SLOT;
   private static final long LATE_HALF_WIDTH = 50 * Micros.MILLI;
@@ -75,11 +75,10 @@ public final class Draw {
   /** The serial number that a saved event's id stands for, if it is one of this run's. */
   public long serialOf(EventCursor event) {
     byte[] id = event.id();
-    if (id.length != ID_LENGTH) {
+    if (id.length != workload.ids().length()) {
       return -1;
     }
-    long high = Hex.read(id, 0, 8);
-    return Dice.unmix(high << 32 | Hex.read(id, 8, 8)) ^ idSalt;
+    return Dice.unmix(IdText.read(workload.ids(), id)) ^ idSalt;
   }
 
   public int region() {
@@ -171,8 +170,10 @@ public final class Draw {
   }
 
   public Event toEvent() {
+    byte[] id = new byte[workload.ids().length()];
+    IdText.write(workload.ids(), id(), id);
     return new Event(
-        Hex.of((int) (id() >>> 32)) + Hex.of((int) id()),
+        new String(id, StandardCharsets.US_ASCII),
         role() == Role.KEYLESS ? "" : Hex.of(merchant()),
         isSignal() ? Kind.SIGNAL : Kind.AUTHORIZATION,
         amount(),

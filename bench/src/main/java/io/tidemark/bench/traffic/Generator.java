@@ -25,7 +25,7 @@ public final class Generator {
   private final int resendStep;
   private final int capacity;
   private final byte[] key = new byte[8];
-  private final byte[] id = new byte[Draw.ID_LENGTH];
+  private final byte[] id;
   private final byte[] device;
 
   /** By tick, in a ring, and then by node. */
@@ -42,6 +42,7 @@ public final class Generator {
     plan = traffic.plan();
     draw = new Draw(traffic);
     Workload workload = plan.workload();
+    id = new byte[workload.ids().length()];
     Workload.Range delay = workload.shares().resendDelay();
     resendStep = Math.max(1, plan.tickOf((delay.most() - delay.least()) / RESEND_STEPS));
     double mean =
@@ -108,9 +109,7 @@ public final class Generator {
 
   /** The bytes of {@code out.add(event.toEvent())}, without making any object. */
   private void writePlain(Draw event, long sent, EventWriter out) {
-    long number = event.id();
-    Hex.write((int) (number >>> 32), id, 0);
-    Hex.write((int) number, id, 8);
+    IdText.write(plan.workload().ids(), event.id(), id);
     Hex.write(event.merchant(), key, 0);
     if (device != null) {
       Hex.write(event.device(), device, 0);

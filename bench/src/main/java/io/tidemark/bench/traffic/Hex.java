@@ -3,7 +3,7 @@ package io.tidemark.bench.traffic;
 import io.tidemark.wire.Words;
 import java.nio.charset.StandardCharsets;
 
-/** Ids are 16 hexadecimal digits; keys and devices are 8. */
+/** Keys and devices are 8 hexadecimal digits. */
 public final class Hex {
 
   private Hex() {}

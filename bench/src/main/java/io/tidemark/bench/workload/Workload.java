@@ -1,6 +1,7 @@
 package io.tidemark.bench.workload;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Set;
@@ -22,7 +23,8 @@ public record Workload(
     Shares shares,
     Merchants merchants,
     List<Hot> hot,
-    Clocks clocks,
+    ClockSpec.Limits clocks,
+    IdStyle ids,
     List<Fault> faults) {
 
   public static final int REGIONS = 6;

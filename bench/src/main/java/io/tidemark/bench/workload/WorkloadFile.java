@@ -9,12 +9,15 @@ import io.tidemark.bench.workload.Workload.Hot;
 import io.tidemark.bench.workload.Workload.Merchants;
 import io.tidemark.bench.workload.Workload.Range;
 import io.tidemark.bench.workload.Workload.Shares;
+import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.OptionalDouble;
 
 /** Reads and scales a workload as {@code workloads/README.md} says. Errors are fit for the user. */
 public final class WorkloadFile {
@@ -83,6 +86,7 @@ public final class WorkloadFile {
         merchants,
         hot(file, merchants),
         file.object("clocks", WorkloadFile::clocks),
+        ids(file),
         faults(file));
   }
 
@@ -170,13 +174,28 @@ public final class WorkloadFile {
     return entries;
   }
 
-  private static Clocks clocks(Fields clocks) {
+  private static IdStyle ids(Fields file) {
+    String name = file.has("ids") ? file.text("ids") : "hex";
+    if (!List.of("hex", "uuid", "text").contains(name)) {
+      throw file.bad("ids", "is '" + name + "', but must be hex, uuid or text");
+    }
+    return IdStyle.valueOf(name.toUpperCase(Locale.ROOT));
+  }
+
+  private static ClockSpec.Limits clocks(Fields clocks) {
     long offset = millis(clocks.number("offset_ms", 0, 1e6));
     Range bound = range(clocks, "bound_ms");
     if (bound.most() < offset) {
       throw clocks.bad("bound_ms", "must reach at least offset_ms");
     }
-    return new Clocks(offset, bound, Math.round(clocks.number("drift_ppm", 0, 1e6, 0)));
+    return new ClockSpec.Limits(
+        offset,
+        bound.least(),
+        bound.most(),
+        Math.round(clocks.number("drift_ppm", 0, 1e6, 0)),
+        clocks.has("error_share")
+            ? OptionalDouble.of(clocks.number("error_share", 0, 1))
+            : OptionalDouble.empty());
   }
 
   /** Faults that would start after the last event are left out. */

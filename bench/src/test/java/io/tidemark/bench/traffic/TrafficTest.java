@@ -53,6 +53,26 @@ class TrafficTest {
   }
 
   @Test
+  void idsHaveTheStyleThatTheWorkloadNames() {
+    Map.of(
+            "uuid",
+            "[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-8[0-9a-f]{3}-[0-9a-f]{12}",
+            "text",
+            "evt_[0-9A-Za-z]{16}")
+        .forEach(
+            (style, pattern) -> {
+              Traffic traffic = Examples.traffic("'ids': '" + style + "'", Map.of());
+              Draw draw = new Draw(traffic);
+              for (Batch batch : Examples.batches(traffic)) {
+                for (EventCursor sent = new EventCursor(batch.toBytes()); sent.next(); ) {
+                  assertThat(sent.toEvent().id()).matches(pattern);
+                  assertThat(draw.at(draw.serialOf(sent)).toEvent()).isEqualTo(sent.toEvent());
+                }
+              }
+            });
+  }
+
+  @Test
   void partsShareOutTheNodes() {
     for (int node = 0; node < 50; node++) {
       int each = node;

@@ -19,6 +19,16 @@ class WorkloadFileTest {
   }
 
   @Test
+  void withAnErrorShareEachClocksErrorFollowsFromItsBound() throws IOException {
+    var clocks = shipped("everyday", Flags.NONE).clocks().draw(400, 1);
+    assertThat(clocks.get(0).offset()).isEqualTo(100_000).isEqualTo(-clocks.get(5).offset());
+    assertThat(clocks).allMatch(clock -> clock.maxOffset() == clock.bound());
+    assertThat(clocks).filteredOn(clock -> Math.abs(clock.offset()) >= clock.bound()).hasSize(2);
+    assertThat(shipped("vague-clocks", Flags.NONE).clocks().draw(400, 1))
+        .allMatch(clock -> clock.bound() == 100_000 && clock.maxOffset() == 10_000);
+  }
+
+  @Test
   void aRateScalesMerchantsAndDevicesButNotTimesOrShares() throws IOException {
     Workload scaled = shipped("hot-merchant", new Flags(12, 200_000.0, null, null));
 

@@ -1,15 +1,23 @@
 package io.tidemark.cli.operate;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.cli.local.LocalCluster;
 import io.tidemark.cli.local.LocalSpec;
+import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.Right;
 import io.tidemark.server.runtime.Security;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.security.Credentials;
+import io.tidemark.time.Micros;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,6 +57,12 @@ public final class UpCommand implements Callable<Integer> {
   @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Overrides a setting.")
   private Map<String, String> settings = new LinkedHashMap<>();
 
+  @Option(
+      names = "--clocks",
+      paramLabel = "WORKLOAD",
+      description = "Draws the clocks as that workload file does. Needs --nodes.")
+  private Path clocksOf;
+
   @Option(names = "--wan", negatable = true, description = "Delays traffic between regions.")
   private Boolean wan;
 
@@ -86,7 +100,41 @@ public final class UpCommand implements Callable<Integer> {
     Optional.ofNullable(perProcess).ifPresent(spec::perProcess);
     Optional.ofNullable(port).ifPresent(spec::port);
     Optional.ofNullable(wan).ifPresent(spec::wan);
+    Optional.ofNullable(clocksOf).ifPresent(file -> spec.clocks(drawClocks(file)));
     return spec;
+  }
+
+  private List<ClockSpec> drawClocks(Path file) {
+    JsonNode workload;
+    try {
+      workload = new ObjectMapper().readTree(file.toFile());
+    } catch (IOException e) {
+      throw new SetupException("Can't read the workload " + file + ": " + e.getMessage());
+    }
+    JsonNode clocks = workload.path("clocks");
+    long offset = micros(clocks.path("offset_ms"));
+    long least = micros(clocks.at("/bound_ms/0"));
+    long most = micros(clocks.at("/bound_ms/1"));
+    long drift = clocks.path("drift_ppm").asLong();
+    JsonNode share = clocks.path("error_share");
+    if (nodes == null
+        || least < 0
+        || offset < 0
+        || most < Math.max(offset, least)
+        || drift < 0
+        || share.asDouble() < 0
+        || share.asDouble() > 1) {
+      throw new SetupException(
+          "--clocks needs --nodes, and a file whose 'clocks' are as in workloads/README.md.");
+    }
+    OptionalDouble errorShare =
+        share.isNumber() ? OptionalDouble.of(share.asDouble()) : OptionalDouble.empty();
+    return new ClockSpec.Limits(offset, least, most, drift, errorShare)
+        .draw(nodes, workload.path("seed").asLong());
+  }
+
+  private static long micros(JsonNode millis) {
+    return millis.isNumber() ? Math.round(millis.asDouble() * Micros.MILLI) : -1;
   }
 
   private void describe(LocalCluster local, PrintWriter err) {

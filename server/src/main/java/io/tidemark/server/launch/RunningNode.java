@@ -265,12 +265,7 @@ final class RunningNode implements NodeContext {
 
   private ClockSource clock(ClockSpec simulated) {
     if (simulated != null) {
-      return new SimulatedClock(
-          SystemTime::micros,
-          simulated.offset(),
-          simulated.bound(),
-          simulated.driftPpm(),
-          simulated.maxOffset());
+      return simulated.start(SystemTime::micros);
     }
     if (file.clockBound() > 0) {
       return SystemTime.within(file.clockBound());

@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +20,8 @@ public final class ChronyClock implements ClockSource {
   /** How fast the error may grow between polls: more than any working crystal drifts. */
   private static final long DRIFT_PPM = 200;
 
+  private static final int POLLS_PER_SEARCH = 30;
+
   /** The columns of {@code chronyc -c tracking}. */
   private static final int OFFSET = 4, ROOT_DELAY = 10, ROOT_DISPERSION = 11, LEAP_STATUS = 13;
 
@@ -27,9 +30,21 @@ public final class ChronyClock implements ClockSource {
   private final List<String> command;
   private volatile Sample sample;
   private String trouble;
+  private final Supplier<List<ProcessHandle>> findDaemons;
+
+  /** The processes that {@link #slewsGently} was worked out for, or null before the first poll. */
+  private List<ProcessHandle> daemons;
+
+  private volatile boolean slewsGently;
+  private int polls;
 
   /** {@code options} go to chronyc, to name a daemon other than the usual one. */
   public ChronyClock(String... options) {
+    this(ChronySlewRate::daemons, options);
+  }
+
+  ChronyClock(Supplier<List<ProcessHandle>> findDaemons, String... options) {
+    this.findDaemons = findDaemons;
     command =
         Stream.of(List.of("chronyc", "-c"), List.of(options), List.of("tracking"))
             .flatMap(List::stream)
@@ -50,8 +65,14 @@ public final class ChronyClock implements ClockSource {
     return new Stamp(now - bound, now + bound);
   }
 
+  @Override
+  public boolean keepsDrift() {
+    return slewsGently;
+  }
+
   /** Blocks. If chronyd has no bound to give, the last one goes on growing. */
   public synchronized void poll() {
+    checkSlewRate();
     long systemTime = SystemTime.micros();
     long monotonic = System.nanoTime() / 1_000;
     try {
@@ -64,6 +85,27 @@ public final class ChronyClock implements ClockSource {
             "chrony gives no error bound: {}. Fix it, or set clock_bound in the cluster file.",
             trouble);
       }
+    }
+  }
+
+  /** A daemon's settings can change only when it starts, so each process is judged once. */
+  private void checkSlewRate() {
+    boolean known = daemons != null && daemons.stream().allMatch(ProcessHandle::isAlive);
+    if (known && polls++ % POLLS_PER_SEARCH != 0) {
+      return;
+    }
+    List<ProcessHandle> running = findDaemons.get();
+    if (!running.equals(daemons)) {
+      daemons = running;
+      slewsGently = false;
+      ChronySlewRate.objection(running)
+          .ifPresentOrElse(
+              why ->
+                  LOG.warn(
+                      "This node does not narrow its clock's interval, because {}. Set 'maxslewrate {}' for chronyd, and restart it.",
+                      why,
+                      ChronySlewRate.MOST_PPM),
+              () -> slewsGently = true);
     }
   }
 

@@ -1,39 +1,75 @@
 package io.tidemark.server.runtime;
 
+import io.tidemark.clock.SimulatedClock;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 
 /**
  * How a simulated clock starts, in microseconds.
  *
  * @param bound the half-width that it declares
  * @param maxOffset where its drift stops
+ * @param driftFrom the true time at which its drift begins, or 0 for each start of its process
  */
-public record ClockSpec(long offset, long bound, long driftPpm, long maxOffset) {
+public record ClockSpec(long offset, long bound, long driftPpm, long maxOffset, long driftFrom) {
   /** For a node that is added to a simulated cluster without a clock of its own choosing. */
-  public static final ClockSpec EXACT = new ClockSpec(0, Micros.MILLI, 0, 0);
+public static final ClockSpec EXACT = new ClockSpec(0, Micros.MILLI, 0, 0);
 
-  /**
-   * Clocks as {@code workloads/README.md} draws them: node 0 is the fastest, node 5 the slowest.
-   */
-  public static List<ClockSpec> draw(
-      int nodes, long seed, long offsetLimit, long leastBound, long mostBound, long driftPpm) {
-    var random = new SplittableRandom(seed);
-    List<ClockSpec> clocks = new ArrayList<>();
-    for (int node = 0; node < nodes; node++) {
-      long drawn = random.nextLong(-offsetLimit, offsetLimit + 1);
-      long offset = node == 0 ? offsetLimit : node == 5 ? -offsetLimit : drawn;
-      long bound = Math.max(Math.abs(offset), random.nextLong(leastBound, mostBound + 1));
-      long drift = random.nextLong(-driftPpm, driftPpm + 1);
-      clocks.add(new ClockSpec(offset, bound, drift, Math.min(bound, offsetLimit)));
+public ClockSpec(long offset, long bound, long driftPpm, long maxOffset) {
+    this(offset, bound, driftPpm, maxOffset, 0);
+  }
+
+  /** The {@code clocks} of a workload, as {@code workloads/README.md} describes them. */
+  public record Limits(
+      long offset, long leastBound, long mostBound, long driftPpm, OptionalDouble errorShare) {
+    /** Node 0 is the fastest, and node 5 the slowest. */
+    public List<ClockSpec> draw(int nodes, long seed) {
+      var random = new SplittableRandom(seed);
+      List<ClockSpec> clocks = new ArrayList<>();
+      for (int node = 0; node < nodes; node++) {
+        int side = node == 0 ? 1 : node == 5 ? -1 : 0;
+        clocks.add(errorShare.isPresent() ? boundFirst(random, side) : offsetFirst(random, side));
+      }
+      return clocks;
     }
-    return clocks;
+
+    private ClockSpec offsetFirst(SplittableRandom random, int side) {
+      long drawn = within(random, offset);
+      long error = side == 0 ? drawn : side * offset;
+      long bound = Math.max(Math.abs(error), random.nextLong(leastBound, mostBound + 1));
+      return new ClockSpec(error, bound, within(random, driftPpm), Math.min(bound, offset));
+    }
+
+    private ClockSpec boundFirst(SplittableRandom random, int side) {
+      long drawn = random.nextLong(leastBound, mostBound + 1);
+      long bound = side == 0 ? drawn : mostBound;
+      long limit = Math.min(offset, (long) (errorShare.getAsDouble() * bound));
+      long error = side == 0 ? within(random, limit) : side * offset;
+      return new ClockSpec(
+          error, bound, within(random, driftPpm), Math.max(limit, Math.abs(error)));
+    }
+
+    private static long within(SplittableRandom random, long limit) {
+      return random.nextLong(-limit, limit + 1);
+    }
   }
 
   /** Within 100 ms of the true time, as in {@code workloads/steady.json}. */
   public static List<ClockSpec> standard(int nodes) {
-    return draw(nodes, 1, 100 * Micros.MILLI, Micros.MILLI, 100 * Micros.MILLI, 50);
+    long most = 100 * Micros.MILLI;
+    return new Limits(most, Micros.MILLI, most, 50, OptionalDouble.empty()).draw(nodes, 1);
+  }
+
+  public ClockSpec driftingFrom(long time) {
+    return new ClockSpec(offset, bound, driftPpm, maxOffset, time);
+  }
+
+  public SimulatedClock start(LongSupplier trueTime) {
+    long from = driftFrom == 0 ? trueTime.getAsLong() : driftFrom;
+    return new SimulatedClock(trueTime, from, offset, bound, driftPpm, maxOffset);
   }
 }

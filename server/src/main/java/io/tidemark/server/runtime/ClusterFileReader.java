@@ -135,7 +135,14 @@ final class ClusterFileReader {
         node.text("listen", null),
         folder.resolve(node.text("data")).normalize(),
         simulated
-            ? clock(node.table("clock", "offset_us", "bound_us", "drift_ppm", "max_offset_us"))
+            ? clock(
+                node.table(
+                    "clock",
+                    "offset_us",
+                    "bound_us",
+                    "drift_ppm",
+                    "max_offset_us",
+                    "drift_from_us"))
             : null);
   }
 
@@ -144,7 +151,8 @@ final class ClusterFileReader {
         clock.number("offset_us"),
         clock.number("bound_us"),
         clock.number("drift_ppm"),
-        clock.number("max_offset_us"));
+        clock.number("max_offset_us"),
+        clock.number("drift_from_us"));
   }
 
   private static void requireDistinctAddresses(List<NodeEntry> nodes) {

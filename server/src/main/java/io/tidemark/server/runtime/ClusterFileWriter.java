@@ -98,11 +98,12 @@ final class ClusterFileWriter {
     if (value instanceof ClockSpec clock) {
       return String.format(
           Locale.ROOT,
-          "{ offset_us = %d, bound_us = %d, drift_ppm = %d, max_offset_us = %d }",
+          "{ offset_us = %d, bound_us = %d, drift_ppm = %d, max_offset_us = %d, drift_from_us = %d }",
           clock.offset(),
           clock.bound(),
           clock.driftPpm(),
-          clock.maxOffset());
+          clock.maxOffset(),
+          clock.driftFrom());
     }
     // Relative paths let the whole folder be moved or copied.
     Object shown =

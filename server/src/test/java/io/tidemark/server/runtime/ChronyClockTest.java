@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.net.DatagramSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -78,20 +80,61 @@ class ChronyClockTest {
         .isGreaterThan(stamp.uncertainty());
   }
 
+  @Test
+  void narrowingWaitsForADaemonThatSlewsGently() throws Exception {
+    assumeTrue(Files.isExecutable(CHRONYD), "chrony is not installed");
+    var clock = new ChronyClock(this::ourDaemons, "-h", "127.0.0.1", "-p", "" + freePort());
+    clock.poll();
+    assertThat(clock.keepsDrift()).as("without a daemon").isFalse();
+
+    chronyd("default", "port 0", "cmdport 0");
+    assertThat(ChronySlewRate.objection(ourDaemons())).get().asString().contains("83333 ppm");
+    stop();
+
+    Path part = Files.createDirectory(folder.resolve("conf.d")).resolve("slew.conf");
+    Files.writeString(part, "maxslewrate 400\n");
+    Path config =
+        Files.write(
+            folder.resolve("chrony.conf"),
+            List.of(
+                "port 0",
+                "cmdport 0",
+                "bindcmdaddress /",
+                "pidfile " + folder.resolve("file.pid"),
+                "confdir " + part.getParent()));
+    start("file", List.of("-f", config.toString()));
+    var later = new ChronyClock(this::ourDaemons, "-h", "127.0.0.1", "-p", "" + freePort());
+    later.poll();
+    assertThat(later.keepsDrift()).isTrue();
+
+    Files.setLastModifiedTime(part, FileTime.from(Instant.now().plusSeconds(60)));
+    assertThat(ChronySlewRate.objection(ourDaemons())).get().asString().contains("has changed");
+    stop();
+    chronyd("quick", "port 0", "cmdport 0", "maxslewrate 1000");
+    later.poll();
+    assertThat(later.keepsDrift()).as("after a restart with another rate").isFalse();
+  }
+
+  /** Other programs on this machine may run a chronyd too. */
+  private List<ProcessHandle> ourDaemons() {
+    return ChronySlewRate.daemons().stream()
+        .filter(found -> daemons.stream().anyMatch(ours -> ours.pid() == found.pid()))
+        .toList();
+  }
+
   private void chronyd(String name, String... directives) throws IOException {
+    List<String> all =
+        new ArrayList<>(List.of("bindcmdaddress /", "pidfile " + folder.resolve(name + ".pid")));
+    all.addAll(List.of(directives));
+    start(name, all);
+  }
+
+  private void start(String name, List<String> arguments) throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
-                CHRONYD.toString(),
-                "-x",
-                "-d",
-                "-U",
-                "-4",
-                "-u",
-                System.getProperty("user.name"),
-                "bindcmdaddress /",
-                "pidfile " + folder.resolve(name + ".pid")));
-    command.addAll(List.of(directives));
+                CHRONYD.toString(), "-x", "-d", "-U", "-4", "-u", System.getProperty("user.name")));
+    command.addAll(arguments);
     daemons.add(
         new ProcessBuilder(command)
             .redirectErrorStream(true)

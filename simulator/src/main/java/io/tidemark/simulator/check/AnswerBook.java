@@ -120,7 +120,10 @@ public final class AnswerBook {
       requireClosed(removed.oldestWindow() - layout.settings().window());
       long age = heardAt - ledger.closedAt(removed.oldestWindow() - layout.settings().window());
       Promise.KEPT_LONG_ENOUGH.require(
-          age >= keep - keep / 1_000, "%s, only %d us after it became final", removed, age);
+          age >= keep - keep / (ledger.excuses().wasAnySlewedFast() ? 10 : 1_000),
+          "%s, only %d us after it became final",
+          removed,
+          age);
     }
     require(!(answer instanceof Answer.Invalid), answer, "an answer");
   }

@@ -24,6 +24,7 @@ public final class Excuses {
   private boolean mostLieNow;
   private boolean anySuspended;
   private boolean timeLost;
+  private boolean anySlewedFast;
 
   /** Whether the node's disk has lost synced data, and has not yet got all of it back. */
   public boolean isDamaged(int node) {
@@ -97,6 +98,15 @@ public final class Excuses {
   /** Whether a monotonic clock has stood still. A node that starts may take its time from that. */
   boolean wasAnySuspended() {
     return anySuspended;
+  }
+
+  /** Whether a monotonic clock has left its stated drift, and so may have counted time too fast. */
+  boolean wasAnySlewedFast() {
+    return anySlewedFast;
+  }
+
+  public void slewedFast() {
+    anySlewedFast = true;
   }
 
   public void suspended() {

@@ -153,6 +153,10 @@ public final class Ledger {
     return histories.stream().flatMap(history -> history.events().stream()).toList();
   }
 
+  Excuses excuses() {
+    return excuses;
+  }
+
   /** The highest committed frontier of any lane. */
   public long highestFrontier() {
     return histories.stream().mapToLong(LaneHistory::frontier).max().orElseThrow();

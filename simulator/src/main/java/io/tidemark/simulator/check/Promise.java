@@ -12,7 +12,10 @@ public enum Promise {
   RECEIPTS_MATCH_LOGS,
   /** Each copy is saved or refused by the contract's rules. */
   FAIR_JUDGEMENT,
-  /** An honest clock's stamp holds the true time of arrival, whatever other clocks do. */
+  /**
+   * A stamp lies in its node's own interval. It holds the true time of arrival if that clock is
+   * honest and at most {@code clock_faults} of its witnesses are not.
+   */
   TRUE_STAMPS,
   /** A frontier never falls, and no event is saved behind it. */
   FRONTIER_KEPT,

@@ -1,5 +1,6 @@
 package io.tidemark.simulator.check;
 
+import io.tidemark.clock.Witnesses;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
@@ -12,6 +13,7 @@ import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +34,7 @@ public final class ReceiptBook {
   private final Settings settings;
   private final Ledger ledger;
   private final Excuses excuses;
+  private final Map<Integer, Set<Integer>> witnesses = new HashMap<>();
   private final List<Copy> saved = new ArrayList<>();
   private final Map<Copy, Integer> undecided = new HashMap<>();
   private final Set<Oracle.Identity> withSent = new LinkedHashSet<>();
@@ -46,12 +49,17 @@ public final class ReceiptBook {
   /** Notes that a batch reaches a node now. Returns what takes its receipts, as they are given. */
   public Consumer<Receipts> arrived(int node, List<Event> batch) {
     long arrival = world.now();
+    Stamp own = world.machine(node).clock().read();
+    boolean mayBeWrong = mayStampWrongly(node);
     batch.forEach(event -> undecided.merge(new Copy(node, event).unstamped(), 1, Integer::sum));
     return receipts -> {
       for (int i = 0; i < batch.size(); i++) {
         Copy copy = new Copy(node, batch.get(i));
         if (receipts.get(i) instanceof Receipt.Saved receipt) {
-          saved(copy, receipt.stamp(), arrival);
+          saved(copy, receipt.stamp());
+          if (copy.event.stamp() == null) {
+            requireTrue(node, receipt.stamp(), mayBeWrong ? null : arrival, own);
+          }
         } else if (receipts.get(i) instanceof Receipt.Refused receipt) {
           refused(copy, receipt, arrival);
         }
@@ -87,7 +95,7 @@ public final class ReceiptBook {
     }
   }
 
-  private void saved(Copy copy, Stamp stamp, long arrival) {
+  private void saved(Copy copy, Stamp stamp) {
     Event event = copy.event;
     undecided.merge(copy.unstamped(), -1, Integer::sum);
     saved.add(new Copy(copy.lane, asSaved(event, stamp)));
@@ -104,14 +112,30 @@ public final class ReceiptBook {
     if (event.sent() != null) {
       withSent.add(Oracle.Identity.of(event));
     }
+  }
+
+  /** However many clocks lie, a stamp stays inside its node's own interval. */
+  private static void requireTrue(int node, Stamp stamp, Long arrival, Stamp own) {
     Promise.TRUE_STAMPS.require(
-        event.stamp() != null
-            || excuses.hasLied(copy.lane)
-            || stamp.earliest() <= arrival && arrival <= stamp.latest(),
+        stamp.earliest() >= own.earliest() && stamp.latest() <= own.latest(),
+        "node %d stamped with %s while its clock read %s",
+        node,
+        stamp,
+        own);
+    Promise.TRUE_STAMPS.require(
+        arrival == null || stamp.earliest() <= arrival && arrival <= stamp.latest(),
         "node %d stamped an arrival at %d with %s",
-        copy.lane,
+        node,
         arrival,
         stamp);
+  }
+
+  /** A lie lives on in the frontier that it has moved, so every past lie and witness counts. */
+  private boolean mayStampWrongly(int node) {
+    Witnesses now = Witnesses.of(world.machine(node).host().layout(), node);
+    Set<Integer> ever = witnesses.computeIfAbsent(node, unused -> new HashSet<>());
+    ever.addAll(now.nodes());
+    return excuses.hasLied(node) || ever.stream().filter(excuses::hasLied).count() > now.faults();
   }
 
   private void refused(Copy copy, Receipt.Refused receipt, long arrival) {

@@ -1,6 +1,7 @@
 package io.tidemark.simulator.fault;
 
 import io.tidemark.clock.SimulatedClock;
+import io.tidemark.clock.Witnesses;
 import io.tidemark.cluster.Member;
 import io.tidemark.simulator.check.Excuses;
 import io.tidemark.simulator.check.Fleet;
@@ -103,6 +104,40 @@ final class ClockLies {
       machine.resume();
       world.loop().schedule(stale ? dice.between(0, 2 * Micros.SECOND) : 0, mend);
     };
+  }
+
+  /**
+   * As many of a node's witnesses as it allows for, or now and then one more, do the most harm that
+   * they can: they are tight, agree with each other, and are too slightly wrong to be caught.
+   */
+  Runnable collude(int node) {
+    Witnesses witnesses = Witnesses.of(world.layout(), node);
+    int count = witnesses.faults() + (dice.oneIn(4) ? 1 : 0);
+    int[] liars = witnesses.nodes().stream().limit(count).mapToInt(liar -> liar).toArray();
+    long error = dice.pick(-1, 1) * dice.roughly(2 * Micros.MILLI, 150 * Micros.MILLI);
+    Runnable mend = enlist(liars);
+    for (int liar : liars) {
+      SimulatedClock clock = world.machine(liar).clock();
+      clock.widen(0);
+      jump(world.now() + error - clock.read().earliest()).accept(liar);
+    }
+    return mend;
+  }
+
+  /**
+   * A time daemon slews a monotonic clock: within the assumed drift, or as chronyd does by default.
+   */
+  Runnable slew(Machine machine) {
+    boolean gently = !dice.oneIn(3);
+    long rate = dice.pick(-1, 1) * (gently ? 399 : 83_333);
+    LOG.info("Its monotonic clock is slewed by {} ppm", rate);
+    if (!gently) {
+      machine.monotonic().allowAnySlew();
+      excuses.clocksLie(Excuses.Liars.MINORITY);
+      excuses.slewedFast();
+    }
+    machine.monotonic().slew(rate, 200 * Micros.MILLI);
+    return () -> machine.monotonic().slew(0, 0);
   }
 
   /** Every fault that is on now lasts for days, and so does the drift of every clock. */

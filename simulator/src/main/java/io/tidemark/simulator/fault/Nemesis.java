@@ -122,6 +122,8 @@ public final class Nemesis {
                   .filter(n -> n != node || dice.oneIn(2))
                   .toArray());
       case SUSPENDED_MACHINE -> lies.suspend(machine);
+      case COLLUDING_WITNESSES -> lies.collude(node);
+      case SLEWED_CLOCK -> lies.slew(machine);
       case DAYS_PASS -> apply(lies::letDaysPass, () -> {});
       case FAST_STAND_IN -> standInFast(machine);
       case CHANGING_PARTNERS -> new ChangingPartners(world, damage, dice).start(node, longAbsence);

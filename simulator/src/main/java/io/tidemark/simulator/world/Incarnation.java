@@ -12,6 +12,7 @@ import io.tidemark.host.Tuning;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
+import io.tidemark.time.Stamp;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -31,6 +32,18 @@ final class Incarnation implements Host {
   private final Map<Integer, Loop> ownerLoops = new HashMap<>();
   private final Network network;
   private final long monotonicShift;
+  private final ClockSource clock =
+      new ClockSource() {
+        @Override
+        public Stamp read() {
+          return machine.clock().read();
+        }
+
+        @Override
+        public boolean keepsDrift() {
+          return machine.monotonic().keepsDrift();
+        }
+      };
   private final Deque<Runnable> waiting = new ArrayDeque<>();
   private Program.Receiver receiver;
   private Layout layout;
@@ -189,7 +202,7 @@ final class Incarnation implements Host {
 
   @Override
   public ClockSource clock() {
-    return () -> machine.clock().read();
+    return clock;
   }
 
   @Override

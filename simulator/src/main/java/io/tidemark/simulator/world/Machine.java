@@ -73,7 +73,7 @@ public final class Machine {
 
   /** Fits another honest clock, whose offset wanders no further than its bound. */
   public void setClock(long offset, long bound, int driftPpm) {
-    clock = new SimulatedClock(world::now, offset, bound, driftPpm, bound);
+    clock = new SimulatedClock(world::now, world.now(), offset, bound, driftPpm, bound);
   }
 
   public void setMemoryBudget(long bytes) {

@@ -9,6 +9,9 @@ public final class MonotonicClock {
   private long changedAt;
   private long ratePpm;
   private boolean stopped;
+  private long slewPpm;
+  private long slewLeftMicros;
+  private boolean keepsDrift = true;
 
   MonotonicClock(World world) {
     this.world = world;
@@ -21,8 +24,20 @@ public final class MonotonicClock {
     ratePpm = partsPerMillion;
   }
 
-  public long ratePpm() {
-    return ratePpm;
+  /** On top of its rate it gains or loses this much at a steady pace, as a time daemon makes it. */
+  public void slew(long partsPerMillion, long amountMicros) {
+    settle();
+    slewPpm = partsPerMillion;
+    slewLeftMicros = amountMicros;
+  }
+
+  /** From now on its node is told that the time daemon may slew it at any pace. */
+  public void allowAnySlew() {
+    keepsDrift = false;
+  }
+
+  boolean keepsDrift() {
+    return keepsDrift;
   }
 
   void setStopped(boolean stopped) {
@@ -33,8 +48,19 @@ public final class MonotonicClock {
   }
 
   long read() {
-    long elapsed = stopped ? 0 : world.now() - changedAt;
-    return readingAtChange + elapsed + elapsed * ratePpm / MILLION;
+    long elapsed = elapsed();
+    return readingAtChange
+        + elapsed
+        + (elapsed * ratePpm + Long.signum(slewPpm) * slewed()) / MILLION;
+  }
+
+  private long elapsed() {
+    return stopped ? 0 : world.now() - changedAt;
+  }
+
+  /** In millionths of a microsecond, so that the clock is rounded once and never steps back. */
+  private long slewed() {
+    return Math.min(slewLeftMicros * MILLION, elapsed() * Math.abs(slewPpm));
   }
 
   /** About the true time that it takes to count so much, rounded up. */
@@ -44,6 +70,7 @@ public final class MonotonicClock {
 
   private void settle() {
     readingAtChange = read();
+    slewLeftMicros -= slewed() / MILLION;
     changedAt = world.now();
   }
 }

@@ -31,6 +31,7 @@ public final class SimulatedNetwork {
 
   private final List<Filter> cuts = new ArrayList<>();
   private long countedSince;
+  private long asymmetry;
   private Weather weather = Weather.CALM;
 
   SimulatedNetwork(World world, SplittableRandom random) {
@@ -64,6 +65,14 @@ public final class SimulatedNetwork {
 
   public void setWeather(Weather weather) {
     this.weather = weather;
+  }
+
+  /**
+   * From now on a round trip between two nodes is split unevenly between its two ways, and for half
+   * of all pairs it is spent on one of them.
+   */
+  public void makePathsAsymmetric() {
+    asymmetry = random.nextLong() | 1;
   }
 
   /** Drops the messages that match when they arrive, until cancelled or healed. */
@@ -127,7 +136,7 @@ public final class SimulatedNetwork {
   }
 
   private long drawArrival(int from, int to) {
-    long arrival = world.now() + oneWay[regions[from]][regions[to]] + slowness[from] + slowness[to];
+    long arrival = world.now() + delay(from, to) + slowness[from] + slowness[to];
     arrival += random.nextLong(weather.jitter() + 1);
     if (happens(weather.stragglers())) {
       arrival += random.nextLong(weather.straggle() + 1);
@@ -138,6 +147,17 @@ public final class SimulatedNetwork {
       return before;
     }
     return arrival;
+  }
+
+  private long delay(int from, int to) {
+    long half = oneWay[regions[from]][regions[to]];
+    if (asymmetry == 0) {
+      return half;
+    }
+    long pair = (long) Math.min(from, to) << 32 | Math.max(from, to);
+    double lean =
+        Math.max(-1, Math.min(1, new SplittableRandom(asymmetry + pair).nextDouble(-2, 2)));
+    return half + (long) ((from < to ? lean : -lean) * half);
   }
 
   private boolean happens(double chance) {

@@ -26,7 +26,7 @@ class CheckedClockTest {
   private void boot() {
     world.boot(
         host -> {
-          Seats seats = new Seats(host.layout());
+          Seats seats = new Seats(host);
           clocks[host.self()] = new CheckedClock(host, seats);
           Gossip gossip =
               new Gossip(

@@ -33,11 +33,15 @@ final class MembersReport {
     return state.name().toLowerCase(Locale.ROOT);
   }
 
-  static ObjectNode toJson(Stamp clock, boolean trusted) {
-    return Json.object()
+  static ObjectNode toJson(Stamp clock, Stamp narrowed) {
+ObjectNode json = Json.object()
         .put("earliest", clock == null ? null : (Long) clock.earliest())
         .put("latest", clock == null ? null : (Long) clock.latest())
-        .put("trusted", trusted);
+        .put("trusted", narrowed != null);
+if (narrowed != null) {
+json.putObject("narrowed").put("earliest", narrowed.earliest()).put("latest", narrowed.latest());
+}
+return json;
   }
 
   ObjectNode toJson() {
@@ -84,7 +88,7 @@ final class MembersReport {
           .put("partitions", copies.partitions().size())
           .put("saved", sighting.saved())
           .put("refused", sighting.refused())
-          .set("clock", toJson(sighting.clock(), sighting.clockTrusted()));
+          .set("clock", toJson(sighting.clock(), sighting.narrowed()));
     }
     return row.set("work", Json.tree(work(number, sighting)));
   }

@@ -128,6 +128,10 @@ public final class Metrics {
         "The width of the interval that this node's clock gives.",
         s -> s.clock() == null ? Double.NaN : seconds(s.clock().uncertainty()));
     gauge(
+        "stamp_uncertainty_seconds",
+        "The width of this node's stamps, after its peers' clocks have narrowed its own.",
+        s -> s.narrowed() == null ? Double.NaN : seconds(s.narrowed().uncertainty()));
+    gauge(
         "frontier_lag_seconds",
         "How far the cluster's frontier, as known here, is behind the present.",
         s ->

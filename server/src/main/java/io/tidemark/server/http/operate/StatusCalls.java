@@ -81,7 +81,7 @@ public final class StatusCalls {
     json.set("held_back_by", Json.tree(status.heldBackBy()));
     json.set("not_ready", Json.tree(status.notReady()));
     json.set("missing", Json.tree(status.copies().missing()));
-    json.set("clock", MembersReport.toJson(status.clock(), status.clockTrusted()));
+    json.set("clock", MembersReport.toJson(status.clock(), status.narrowed()));
     ObjectNode holds = json.putObject("holds");
     ObjectNode placedBy = json.putObject("holds_placed_by");
     status.holds().forEach((name, hold) -> holds.put(name, hold.from()));

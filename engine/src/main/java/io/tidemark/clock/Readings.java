@@ -1,6 +1,5 @@
-package io.tidemark.gossip;
+package io.tidemark.clock;
 
-import io.tidemark.clock.ClockReport;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
@@ -17,11 +16,11 @@ public final class Readings {
         : out.bool(true).int64(reading.earliest()).varint(reading.uncertainty());
   }
 
-  static Writer writeReport(Writer out, ClockReport report) {
+  public static Writer writeReport(Writer out, ClockReport report) {
     return write(write(write(out, report.reading()), report.believed()), report.steady());
   }
 
-  static ClockReport readReport(Reader in) {
+  public static ClockReport readReport(Reader in) {
     ClockReport report = new ClockReport(read(in), read(in), read(in));
     if ((report.believed() == null) != (report.steady() == null)) {
       throw new MalformedException("A report of the time is incomplete.");

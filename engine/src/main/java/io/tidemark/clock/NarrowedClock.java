@@ -1,0 +1,236 @@
+package io.tidemark.clock;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.host.Host;
+import io.tidemark.host.Topic;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Narrows this node's interval with the readings of its {@link Witnesses}.
+ *
+ * <p>Each witness's own reading is widened by the whole round trip and by drift, so that it holds
+ * the true time here if that witness is right. Of f + 1 witnesses at least one is right, so the (f
+ * + 1)-th highest lower edge and the (f + 1)-th lowest upper edge hold the true time too. The
+ * result is cut to this node's own interval, which is also what it falls back to.
+ *
+ * <pre>
+ * witness A        [--------]
+ * witness B           [-------------]
+ * a liar                     [-]
+ * this node    [---------------------------]
+ * f = 1               [--------]
+ * </pre>
+ */
+public final class NarrowedClock implements Clock {
+  private static final Logger LOG = LoggerFactory.getLogger(NarrowedClock.class);
+  private static final long PERIOD_MICROS = 200 * Micros.MILLI;
+  private static final long LEAST_SAMPLE_LIFE_MICROS = 5 * Micros.SECOND;
+
+  /** How many witnesses are asked in each period until enough of them have answered. */
+  private static final int HURRIED_QUESTIONS = 8;
+
+  /** True time was at least {@code earliest} at one moment, and at most {@code latest} at one. */
+  private record Bounds(long earliest, Moment earliestAt, long latest, Moment latestAt) {
+    long earliest(Moment now) {
+      return earliest + now.leastMicrosSince(earliestAt);
+    }
+
+    long latest(Moment now) {
+      return latest + now.mostMicrosSince(latestAt);
+    }
+  }
+
+  private record Sampled(Stamp own, Moment at) {}
+
+  private final Host host;
+  private final CheckedClock checked;
+  private final Map<Integer, List<Bounds>> samples = new TreeMap<>();
+
+  /** Tells answers to this run from answers to an earlier one, whose monotonic time was another. */
+  private final long run;
+
+  private Layout layout;
+  private Witnesses witnesses;
+  private int turn;
+  private boolean contradicted;
+
+  /** What the witnesses prove, or null. */
+  private Bounds proven;
+
+  public NarrowedClock(Host host, CheckedClock checked) {
+    this.host = host;
+    this.checked = checked;
+    run = host.random().nextLong();
+    followLayout();
+    host.loop().every(PERIOD_MICROS, this::round);
+  }
+
+  @Override
+  public Reading read() {
+    Sampled now = sampleOwn();
+    if (now == null) {
+      return null;
+    }
+    Stamp own = now.own();
+    if (proven == null || !host.clock().keepsDrift()) {
+      return new Reading(own, own);
+    }
+    long earliest = Math.max(own.earliest(), proven.earliest(now.at()));
+    long latest = Math.min(own.latest(), proven.latest(now.at()));
+    return new Reading(own, earliest <= latest ? new Stamp(earliest, latest) : own);
+  }
+
+  @Override
+  public Stamp trusted() {
+    Reading reading = read();
+    return reading == null ? null : reading.narrowed();
+  }
+
+  @Override
+  public String doubt() {
+    return checked.doubt();
+  }
+
+  @Override
+  public long passed() {
+    Stamp now = trusted();
+    return now == null ? checked.passed() : now.earliest();
+  }
+
+  /** A message is either a question or an answer. An answer repeats when its question was asked. */
+  public void receive(int from, Reader in) {
+    boolean question = in.bool();
+    long askersRun = in.int64();
+    Moment askedAt = new Moment(readTime(in), readTime(in), readTime(in));
+    if (question) {
+      // Never the narrowed reading: passing that on would turn one wrong clock into many.
+      Stamp reading = checked.trusted();
+      host.network().send(from, Readings.write(message(false, askersRun, askedAt), reading));
+    } else if (askersRun == run && witnesses.nodes().contains(from)) {
+      take(from, Readings.read(in), askedAt);
+    }
+  }
+
+  private void round() {
+    followLayout();
+    Sampled now = sampleOwn();
+    if (now == null || !host.clock().keepsDrift()) {
+      samples.clear();
+      proven = null;
+      return;
+    }
+    combine(now.at());
+    int count = witnesses.nodes().size();
+    int questions = Math.min(count, 2 * samples.size() > count ? 1 : HURRIED_QUESTIONS);
+    for (int i = 0; i < questions; i++) {
+      turn = (turn + 1) % count;
+      host.network().send(witnesses.nodes().get(turn), message(true, run, now.at()));
+    }
+  }
+
+  private void take(int witness, Stamp reading, Moment askedAt) {
+    Sampled now = sampleOwn();
+    if (now == null || askedAt.before() > now.at().after()) {
+      return;
+    }
+    if (reading == null) {
+      samples.remove(witness);
+    } else {
+      // The reading was made at some time between the question and the answer. Nothing more is
+      // known, since all of the delay may have been in one direction.
+      Bounds sample = new Bounds(reading.earliest(), now.at(), reading.latest(), askedAt);
+      List<Bounds> kept = samples.computeIfAbsent(witness, unused -> new ArrayList<>());
+      kept.removeIf(old -> contradict(old, sample, now.at()));
+      kept.add(sample);
+    }
+    combine(now.at());
+  }
+
+  private static boolean contradict(Bounds one, Bounds other, Moment now) {
+    return one.earliest(now) > other.latest(now) || other.earliest(now) > one.latest(now);
+  }
+
+  private void combine(Moment now) {
+    // Several samples of each witness are kept, so that one slow answer costs nothing.
+    long life = Math.max(LEAST_SAMPLE_LIFE_MICROS, 2 * PERIOD_MICROS * witnesses.nodes().size());
+    samples
+        .values()
+        .forEach(all -> all.removeIf(one -> now.after() - one.latestAt().before() > life));
+    samples.values().removeIf(List::isEmpty);
+    int count = samples.size();
+    int faults = witnesses.faults();
+    proven = null;
+    if (count <= faults) {
+      return;
+    }
+    long[] earliest = new long[count];
+    long[] latest = new long[count];
+    Arrays.fill(earliest, Micros.BEGINNING);
+    Arrays.fill(latest, Micros.NEVER);
+    int witness = 0;
+    for (List<Bounds> kept : samples.values()) {
+      for (Bounds sample : kept) {
+        earliest[witness] = Math.max(earliest[witness], sample.earliest(now));
+        latest[witness] = Math.min(latest[witness], sample.latest(now));
+      }
+      witness++;
+    }
+    Arrays.sort(earliest);
+    Arrays.sort(latest);
+    long lower = earliest[count - 1 - faults];
+    long upper = latest[faults];
+    if (lower <= upper) {
+      proven = new Bounds(lower, now, upper, now);
+    } else if (!contradicted) {
+      LOG.warn(
+          "More than {} of this node's witnesses have wrong clocks, so it uses its own interval.",
+          faults);
+    }
+    contradicted = lower > upper;
+  }
+
+  /** Null while this node's own clock is not trusted. */
+  private Sampled sampleOwn() {
+    long before = host.loop().now();
+    Stamp own = checked.trusted();
+    long after = host.loop().now();
+    return own == null ? null : new Sampled(own, new Moment(before, own.midpoint(), after));
+  }
+
+  private void followLayout() {
+    if (layout != host.layout()) {
+      layout = host.layout();
+      witnesses = Witnesses.of(layout, host.self());
+      samples.keySet().retainAll(witnesses.nodes());
+    }
+  }
+
+  private static Writer message(boolean question, long askersRun, Moment askedAt) {
+    return Topic.CLOCK
+        .message()
+        .bool(question)
+        .int64(askersRun)
+        .int64(askedAt.before())
+        .int64(askedAt.wall())
+        .int64(askedAt.after());
+  }
+
+  private static long readTime(Reader in) {
+    long time = in.int64();
+    if (!Micros.isTime(time)) {
+      throw new MalformedException("The time of a question is out of range.");
+    }
+    return time;
+  }
+}

@@ -1,0 +1,58 @@
+package io.tidemark.clock;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+
+/**
+ * The peers whose clocks narrow one node's interval.
+ *
+ * @param nodes none if narrowing is off, or if the cluster has too few nodes for it
+ * @param faults how many of them may be wrong at once
+ */
+public record Witnesses(List<Integer> nodes, int faults) {
+  private static final Witnesses NONE = new Witnesses(List.of(), 0);
+
+  /** Each witness costs a connection, so a large region uses only some of its nodes. */
+  private static final int ENOUGH = Integer.getInteger("enough", 16);
+
+  private static final int ENOUGH_FOR_EACH_FAULT = Integer.getInteger("each", 3);
+
+  public static Witnesses of(Layout layout, int node) {
+    Cluster cluster = layout.cluster();
+    int[] others = IntStream.of(Seats.voters(layout)).filter(other -> other != node).toArray();
+    int[] mates = inRegion(cluster, others, cluster.region(node));
+    OptionalInt faults = layout.settings().clockFaults().inRegionOf(mates.length + 1);
+    if (faults.isEmpty() || others.length <= faults.getAsInt()) {
+      return NONE;
+    }
+    int f = faults.getAsInt();
+    int rank = -Arrays.binarySearch(mates, node) - 1;
+    int count = Math.min(mates.length, Math.max(ENOUGH, ENOUGH_FOR_EACH_FAULT * (f + 1)));
+    List<Integer> nodes = new ArrayList<>();
+    // Neighbours on both sides, so that two nodes are each other's witnesses over one connection.
+    for (int i = 0; i < count; i++) {
+      nodes.add(mates[Math.floorMod(rank + (i % 2 == 0 ? i / 2 : -1 - i / 2), mates.length)]);
+    }
+    // A small region borrows from the nearest others, and from each as few as it can, because a
+    // region's clocks tend to be wrong together.
+    int wanted = Math.min(2 * f + 1, others.length);
+    for (int turn = 0; nodes.size() < wanted; turn++) {
+      for (int region : cluster.regions().byDistanceFrom(cluster.region(node))) {
+        int[] there = inRegion(cluster, others, region);
+        if (region != cluster.region(node) && turn < there.length && nodes.size() < wanted) {
+          nodes.add(there[(rank + turn) % there.length]);
+        }
+      }
+    }
+    return new Witnesses(List.copyOf(nodes), f);
+  }
+
+  private static int[] inRegion(Cluster cluster, int[] nodes, int region) {
+    return IntStream.of(nodes).filter(node -> cluster.region(node) == region).toArray();
+  }
+}

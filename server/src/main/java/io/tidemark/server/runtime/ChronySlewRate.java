@@ -1,0 +1,131 @@
+package io.tidemark.server.runtime;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Finds out how fast a running chronyd may slew the clocks, the monotonic one included. No command
+ * asks the daemon for that, so this reads its command line and has chronyd print the configuration
+ * that it names.
+ */
+final class ChronySlewRate {
+  /** With 100 ppm for an error in the frequency, this makes the 500 that the engine allows for. */
+  static final int MOST_PPM = 400;
+
+  private static final double DEFAULT_PPM = 83_333.333;
+  private static final Set<String> OPTIONS_WITH_VALUE =
+      Set.of("-f", "-F", "-l", "-L", "-P", "-t", "-u");
+  private static final List<Path> USUAL_FILES =
+      List.of(Path.of("/etc/chrony/chrony.conf"), Path.of("/etc/chrony.conf"));
+
+  private ChronySlewRate() {}
+
+  static List<ProcessHandle> daemons() {
+    return ProcessHandle.allProcesses()
+        .filter(
+            process -> commandLine(process).stream().limit(1).anyMatch(ChronySlewRate::isChronyd))
+        .toList();
+  }
+
+  /** Why the monotonic clock can't be relied on while these daemons run, if it can't. */
+  static Optional<String> objection(List<ProcessHandle> daemons) {
+    if (daemons.isEmpty()) {
+      return Optional.of(
+          "chronyd's process can't be seen from here, so its maxslewrate is unknown");
+    }
+    for (ProcessHandle daemon : daemons) {
+      try {
+        double ppm = ppmOf(daemon);
+        if (!(ppm <= MOST_PPM)) {
+          return Optional.of("chronyd may slew the clock by " + Math.round(ppm) + " ppm");
+        }
+      } catch (IOException | NumberFormatException e) {
+        return Optional.of("chronyd's maxslewrate is unknown: " + e.getMessage());
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static double ppmOf(ProcessHandle daemon) throws IOException {
+    List<String> words = commandLine(daemon);
+    List<String> directives = new ArrayList<>();
+    Optional<Path> file = USUAL_FILES.stream().filter(Files::exists).findFirst();
+    for (int i = 1; i < words.size(); i++) {
+      if (OPTIONS_WITH_VALUE.contains(words.get(i)) && ++i < words.size()) {
+        file = words.get(i - 1).equals("-f") ? Optional.of(Path.of(words.get(i))) : file;
+      } else if (i < words.size() && words.get(i).startsWith("-f")) {
+        file = Optional.of(Path.of(words.get(i).substring(2)));
+      } else if (i < words.size() && !words.get(i).startsWith("-")) {
+        directives.add(words.get(i));
+      }
+    }
+    // Directives on the command line take the place of the file.
+    List<String> source = directives;
+    if (directives.isEmpty()) {
+      Path config = file.orElseThrow(() -> new IOException("it has no configuration file"));
+      requireOlder(config, daemon.info().startInstant().orElse(Instant.MIN));
+      source = List.of("-f", config.toString());
+    }
+    double ppm = DEFAULT_PPM;
+    for (String line : printConfiguration(source).lines().toList()) {
+      String[] parts = line.strip().split("\\s+");
+      if (parts.length == 2 && parts[0].equalsIgnoreCase("maxslewrate")) {
+        ppm = Double.parseDouble(parts[1]);
+      }
+    }
+    return ppm;
+  }
+
+  /** A file that was edited after the daemon read it says nothing about the daemon. */
+  private static void requireOlder(Path config, Instant started) throws IOException {
+    Path parts = config.resolveSibling("conf.d");
+    try (Stream<Path> more = Files.isDirectory(parts) ? Files.list(parts) : Stream.empty()) {
+      for (Path file : Stream.concat(Stream.of(config), more).toList()) {
+        // A process's start is known only to about a second.
+        if (Files.getLastModifiedTime(file).toInstant().minusSeconds(2).isAfter(started)) {
+          throw new IOException(file + " has changed since chronyd started");
+        }
+      }
+    }
+  }
+
+  private static String printConfiguration(List<String> source) throws IOException {
+    String program =
+        Files.isExecutable(Path.of("/usr/sbin/chronyd")) ? "/usr/sbin/chronyd" : "chronyd";
+    List<String> command = new ArrayList<>(List.of(program, "-x", "-p"));
+    command.addAll(source);
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    try (InputStream output = process.getInputStream()) {
+      String text = new String(output.readAllBytes(), StandardCharsets.UTF_8);
+      if (process.onExit().join().exitValue() != 0) {
+        throw new IOException("'chronyd -p' said '" + text.strip() + "'");
+      }
+      return text;
+    }
+  }
+
+  private static boolean isChronyd(String program) {
+    return program.equals("chronyd") || program.endsWith("/chronyd");
+  }
+
+  /** Unlike {@link ProcessHandle#info}, this keeps the words apart for another user's process. */
+  private static List<String> commandLine(ProcessHandle process) {
+    try {
+      byte[] bytes = Files.readAllBytes(Path.of("/proc", String.valueOf(process.pid()), "cmdline"));
+      List<String> words = List.of(new String(bytes, StandardCharsets.UTF_8).split("\0"));
+      // Another node on this machine may be printing the configuration right now.
+      return words.contains("-p") ? List.of() : words;
+    } catch (IOException e) {
+      return List.of();
+    }
+  }
+}
