@@ -17,6 +17,7 @@ import io.tidemark.wire.Writer;
  */
 public final class Gossip {
   private static final long PERIOD = 200 * Micros.MILLI;
+  private static final int ROUNDS_TO_REDRAW = 30;
   private static final int PING = 0;
   private static final int PONG = 1;
 
@@ -28,6 +29,7 @@ public final class Gossip {
   private final Liveness liveness;
   private final ChangeLog changes;
   private View view;
+  private int uncheckedRounds;
   private final ClusterStart start;
 
   /** Tells answers to this run from answers to an earlier one, whose monotonic time was another. */
@@ -80,6 +82,11 @@ public final class Gossip {
       view = new View(host, seats);
     }
     start.review();
+    uncheckedRounds = clock.isChecked() ? 0 : uncheckedRounds + 1;
+    if (uncheckedRounds % ROUNDS_TO_REDRAW == ROUNDS_TO_REDRAW - 1) {
+      // A few wrong clocks, one in each seat, may be all that keeps these peers from agreeing.
+      view.redraw();
+    }
     for (int pings = clock.isChecked() ? 1 : seats.count(); pings > 0; pings--) {
       host.network().send(view.next(), message(PING, run, host.loop().now()));
     }

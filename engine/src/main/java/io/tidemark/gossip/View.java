@@ -50,6 +50,12 @@ final class View {
     return peers[turn];
   }
 
+  void redraw() {
+    for (int place = 0; place < peers.length; place++) {
+      draw(place, host.random().nextInt(1 << 30));
+    }
+  }
+
   void answered(int peer) {
     for (int place = 0; place < peers.length; place++) {
       if (peers[place] == peer) {

@@ -152,7 +152,7 @@ final class ClusterFileReader {
         clock.number("bound_us"),
         clock.number("drift_ppm"),
         clock.number("max_offset_us"),
-        clock.number("drift_from_us"));
+        clock.timeMicros("drift_from_us"));
   }
 
   private static void requireDistinctAddresses(List<NodeEntry> nodes) {

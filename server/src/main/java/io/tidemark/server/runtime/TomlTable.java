@@ -1,6 +1,7 @@
 package io.tidemark.server.runtime;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,6 +42,17 @@ final class TomlTable {
   long number(String key) {
     return value(
             key, value -> value.isIntegralNumber() && value.canConvertToInt(), "a whole number")
+        .asLong();
+  }
+
+  long timeMicros(String key) {
+    return value(
+            key,
+            value ->
+                value.isIntegralNumber()
+                    && value.canConvertToLong()
+                    && Micros.isTime(value.asLong()),
+            "a time in microseconds")
         .asLong();
   }
 

@@ -87,7 +87,7 @@ class ChronyClockTest {
     clock.poll();
     assertThat(clock.keepsDrift()).as("without a daemon").isFalse();
 
-    chronyd("default", "port 0", "cmdport 0");
+    chronyd("default", "port 0", "cmdport " + freePort());
     assertThat(ChronySlewRate.objection(ourDaemons())).get().asString().contains("83333 ppm");
     stop();
 
@@ -98,7 +98,7 @@ class ChronyClockTest {
             folder.resolve("chrony.conf"),
             List.of(
                 "port 0",
-                "cmdport 0",
+                "cmdport " + freePort(),
                 "bindcmdaddress /",
                 "pidfile " + folder.resolve("file.pid"),
                 "confdir " + part.getParent()));
@@ -110,7 +110,8 @@ class ChronyClockTest {
     Files.setLastModifiedTime(part, FileTime.from(Instant.now().plusSeconds(60)));
     assertThat(ChronySlewRate.objection(ourDaemons())).get().asString().contains("has changed");
     stop();
-    chronyd("quick", "port 0", "cmdport 0", "maxslewrate 1000");
+    chronyd("quick", "port 0", "cmdport " + freePort(), "maxslewrate 1000");
+    assertThat(ChronySlewRate.objection(ourDaemons())).get().asString().contains("1000 ppm");
     later.poll();
     assertThat(later.keepsDrift()).as("after a restart with another rate").isFalse();
   }

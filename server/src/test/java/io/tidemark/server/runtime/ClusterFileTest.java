@@ -41,7 +41,7 @@ class ClusterFileTest {
             Address.parse("https://b:2"),
             "0.0.0.0",
             folder.resolve("d \"1\""),
-            new ClockSpec(-5, 7, -50, 6));
+            new ClockSpec(-5, 7, -50, 6, 1_799_070_000_123_456L));
     var security =
         new Security(
             folder.resolve("tls"),

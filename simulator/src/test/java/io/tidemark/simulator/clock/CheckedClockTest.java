@@ -15,6 +15,7 @@ import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 class CheckedClockTest {
@@ -193,6 +194,17 @@ class CheckedClockTest {
     world.machines().forEach(Machine::resume);
     world.runFor(10 * SECOND);
     assertAllAreTrusted();
+  }
+
+  @Test
+  void oneWrongClockInEveryRegionDoesNotKeepOthersUntrustedForEver() {
+    for (int node = 0; node < 6; node++) {
+      world.machine(node).clock().jump((node + 1) * HOUR);
+    }
+    boot();
+    world.runFor(120 * SECOND);
+    assertThat(Arrays.copyOfRange(clocks, 6, clocks.length))
+        .allMatch(clock -> clock.trusted() != null);
   }
 
   private void jumpMost(long micros) {

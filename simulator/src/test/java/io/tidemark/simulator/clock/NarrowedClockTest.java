@@ -1,0 +1,209 @@
+package io.tidemark.simulator.clock;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.clock.CheckedClock;
+import io.tidemark.clock.Clock;
+import io.tidemark.clock.NarrowedClock;
+import io.tidemark.clock.Seats;
+import io.tidemark.clock.Witnesses;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
+import io.tidemark.gossip.Gossip;
+import io.tidemark.gossip.Progress;
+import io.tidemark.host.Topic;
+import io.tidemark.membership.ChangeLog;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Stamp;
+import io.tidemark.wire.Reader;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class NarrowedClockTest {
+  private static final long WIDE = 100 * MILLI;
+
+  private final Set<Integer> liars = new HashSet<>();
+  private World world;
+  private NarrowedClock[] clocks;
+
+  /** Every clock starts out right, and declares 100 ms either way. */
+  private void build(int nodes, String clockFaults) {
+    world = new World(1, Cluster.standard(nodes, Settings.of(Map.of("clock_faults", clockFaults))));
+    clocks = new NarrowedClock[nodes];
+    liars.clear();
+    world.machines().forEach(machine -> machine.setClock(0, WIDE, 0));
+  }
+
+  private void boot() {
+    world.boot(
+        host -> {
+          Seats seats = new Seats(host);
+          CheckedClock checked = new CheckedClock(host, seats);
+          NarrowedClock clock = new NarrowedClock(host, checked);
+          clocks[host.self()] = clock;
+          Gossip gossip =
+              new Gossip(host, seats, checked, new Progress(host.layout()), new ChangeLog(host));
+          return (from, message) -> {
+            Reader in = new Reader(message);
+            if (in.int8() == Topic.CLOCK.ordinal()) {
+              clock.receive(from, in);
+            } else {
+              gossip.receive(from, in);
+            }
+          };
+        });
+    world.runFor(SECOND);
+  }
+
+  @Test
+  void twoTightClocksNarrowAWholeRegionSoonAfterItStarts() {
+    build(48, "auto");
+    makeExact(6, 12);
+    boot();
+    assertThat(clocks[0].trusted().uncertainty()).isLessThan(5 * MILLI);
+    assertThat(clocks[1].trusted().uncertainty()).isEqualTo(2 * WIDE);
+  }
+
+  @Test
+  void asManyLiarsAsAreAllowedForHarmNobodyHoweverTheyLie() {
+    for (int faults = 1; faults <= 3; faults++) {
+      for (long error : new long[] {-90 * MILLI, -3 * MILLI, 3 * MILLI, 90 * MILLI}) {
+        build(48, "" + faults);
+        world.network().makePathsAsymmetric();
+        // In each region: the liars, one exact clock, and two with the truth on either edge.
+        IntStream.range(0, 6 * faults).forEach(node -> lie(node, error));
+        IntStream.range(18, 24).forEach(this::makeExact);
+        IntStream.range(24, 30).forEach(node -> world.machine(node).setClock(WIDE, WIDE, 0));
+        IntStream.range(30, 36).forEach(node -> world.machine(node).setClock(-WIDE, WIDE, 0));
+        boot();
+        assertHonestStampsHoldTheTruthFor(2 * SECOND);
+      }
+    }
+  }
+
+  @Test
+  void oneLiarTooManyMovesAStampButOnlyWithinItsOwnInterval() {
+    build(48, "1");
+    lie(6, 90 * MILLI);
+    lie(12, 90 * MILLI);
+    boot();
+    assertThat(clocks[0].trusted().midpoint() - world.now()).isBetween(85 * MILLI, 95 * MILLI);
+
+    lie(6, 130 * MILLI);
+    lie(12, 130 * MILLI);
+    world.runFor(2 * SECOND);
+    assertThat(clocks[0].trusted()).isEqualTo(world.machine(0).clock().read());
+  }
+
+  @Test
+  void witnessesThatContradictEachOtherAreSetAside() {
+    build(48, "1");
+    lie(6, 50 * MILLI);
+    lie(12, 50 * MILLI);
+    makeExact(18, 24);
+    boot();
+    assertThat(clocks[0].trusted()).isEqualTo(world.machine(0).clock().read());
+  }
+
+  @Test
+  void aWitnessThatLiarsHaveMisledIsNoLiar() {
+    build(114, "1");
+    List<Integer> witnesses = Witnesses.of(world.layout(), 0).nodes();
+    int stranger =
+        IntStream.of(world.layout().nodesIn(0))
+            .filter(node -> node != 0 && !witnesses.contains(node))
+            .findFirst()
+            .orElseThrow();
+    lie(witnesses.get(0), 50 * MILLI);
+    lie(stranger, 50 * MILLI);
+    boot();
+    world.runFor(4 * SECOND);
+    assertHoldsTheTruth(0);
+  }
+
+  @Test
+  void stampsHoldTheTruthWhileBothClocksOfANodeDriftAsFastAsIsAllowed() {
+    build(48, "1");
+    world.network().makePathsAsymmetric();
+    for (Machine machine : world.machines()) {
+      int ppm = machine.node() % 2 == 0 ? 499 : -499;
+      machine.setClock(0, WIDE, ppm);
+      machine.monotonic().setRate(ppm);
+    }
+    IntStream.range(24, 48).forEach(this::makeExact);
+    boot();
+    assertHonestStampsHoldTheTruthFor(6 * SECOND);
+  }
+
+  @Test
+  void aShortStandstillOfTheMonotonicClockSpoilsNoStamp() {
+    build(48, "1");
+    makeExact(6, 12);
+    boot();
+    world.machine(0).suspend();
+    world.runFor(20 * MILLI);
+    world.machine(0).resume();
+    assertHonestStampsHoldTheTruthFor(SECOND);
+  }
+
+  @Test
+  void aNodeWhoseTimeDaemonMaySlewFastKeepsItsOwnInterval() {
+    build(48, "1");
+    makeExact(6, 12);
+    boot();
+    world.machine(0).monotonic().allowAnySlew();
+    assertThat(clocks[0].trusted()).isEqualTo(world.machine(0).clock().read());
+  }
+
+  @Test
+  void theNumberOfWitnessesFollowsTheSettingAndTheRegionsSize() {
+    assertThat(witnessesOfTheFirst(48, "off").nodes()).isEmpty();
+    assertThat(witnessesOfTheFirst(2, "auto").nodes()).isEmpty();
+    assertThat(witnessesOfTheFirst(48, "auto").nodes()).hasSize(7).allMatch(n -> n % 6 == 0);
+    assertThat(witnessesOfTheFirst(400, "auto").faults()).isEqualTo(6);
+    // Its one neighbour, and one node from each of the two nearest regions.
+    assertThat(witnessesOfTheFirst(12, "auto").nodes()).containsExactly(6, 1, 2);
+  }
+
+  private static Witnesses witnessesOfTheFirst(int nodes, String clockFaults) {
+    Settings settings = Settings.of(Map.of("clock_faults", clockFaults));
+    return Witnesses.of(new Layout(Cluster.standard(nodes, settings)), 0);
+  }
+
+  private void makeExact(int... nodes) {
+    IntStream.of(nodes).forEach(node -> world.machine(node).setClock(0, 0, 0));
+  }
+
+  private void lie(int node, long error) {
+    liars.add(node);
+    makeExact(node);
+    world.machine(node).clock().jump(error);
+  }
+
+  private void assertHonestStampsHoldTheTruthFor(long micros) {
+    for (long end = world.now() + micros; world.now() < end; world.runFor(50 * MILLI)) {
+      // Liars that outvote an exact clock can make its node refuse events, which harms no stamp.
+      int[] stamping =
+          IntStream.range(0, clocks.length)
+              .filter(node -> !liars.contains(node) && clocks[node].read() != null)
+              .toArray();
+      assertThat(stamping.length).isGreaterThan((clocks.length - liars.size()) * 3 / 4);
+      IntStream.of(stamping).forEach(this::assertHoldsTheTruth);
+    }
+  }
+
+  private void assertHoldsTheTruth(int node) {
+    Clock.Reading now = clocks[node].read();
+    Stamp stamp = now.narrowed();
+    assertThat(stamp.earliest()).as("node %d", node).isBetween(now.own().earliest(), world.now());
+    assertThat(stamp.latest()).as("node %d", node).isBetween(world.now(), now.own().latest());
+  }
+}
