@@ -2,9 +2,9 @@ package io.tidemark.clock;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
-import io.tidemark.host.Host;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -18,13 +18,13 @@ public final class Seats {
 
   private static final int MOST_DEALT_SEATS = 5;
 
-  private final Host host;
+  private final Supplier<Layout> newest;
   private Layout layout;
   private int[][] nodesBySeat;
   private int[] seatByNode;
 
-  public Seats(Host host) {
-    this.host = host;
+  public Seats(Supplier<Layout> newest) {
+    this.newest = newest;
   }
 
   /** The nodes that have a say, in order. */
@@ -50,10 +50,10 @@ public final class Seats {
   }
 
   private void followLayout() {
-    if (layout == host.layout()) {
+    if (layout == newest.get()) {
       return;
     }
-    layout = host.layout();
+    layout = newest.get();
     int[] voters = voters(layout);
     int[] regions =
         IntStream.of(voters).map(layout.cluster()::region).distinct().sorted().toArray();

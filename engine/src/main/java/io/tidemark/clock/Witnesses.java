@@ -18,9 +18,9 @@ public record Witnesses(List<Integer> nodes, int faults) {
   private static final Witnesses NONE = new Witnesses(List.of(), 0);
 
   /** Each witness costs a connection, so a large region uses only some of its nodes. */
-  private static final int ENOUGH = Integer.getInteger("enough", 16);
+  private static final int ENOUGH = 16;
 
-  private static final int ENOUGH_FOR_EACH_FAULT = Integer.getInteger("each", 3);
+  private static final int ENOUGH_FOR_EACH_FAULT = 3;
 
   public static Witnesses of(Layout layout, int node) {
     Cluster cluster = layout.cluster();

@@ -90,11 +90,11 @@ public final class Node implements Service {
     this.host = host;
     this.store = store;
     changes = new ChangeLog(host);
-    Seats seats = new Seats(host);
+    Seats seats = new Seats(host::layout);
     progress = new Progress(host.layout());
     checkedClock = new CheckedClock(host, seats);
-clock = new NarrowedClock(host, checkedClock);
-gossip = new Gossip(host, seats, checkedClock, progress, changes);
+    clock = new NarrowedClock(host, checkedClock);
+    gossip = new Gossip(host, seats, checkedClock, progress, changes);
     lanes =
         new FencedLanes(
             PacedHost.of(host),
@@ -353,7 +353,8 @@ gossip = new Gossip(host, seats, checkedClock, progress, changes);
     Clock.Reading now = clock.read();
     return new Sighting(
         host.self(),
-        now == null ? host.clock().read() : now.own(), now == null ? null : now.narrowed(),
+        now == null ? host.clock().read() : now.own(),
+        now == null ? null : now.narrowed(),
         counters.get(Counter.EVENTS_SAVED),
         Arrays.stream(Refusal.values()).mapToLong(counters::get).sum(),
         copies());

@@ -117,7 +117,7 @@ public final class Redundancy {
   }
 
   private void judgeClocks() {
-    Seats seats = new Seats(layout);
+    Seats seats = new Seats(() -> layout);
     List<List<Integer>> heard =
         IntStream.range(0, seats.count())
             .mapToObj(

@@ -12,7 +12,7 @@ import io.tidemark.time.Stamp;
  */
 public record Sighting(
     int node, Stamp clock, Stamp narrowed, long saved, long refused, Copies copies) {
-public boolean clockTrusted() {
-return narrowed != null;
-}
+  public boolean clockTrusted() {
+    return narrowed != null;
+  }
 }

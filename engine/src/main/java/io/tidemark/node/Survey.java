@@ -3,7 +3,6 @@ package io.tidemark.node;
 import io.tidemark.clock.Readings;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
-
 import io.tidemark.host.Host;
 import io.tidemark.host.Topic;
 import io.tidemark.time.Micros;
@@ -131,7 +130,12 @@ final class Survey {
 
   private static Sighting read(Reader in) {
     return new Sighting(
-        in.natural(), Readings.read(in), Readings.read(in), in.varint(), in.varint(), Copies.read(in));
+        in.natural(),
+        Readings.read(in),
+        Readings.read(in),
+        in.varint(),
+        in.varint(),
+        Copies.read(in));
   }
 
   private long poll(
@@ -159,9 +163,7 @@ final class Survey {
         Topic.SURVEY.message().varint(ANSWER).int64(id).varint(now - askedAt).varint(seen.size());
     for (Sighting one : seen) {
       Readings.write(out.varint(one.node()), shifted(one.clock(), now));
-Readings.write(out, shifted(one.narrowed(), now))
-          .varint(one.saved())
-          .varint(one.refused());
+      Readings.write(out, shifted(one.narrowed(), now)).varint(one.saved()).varint(one.refused());
       one.copies().writeTo(out);
     }
     host.network().send(to, out);
@@ -172,7 +174,12 @@ Readings.write(out, shifted(one.narrowed(), now))
   }
 
   private static Sighting shifted(Sighting one, long by) {
-return new Sighting(
-        one.node(), shifted(one.clock(), by), shifted(one.narrowed(), by), one.saved(), one.refused(), one.copies());
+    return new Sighting(
+        one.node(),
+        shifted(one.clock(), by),
+        shifted(one.narrowed(), by),
+        one.saved(),
+        one.refused(),
+        one.copies());
   }
 }

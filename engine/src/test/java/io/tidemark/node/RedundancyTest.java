@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
+import io.tidemark.time.Stamp;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -80,7 +81,7 @@ class RedundancyTest {
             .boxed()
             .toList();
     return new Sighting(
-        node, null, true, 0, 0, new Copies(0, lanes, partitions, List.of(), List.of()));
+        node, null, new Stamp(0, 0), 0, 0, new Copies(0, lanes, partitions, List.of(), List.of()));
   }
 
   private static boolean has(int[] nodes, int node) {

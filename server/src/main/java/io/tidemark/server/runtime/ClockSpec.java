@@ -17,9 +17,9 @@ import java.util.function.LongSupplier;
  */
 public record ClockSpec(long offset, long bound, long driftPpm, long maxOffset, long driftFrom) {
   /** For a node that is added to a simulated cluster without a clock of its own choosing. */
-public static final ClockSpec EXACT = new ClockSpec(0, Micros.MILLI, 0, 0);
+  public static final ClockSpec EXACT = new ClockSpec(0, Micros.MILLI, 0, 0);
 
-public ClockSpec(long offset, long bound, long driftPpm, long maxOffset) {
+  public ClockSpec(long offset, long bound, long driftPpm, long maxOffset) {
     this(offset, bound, driftPpm, maxOffset, 0);
   }
 

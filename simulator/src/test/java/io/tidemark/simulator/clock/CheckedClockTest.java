@@ -27,7 +27,7 @@ class CheckedClockTest {
   private void boot() {
     world.boot(
         host -> {
-          Seats seats = new Seats(host);
+          Seats seats = new Seats(host::layout);
           clocks[host.self()] = new CheckedClock(host, seats);
           Gossip gossip =
               new Gossip(

@@ -4,6 +4,8 @@ import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.clock.CheckedClock;
 import io.tidemark.clock.Clock;
 import io.tidemark.clock.NarrowedClock;
@@ -20,11 +22,14 @@ import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.Reader;
+import java.io.IOException;
+import java.io.Writer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class NarrowedClockTest {
@@ -45,7 +50,7 @@ class NarrowedClockTest {
   private void boot() {
     world.boot(
         host -> {
-          Seats seats = new Seats(host);
+          Seats seats = new Seats(host::layout);
           CheckedClock checked = new CheckedClock(host, seats);
           NarrowedClock clock = new NarrowedClock(host, checked);
           clocks[host.self()] = clock;
@@ -171,6 +176,59 @@ class NarrowedClockTest {
     assertThat(witnessesOfTheFirst(400, "auto").faults()).isEqualTo(6);
     // Its one neighbour, and one node from each of the two nearest regions.
     assertThat(witnessesOfTheFirst(12, "auto").nodes()).containsExactly(6, 1, 2);
+  }
+
+  /** The truth of a reading's delay lies between none and a round trip, and so must the result. */
+  @Test
+  void narrowedIntervalsAreThoseOfTheReference() throws Exception {
+    build(48, "2");
+    world
+        .machines()
+        .forEach(
+            machine -> {
+              long bound = world.random().nextLong(MILLI, WIDE);
+              machine.setClock(world.random().nextLong(-bound, bound), bound, 0);
+            });
+    boot();
+    StringBuilder cases = new StringBuilder();
+    for (int node = 0; node < clocks.length; node++) {
+      for (long slack : new long[] {0, 3 * MILLI}) {
+        List<String> witnesses =
+            Witnesses.of(world.layout(), node).nodes().stream()
+                .map(one -> json(one, slack))
+                .toList();
+        cases.append(
+            "{\"own\": %s, \"witnesses\": %s, \"clock_faults\": 2}\n"
+                .formatted(json(node, 0), witnesses));
+      }
+    }
+    JsonNode[] expected = reference(cases.toString());
+    for (int node = 0; node < clocks.length; node++) {
+      JsonNode inner = expected[2 * node];
+      JsonNode outer = expected[2 * node + 1];
+      Stamp stamp = clocks[node].trusted();
+      assertThat(stamp.earliest()).isBetween(outer.get(0).asLong(), inner.get(0).asLong());
+      assertThat(stamp.latest()).isBetween(inner.get(1).asLong(), outer.get(1).asLong());
+    }
+  }
+
+  private String json(int node, long slack) {
+    Stamp own = world.machine(node).clock().read();
+    return List.of(own.earliest() - slack, own.latest() + slack).toString();
+  }
+
+  private static JsonNode[] reference(String cases) throws Exception {
+    Process python;
+    try {
+      python = new ProcessBuilder("python3", "../reference/clocks.py").start();
+    } catch (IOException e) {
+      return Assumptions.abort("python3 is not installed");
+    }
+    try (Writer in = python.outputWriter()) {
+      in.write(cases);
+    }
+    return new ObjectMapper()
+        .readValue(python.inputReader().lines().toList().toString(), JsonNode[].class);
   }
 
   private static Witnesses witnessesOfTheFirst(int nodes, String clockFaults) {

@@ -49,7 +49,7 @@ final class RouteRig {
     ingests = new Ingest[nodes];
     world.boot(
         host -> {
-          Seats seats = new Seats(host);
+          Seats seats = new Seats(host::layout);
           Progress progress = new Progress(host.layout());
           CheckedClock clock = new CheckedClock(host, seats);
           ChangeLog changes = new ChangeLog(host);

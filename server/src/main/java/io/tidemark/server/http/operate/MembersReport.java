@@ -34,14 +34,17 @@ final class MembersReport {
   }
 
   static ObjectNode toJson(Stamp clock, Stamp narrowed) {
-ObjectNode json = Json.object()
-        .put("earliest", clock == null ? null : (Long) clock.earliest())
-        .put("latest", clock == null ? null : (Long) clock.latest())
-        .put("trusted", narrowed != null);
-if (narrowed != null) {
-json.putObject("narrowed").put("earliest", narrowed.earliest()).put("latest", narrowed.latest());
-}
-return json;
+    ObjectNode json =
+        Json.object()
+            .put("earliest", clock == null ? null : (Long) clock.earliest())
+            .put("latest", clock == null ? null : (Long) clock.latest())
+            .put("trusted", narrowed != null);
+    if (narrowed != null) {
+      json.putObject("narrowed")
+          .put("earliest", narrowed.earliest())
+          .put("latest", narrowed.latest());
+    }
+    return json;
   }
 
   ObjectNode toJson() {
