@@ -162,7 +162,7 @@ public final class LocalRun {
             this::access,
             IntStream.range(0, workload.nodesEver()).boxed().toList(),
             local::pids);
-    try (Saboteur saboteur = new Saboteur(local, seen.plan(), meter, seen.verdict(), log);
+    try (Saboteur saboteur = new Saboteur(local, seen.plan(), meter, clocks, seen.verdict(), log);
         Load load = new Load(sites, seen, finals, true, doubts::add)) {
       load.await(saboteur::isDone, log);
     }

@@ -41,6 +41,7 @@ final class Saboteur implements AutoCloseable {
   private final LocalFaults faults;
   private final Plan plan;
   private final Meter meter;
+  private final List<ClockSpec> clocks;
 
   private final Verdict verdict;
   private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -48,11 +49,18 @@ final class Saboteur implements AutoCloseable {
   private final List<Fault> cuts = new ArrayList<>();
   private final Object changingMembers = new Object();
 
-  Saboteur(LocalCluster local, Plan plan, Meter meter, Verdict verdict, PrintWriter log) {
+  Saboteur(
+      LocalCluster local,
+      Plan plan,
+      Meter meter,
+      List<ClockSpec> clocks,
+      Verdict verdict,
+      PrintWriter log) {
 
     this.local = local;
     this.plan = plan;
     this.meter = meter;
+    this.clocks = clocks;
 
     this.verdict = verdict;
     faults = local.faults();
@@ -140,12 +148,12 @@ final class Saboteur implements AutoCloseable {
       var client = new MembersClient(local.addresses(), local.token(), local.sslContext());
       if (fault.type() == Fault.Type.ADD) {
         Workload workload = plan.workload();
-        List<ClockSpec> clocks = workload.clocks().draw(workload.nodesEver(), workload.seed());
+
         String region =
             fault.region() == Workload.ANY_REGION
                 ? null
                 : local.cluster().regions().names().get(fault.region());
-        fault.victims().forEach(node -> time.restarted(node, Wall.now()));
+
         new LocalAddition(local, client, log)
             .add(fault.victims().size(), region, clocks::get, workload.stoppedNodes());
       } else {
