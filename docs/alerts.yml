@@ -113,3 +113,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} had damaged log entries, and fetched them from a replica."
           description: Nothing was lost, but the disk may be failing.
+
+      - alert: TidemarkClientsTurnedAway
+        expr: rate(tidemark_client_refusals_total[5m]) > 0 or rate(tidemark_client_evictions_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} turns away clients of {{ $labels.token }}, for lack of {{ $labels.resource }}."
+          description: tidemark_client_usage shows who holds it. See docs/limits.md.

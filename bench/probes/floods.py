@@ -109,14 +109,35 @@ def unread_streams(cluster):
     return lambda: cluster.open(300, request)
 
 
+def asks(cluster, query, count, partitions=1):
+    """A hello in the binary protocol, and then one query many times. In a cluster of three, node 0 owns every partition."""
+    def number(value):
+        return bytes([value & 127 | 128, value >> 7] if value > 127 else [value])
+
+    def frame(kind, call, body):
+        rest = bytes([kind]) + number(call) + body
+        return struct.pack("<i", len(rest)) + rest
+    token = cluster.token("read").encode()
+    return b"\xb7TDM" + frame(1, 0, bytes([1, 1, len(token)]) + token) + b"".join(
+        frame(7, call, b"\0\0" + number(call % partitions) + query) for call in range(1, count + 1))
+
+
 def unread_answers(cluster):
     """The same over the binary protocol: each connection asks for the history 1,000 times."""
-    def frame(kind, call, body):
-        rest = bytes([kind, call & 127 | 128, call >> 7] if call > 127 else [kind, call]) + body
-        return struct.pack("<i", len(rest)) + rest
-    token, finals = cluster.token("read").encode(), b"\0\0\0\0" + struct.pack("<q", cluster.history()) + b"\2\0\1\0"
-    says = b"\xb7TDM" + frame(1, 0, bytes([1, 1, len(token)]) + token) + b"".join(frame(7, call, finals) for call in range(1, 1001))
+    says = asks(cluster, b"\0" + struct.pack("<q", cluster.history()) + b"\2\0\1\0", 1000)
     return lambda: cluster.open(300, says)
+
+
+def costly_queries(cluster):
+    """Each query makes an owner read 2 MB of history to find no key, so no answer is large."""
+    says = asks(cluster, b"\0" + struct.pack("<q", cluster.history()) + b"\2\0\0\1\1x", 12_000, partitions=3)
+
+    def flood():
+        for _ in range(30):
+            cluster.open(1, says)
+            time.sleep(1)
+            cluster.sockets.pop().close()
+    return flood
 
 
 def unread_receipts(cluster):
@@ -146,7 +167,8 @@ def suffer(cluster, flood):
     return cluster.files() and not failures
 
 
-FLOODS = {flood.__name__: flood for flood in (idle, idle_on_peer_port, unfinished_headers, many_headers, handshakes, unread_streams, unread_answers, unread_receipts)}
+FLOODS = {flood.__name__: flood for flood in (idle, idle_on_peer_port, unfinished_headers, many_headers, handshakes,
+                                              unread_streams, unread_answers, costly_queries, unread_receipts)}
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)

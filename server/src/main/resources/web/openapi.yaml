@@ -10,7 +10,8 @@ info:
     Nothing is ignored: an unknown query parameter is a 400, and so is an unknown member of a
     body, except that in a batch it makes only its own event `malformed`. A window that ended
     over a horizon before the cluster first started is a 404, and one that `keep` removed a 410.
-    docs/CONTRACT.md says what the results mean.
+    A call beyond a limit gets `overloaded`: 429 if its token is at its share, and 503 if the node is
+    full. docs/limits.md lists the limits, and docs/CONTRACT.md says what the results mean.
 servers: [{url: /}]
 security: [{}, {token: []}]
 
