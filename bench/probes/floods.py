@@ -99,7 +99,7 @@ def handshakes(cluster):
                 recent.append(socket.create_connection(("127.0.0.1", cluster.port), 0.05, ("127.0.0.2", 0)))
                 recent[-1].setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
                 recent[-1].sendall(hello)
-            if len(recent) > 1000:
+            if len(recent) > 6000:
                 recent.pop(0).close()
     return flood
 
@@ -109,17 +109,17 @@ def unread_streams(cluster):
     return lambda: cluster.open(300, request)
 
 
-def asks(cluster, query, count, partitions=1):
-    """A hello in the binary protocol, and then one query many times. In a cluster of three, node 0 owns every partition."""
+def asks(cluster, query, count, owners=1):
+    """A hello in the binary protocol, and then one query many times, for each partition and some of its owners."""
     def number(value):
         return bytes([value & 127 | 128, value >> 7] if value > 127 else [value])
 
     def frame(kind, call, body):
         rest = bytes([kind]) + number(call) + body
         return struct.pack("<i", len(rest)) + rest
-    token = cluster.token("read").encode()
+    token, partitions = cluster.token("read").encode(), len(list(next(cluster.folder.glob("data/*/finals")).iterdir()))
     return b"\xb7TDM" + frame(1, 0, bytes([1, 1, len(token)]) + token) + b"".join(
-        frame(7, call, b"\0\0" + number(call % partitions) + query) for call in range(1, count + 1))
+        frame(7, call, bytes([call % owners, 0, call // owners % partitions]) + query) for call in range(1, count + 1))
 
 
 def unread_answers(cluster):
@@ -130,7 +130,7 @@ def unread_answers(cluster):
 
 def costly_queries(cluster):
     """Each query makes an owner read 2 MB of history to find no key, so no answer is large."""
-    says = asks(cluster, b"\0" + struct.pack("<q", cluster.history()) + b"\2\0\0\1\1x", 12_000, partitions=3)
+    says = asks(cluster, b"\0" + struct.pack("<q", cluster.history()) + b"\2\0\0\1\1x", 12_000, owners=3)
 
     def flood():
         for _ in range(30):
