@@ -36,6 +36,9 @@ public interface Host {
   /** For {@link #loop} only. It differs at each start, so it can make ids for this run. */
   RandomGenerator random();
 
+  /** Has a seed that differs at each start, and that cannot be guessed from {@link #random}. */
+  TableHash tableHash();
+
   Counters counters();
 
   /** Notes the time. Any thread may call it. */

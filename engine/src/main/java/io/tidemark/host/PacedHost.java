@@ -88,6 +88,11 @@ public record PacedHost(Host real, Loop loop) implements Host {
   }
 
   @Override
+  public TableHash tableHash() {
+    return real.tableHash();
+  }
+
+  @Override
   public Counters counters() {
     return real.counters();
   }

@@ -219,7 +219,7 @@ final class ArchiveRepair {
     openReads++;
     reader.submit(
         () -> {
-          try (Archive archive = new Archive(host.disk(), settings, folder)) {
+          try (Archive archive = new Archive(host.disk(), settings, folder, host.tableHash())) {
             return Excerpt.of(archive, wanted, resume, maxBytes);
           } catch (IOException | DiskUnavailableException unreadable) {
             return Excerpt.EMPTY;

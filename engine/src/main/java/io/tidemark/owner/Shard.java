@@ -132,7 +132,7 @@ final class Shard {
   }
 
   void openPreview(long from) {
-    open(new Ledger(station.settings, station.partition), from);
+    open(new Ledger(station.settings, station.partition, station.host.tableHash()), from);
   }
 
   private void open(Ledger opened, long from) {

@@ -1,6 +1,7 @@
 package io.tidemark.window;
 
 import io.tidemark.cluster.Keys;
+import io.tidemark.host.TableHash;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultWriter;
 import io.tidemark.result.Totals;
@@ -27,6 +28,7 @@ public final class WindowTotals {
   private static final int KEY_HASH = 3;
   private static final int WIDTH = 4;
 
+  private final TableHash hash;
   private final Names keys;
 
   /** What every event changes. It is kept narrow, since each cache line is waited for. */
@@ -38,11 +40,13 @@ public final class WindowTotals {
   private long start;
   private long end;
 
-  public WindowTotals(long start, long end) {
-    this(start, end, new Names(), new long[4 * WIDTH], new long[4 * WIDTH]);
+  public WindowTotals(long start, long end, TableHash hash) {
+    this(start, end, hash, new Names(), new long[4 * WIDTH], new long[4 * WIDTH]);
   }
 
-  private WindowTotals(long start, long end, Names keys, long[] cells, long[] edges) {
+  private WindowTotals(
+      long start, long end, TableHash hash, Names keys, long[] cells, long[] edges) {
+    this.hash = hash;
     this.start = start;
     this.end = end;
     this.keys = keys;
@@ -50,10 +54,10 @@ public final class WindowTotals {
     this.edges = edges;
   }
 
-  /** The key's row, made if need be. {@code hash} is the lower half of its {@link Keys#hash}. */
-  public int row(int hash, byte[] key, int offset, int length) {
+  /** The key's row, made if need be. {@code keyHash} is the lower half of its {@link TableHash}. */
+  public int row(int keyHash, byte[] key, int offset, int length) {
     int known = keys.size();
-    int row = keys.intern(hash, key, offset, length);
+    int row = keys.intern(keyHash, key, offset, length);
     if (row == known) {
       if (row * WIDTH == cells.length) {
         cells = Arrays.copyOf(cells, (row + row / 2 + 1) * WIDTH);
@@ -100,7 +104,7 @@ public final class WindowTotals {
 
   private int find(String key) {
     byte[] name = key.getBytes(StandardCharsets.UTF_8);
-    return keys.find((int) Keys.hash(name, 0, name.length), name, 0, name.length);
+    return keys.find((int) hash.of(name, 0, name.length), name, 0, name.length);
   }
 
   public Totals of(String key) {
@@ -202,6 +206,6 @@ public final class WindowTotals {
   public WindowTotals copy() {
     int used = keys.size() * WIDTH;
     return new WindowTotals(
-        start, end, keys.copy(), Arrays.copyOf(cells, used), Arrays.copyOf(edges, used));
+        start, end, hash, keys.copy(), Arrays.copyOf(cells, used), Arrays.copyOf(edges, used));
   }
 }

@@ -98,7 +98,7 @@ final class ChangeAnswers {
         question,
         Jobs.Line.QUERY,
         archive -> {
-          WindowJoin join = new WindowJoin(ledger.settings);
+          WindowJoin join = new WindowJoin(ledger.settings, ledger.hash);
           List<ResultBlock> blocks = new ArrayList<>();
           for (Snapshot window : snapshots) {
             WindowTotals totals = window.totals();

@@ -42,7 +42,7 @@ final class EventAnswers {
 
   void find(Question question, Query.FindEvent query) {
     Event wanted = new Event(query.id(), query.key(), query.kind(), 0, null, null, null);
-    long identity = Page.identity(Copy.cursorAt(wanted));
+    long identity = Page.identity(Copy.cursorAt(wanted), ledger.hash);
     List<Candidate> candidates = candidates(ledger, identity);
     long frontier = ledger.frontier();
     Long sent =

@@ -3,6 +3,7 @@ package io.tidemark.owner.answers;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.host.TableHash;
 import io.tidemark.join.PairCursor;
 import io.tidemark.join.PairList;
 import io.tidemark.owner.archive.Archive;
@@ -34,7 +35,8 @@ public final class Rehearsal {
   public static List<Answer.PairPage> pages() throws DamagedException {
     List<PageView> views = IntStream.range(0, PAGES).mapToObj(Rehearsal::view).toList();
     Query.Pairs query = new Query.Pairs(0, KEY, 0, Grade.POSSIBLE, null, null, LIMIT);
-    Archive unused = new Archive(null, Settings.DEFAULTS, ArchiveFolder.finals(0));
+    Archive unused =
+        new Archive(null, Settings.DEFAULTS, ArchiveFolder.finals(0), TableHash.UNSEEDED);
     List<Answer.PairPage> pages = new ArrayList<>();
     PairList.Entry after = null;
     for (int n = 0; n < PAGES; n++) {
@@ -55,7 +57,7 @@ public final class Rehearsal {
       events.add(event.withStamp(new Stamp(time, time + WIDTH)));
     }
     int count = events.count();
-    Page page = Page.forReading(count).decode(events.toBytes(), count);
+    Page page = Page.forReading(count, TableHash.UNSEEDED).decode(events.toBytes(), count);
     return new PageView(0, count, first, last + WIDTH, last, WIDTH, new Marks(count), page, null);
   }
 }

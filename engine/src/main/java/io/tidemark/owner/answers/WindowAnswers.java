@@ -160,7 +160,8 @@ final class WindowAnswers {
 
   private void unfinished(Question question, long start) {
     Window window = ledger.windows.get(start);
-    WindowTotals totals = window == null ? new WindowTotals(start, start) : window.totals().copy();
+    WindowTotals totals =
+        window == null ? new WindowTotals(start, start, ledger.hash) : window.totals().copy();
     Stage stage = start < ledger.totalsFinalBefore() ? Stage.TOTALS_FINAL : Stage.PROVISIONAL;
     Scope scope = ledger.scopeOf(start);
     desk.answerBy(
@@ -168,7 +169,8 @@ final class WindowAnswers {
         archive -> {
           byte[] bytes =
               totals.encode(
-                  KeyFilter.ALL, new WindowJoin(ledger.settings).count(totals, scope, archive));
+                  KeyFilter.ALL,
+                  new WindowJoin(ledger.settings, ledger.hash).count(totals, scope, archive));
           return only(new ResultBlock(ledger.partition, start, stage, true, bytes));
         });
   }

@@ -2,6 +2,7 @@ package io.tidemark.owner.archive;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Disk;
+import io.tidemark.host.TableHash;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.time.Micros;
@@ -24,6 +25,7 @@ import java.util.function.ToLongFunction;
  */
 public final class Archive implements Closeable {
   private final Segments segments;
+  private final TableHash hash;
   private final int partition;
   private final long windowMicros;
   private TreeSet<Long> indexed;
@@ -31,10 +33,16 @@ public final class Archive implements Closeable {
   private List<Seal> loadedSeals;
   private Page scratch;
 
-  public Archive(Disk disk, Settings settings, ArchiveFolder folder) {
+  public Archive(Disk disk, Settings settings, ArchiveFolder folder, TableHash hash) {
+    this.hash = hash;
     this.segments = new Segments(disk, settings, folder);
     this.partition = folder.partition();
     this.windowMicros = settings.window();
+  }
+
+  /** What its pages are hashed with. Pages in memory that a job reads too must have the same. */
+  public TableHash hash() {
+    return hash;
   }
 
   /** The newest whole seal, or null. */
@@ -161,7 +169,7 @@ public final class Archive implements Closeable {
       return view.page();
     }
     if (scratch == null || scratch.capacity() < view.count()) {
-      scratch = Page.forReading(view.count());
+      scratch = Page.forReading(view.count(), hash);
     }
     try {
       return scratch.decode(read(view.window(), view.extent()), view.count());

@@ -3,6 +3,7 @@ package io.tidemark.owner.archive;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.host.Disk;
+import io.tidemark.host.TableHash;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;
 import java.io.Closeable;
@@ -27,7 +28,7 @@ public final class ArchiveReader implements Closeable {
   private Gaps gaps;
 
   public ArchiveReader(Disk disk, Settings settings, int partition) throws IOException {
-    opener = () -> new Archive(disk, settings, ArchiveFolder.finals(partition));
+    opener = () -> new Archive(disk, settings, ArchiveFolder.finals(partition), TableHash.UNSEEDED);
     archive = opener.get();
     gaps = archive.gaps();
     long marked = archive.sealedUntil();

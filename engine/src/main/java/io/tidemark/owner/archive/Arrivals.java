@@ -3,6 +3,7 @@ package io.tidemark.owner.archive;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventCursor;
 import io.tidemark.event.EventWriter;
+import io.tidemark.host.TableHash;
 
 /**
  * A batch of saved events, read and hashed once, on its way into pages and totals. A node stamps
@@ -16,16 +17,16 @@ public final class Arrivals {
   private final int[] ends;
   private int count;
 
-  public Arrivals(int capacity) {
-    events = Page.forReading(capacity);
+  public Arrivals(int capacity, TableHash hash) {
+    events = Page.forReading(capacity, hash);
     amounts = new long[capacity];
     ends = new int[capacity];
   }
 
-  public static Arrivals of(Event event) {
+  public static Arrivals of(Event event, TableHash hash) {
     EventWriter writer = new EventWriter(64);
     writer.add(event);
-    Arrivals one = new Arrivals(1);
+    Arrivals one = new Arrivals(1, hash);
     one.read(new EventCursor(writer.array(), 0, writer.size()), Long.MIN_VALUE);
     return one;
   }

@@ -7,6 +7,7 @@ import io.tidemark.event.EventWriter;
 import io.tidemark.event.Flags;
 import io.tidemark.event.Ids;
 import io.tidemark.event.Kind;
+import io.tidemark.host.TableHash;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
@@ -28,7 +29,10 @@ public final class Page {
 
   public final long[] earliest;
   public final long[] latest;
+
+  /** These two are by the node's {@link TableHash}. */
   public final long[] identities;
+
   public final int[] keyHashes;
 
   /** Each key's row in the totals of the page's window. Not kept in the archive. */
@@ -37,12 +41,16 @@ public final class Page {
   /** The offset of each key's length. */
   private final int[] bodies;
 
+  /** Null in a page for writing, which copies its columns from others. */
+  private final TableHash hash;
+
   private final byte[] flags;
   private final EventWriter writer;
   private byte[] bytes;
   private int count;
 
-  private Page(int capacity, int byteCapacity) {
+  private Page(int capacity, int byteCapacity, TableHash hash) {
+    this.hash = hash;
     earliest = new long[capacity];
     latest = new long[capacity];
     identities = new long[capacity];
@@ -55,18 +63,24 @@ public final class Page {
   }
 
   public static Page forWriting(int capacity) {
-    return new Page(capacity, capacity * USUAL_EVENT_BYTES + LARGEST_EVENT_BYTES);
+    return new Page(capacity, capacity * USUAL_EVENT_BYTES + LARGEST_EVENT_BYTES, null);
   }
 
-  public static Page forReading(int capacity) {
-    return new Page(capacity, 0);
+  public static Page forReading(int capacity, TableHash hash) {
+    return new Page(capacity, 0, hash);
   }
 
   /** A hash of the key, kind and id. */
-  public static long identity(EventCursor event) {
+  public static long identity(EventCursor event, TableHash hash) {
     int length = event.idOffset() + event.idLength() - event.bodyOffset();
-    return Keys.hash(event.array(), event.bodyOffset(), length)
+    return hash.of(event.array(), event.bodyOffset(), length)
         + (event.flags() & (Flags.SIGNAL | Flags.ID_FORM)) * FLAG_SALT;
+  }
+
+  /** Like {@link #identity}, but the same on every node. */
+  public long identityForDigest(int i) {
+    return Keys.hash(bytes, bodies[i], idOffset(i) + idLength(i) - bodies[i])
+        + (flags[i] & (Flags.SIGNAL | Flags.ID_FORM)) * FLAG_SALT;
   }
 
   /** How many more copies are sure to fit. */
@@ -120,8 +134,8 @@ public final class Page {
     int at = count++;
     earliest[at] = event.earliest();
     latest[at] = event.latest();
-    identities[at] = identity(event);
-    keyHashes[at] = (int) Keys.hash(bytes, event.keyOffset(), event.keyLength());
+    identities[at] = identity(event, hash);
+    keyHashes[at] = (int) hash.of(bytes, event.keyOffset(), event.keyLength());
     bodies[at] = event.bodyOffset();
     flags[at] = (byte) (event.flags() & Flags.OF_BODY);
   }

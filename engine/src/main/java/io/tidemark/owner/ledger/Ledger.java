@@ -2,6 +2,7 @@ package io.tidemark.owner.ledger;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.host.TableHash;
 import io.tidemark.owner.archive.Arrivals;
 import io.tidemark.owner.archive.Gaps;
 import io.tidemark.owner.archive.PageView;
@@ -24,6 +25,7 @@ public final class Ledger {
   public final Reach reach;
   public final int partition;
   public final Pages pages = new Pages();
+  public final TableHash hash;
   public final IdTable ids;
 
   /** Only those that some event touches. */
@@ -61,7 +63,8 @@ public final class Ledger {
   private Window lessRecent = recent;
   private WindowTotals spareTotals;
 
-  public Ledger(Settings settings, int partition) {
+  public Ledger(Settings settings, int partition, TableHash hash) {
+    this.hash = hash;
     this.settings = settings;
     this.reach = new Reach(settings);
     this.partition = partition;
@@ -176,7 +179,7 @@ public final class Ledger {
     if (window == null) {
       window = new Window(start, start + settings.window());
       if (spareTotals == null) {
-        window.totals = new WindowTotals(window.start, window.end);
+        window.totals = new WindowTotals(window.start, window.end, hash);
       } else {
         window.totals = spareTotals;
         window.totals.reuseFor(window.start, window.end);
@@ -205,7 +208,7 @@ public final class Ledger {
 
   /** Counts, or with a weight of -1 no longer counts, a copy that is already kept. */
   void recount(Event copy, int weight) {
-    tally(Arrivals.of(copy), 0, 1, weight);
+    tally(Arrivals.of(copy, hash), 0, 1, weight);
   }
 
   /** Tells each unfinished window that the stamp touches. The rows left are those in the first. */

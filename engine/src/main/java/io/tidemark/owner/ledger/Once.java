@@ -43,7 +43,7 @@ public final class Once {
   private final Counters counters;
   private final Runnable onSettled;
   private final Lookahead lookahead;
-  private final Arrivals arrivals = new Arrivals(Lookahead.BATCH);
+  private final Arrivals arrivals;
   private final IntArrayList matches = new IntArrayList();
 
   /** Copies in doubt. They are marked as dropped meanwhile, or provisional results would double. */
@@ -56,6 +56,7 @@ public final class Once {
   public Once(Ledger ledger, Shelf shelf, Counters counters, Runnable onSettled) {
     this.ledger = ledger;
     this.lookahead = new Lookahead(ledger);
+    this.arrivals = new Arrivals(Lookahead.BATCH, ledger.hash);
     this.shelf = shelf;
     this.counters = counters;
     this.onSettled = onSettled;

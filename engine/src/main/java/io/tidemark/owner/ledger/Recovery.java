@@ -44,7 +44,7 @@ public final class Recovery {
       try (Archive archive = station.openArchive()) {
         Seal last = archive.last();
         long until = last == null ? Micros.BEGINNING : last.until();
-        Ledger ledger = new Ledger(station.settings, station.partition);
+        Ledger ledger = new Ledger(station.settings, station.partition, station.host.tableHash());
         long start = neededFrom - ledger.reach.warmUp();
         if (start > until) {
           startAt(ledger, start);

@@ -41,7 +41,7 @@ public final class Sealer {
     this.loop = loop;
     this.writer = writer;
     this.onProgress = onProgress;
-    this.join = new WindowJoin(ledger.settings);
+    this.join = new WindowJoin(ledger.settings, ledger.hash);
     this.syncedBefore = ledger.storedBefore;
   }
 

@@ -42,7 +42,7 @@ public final class Station {
   }
 
   Archive openArchive() {
-    return new Archive(host.disk(), settings, folder);
+    return new Archive(host.disk(), settings, folder, host.tableHash());
   }
 
   /**

@@ -2,6 +2,7 @@ package io.tidemark.owner.pairs;
 
 import io.tidemark.cluster.Keys;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.TableHash;
 import io.tidemark.owner.archive.Page;
 import io.tidemark.window.Names;
 import io.tidemark.wire.Writer;
@@ -9,16 +10,18 @@ import io.tidemark.wire.Writer;
 /** Sorts events into the groups that can pair: keys, or with {@code match_device} their devices. */
 final class Devices {
   private final boolean matched;
+  private final TableHash hash;
   private final Names groups = new Names();
   private final Writer name = new Writer();
 
-  Devices(Settings settings) {
+  Devices(Settings settings, TableHash hash) {
+    this.hash = hash;
     matched = settings.matchDevice();
   }
 
   /** All that matters to a pair, apart from the stamp. */
   long hash(Page page, int i) {
-    return page.identities[i]
+    return page.identityForDigest(i)
         + (matched ? Keys.hash(page.bytes(), page.deviceOffset(i), page.deviceLength(i)) : 0);
   }
 
@@ -28,8 +31,7 @@ final class Devices {
     }
     name.clear();
     name.int32(key).raw(page.bytes(), page.deviceOffset(i), page.deviceLength(i));
-    return groups.intern(
-        (int) Keys.hash(name.array(), 0, name.size()), name.array(), 0, name.size());
+    return groups.intern((int) hash.of(name.array(), 0, name.size()), name.array(), 0, name.size());
   }
 
   int groups(int keys) {

@@ -1,6 +1,5 @@
 package io.tidemark.owner.pairs;
 
-import io.tidemark.cluster.Keys;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
@@ -36,8 +35,8 @@ public final class KeyJoin {
     this.settings = settings;
     this.archive = archive;
     this.key = key.getBytes(StandardCharsets.UTF_8);
-    this.keyHash = (int) Keys.hash(key);
-    this.devices = new Devices(settings);
+    this.keyHash = (int) archive.hash().of(key);
+    this.devices = new Devices(settings, archive.hash());
   }
 
   /** Joins the authorizations that are filed in a window. */
@@ -62,7 +61,7 @@ public final class KeyJoin {
   public Joined of(Event authorization, List<PageView> pages) throws DamagedException {
     EventWriter writer = new EventWriter(64);
     writer.add(authorization);
-    addAuthorization(Page.forReading(1).decode(writer.toBytes(), 1), 0);
+    addAuthorization(Page.forReading(1, archive.hash()).decode(writer.toBytes(), 1), 0);
     return withSignalsOf(pages);
   }
 

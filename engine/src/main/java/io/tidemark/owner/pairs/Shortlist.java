@@ -1,6 +1,5 @@
 package io.tidemark.owner.pairs;
 
-import io.tidemark.cluster.Keys;
 import io.tidemark.event.Event;
 import io.tidemark.join.Place;
 import io.tidemark.owner.archive.Archive;
@@ -35,7 +34,7 @@ public final class Shortlist {
   public Shortlist(Archive archive, String key, List<PageView> views) {
     this.archive = archive;
     this.key = key.getBytes(StandardCharsets.UTF_8);
-    this.keyHash = (int) Keys.hash(key);
+    this.keyHash = (int) archive.hash().of(key);
     this.views = new ArrayList<>(views);
     this.views.sort(Comparator.comparingLong(PageView::earliest));
   }

@@ -1,6 +1,7 @@
 package io.tidemark.owner.pairs;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.TableHash;
 import io.tidemark.join.Join;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
@@ -14,6 +15,7 @@ import java.util.List;
 /** Counts the pairs of all keys of a window, in a job. It keeps its arrays for the next window. */
 public final class WindowJoin {
   private final Settings settings;
+  private final TableHash hash;
   private int[] chosen = new int[0];
   private Join join;
   private Devices devices;
@@ -21,7 +23,8 @@ public final class WindowJoin {
   private long reachFrom;
   private long reachTo;
 
-  public WindowJoin(Settings settings) {
+  public WindowJoin(Settings settings, TableHash hash) {
+    this.hash = hash;
     this.settings = settings;
   }
 
@@ -48,7 +51,7 @@ public final class WindowJoin {
   private void reset(WindowTotals totals) {
     if (join == null || join.isOversized()) {
       join = new Join(settings.within());
-      devices = new Devices(settings);
+      devices = new Devices(settings, hash);
     }
     join.reset(totals.keys().size());
     devices.clear();

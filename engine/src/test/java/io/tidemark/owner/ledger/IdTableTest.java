@@ -3,6 +3,7 @@ package io.tidemark.owner.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.TableHash;
 import io.tidemark.owner.archive.Page;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.time.Micros;
@@ -18,7 +19,8 @@ import org.junit.jupiter.api.Test;
 class IdTableTest {
   private static final int PAGES_A_WINDOW = 4;
 
-  private final Ledger ledger = new Ledger(Settings.of(Map.of("horizon", "5s")), 0);
+  private final Ledger ledger =
+      new Ledger(Settings.of(Map.of("horizon", "5s")), 0, TableHash.UNSEEDED);
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<Long, Map<Long, Integer>> locatorsByWindow = new TreeMap<>();
 

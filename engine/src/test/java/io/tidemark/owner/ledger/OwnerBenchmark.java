@@ -4,6 +4,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.host.Counters;
+import io.tidemark.host.TableHash;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.ArchiveFolder;
 import io.tidemark.owner.pairs.WindowJoin;
@@ -31,9 +32,9 @@ final class OwnerBenchmark {
   private static final int DELIVERIES = 250;
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final Ledger ledger = new Ledger(Settings.DEFAULTS, 0);
+  private final Ledger ledger = new Ledger(Settings.DEFAULTS, 0, new TableHash(1));
   private final Once once = new Once(ledger, (reading, done) -> {}, new Counters(), () -> {});
-  private final WindowJoin join = new WindowJoin(Settings.DEFAULTS);
+  private final WindowJoin join = new WindowJoin(Settings.DEFAULTS, ledger.hash);
   private final int rate;
   private final int eventsPerStamp;
   private final long[] bounds;
@@ -90,7 +91,8 @@ final class OwnerBenchmark {
     long start = cpuNanos();
     window.totals.encode(KeyFilter.ALL, WindowTotals.PairWriter.NONE);
     long encoded = cpuNanos();
-    try (Archive none = new Archive(null, Settings.DEFAULTS, ArchiveFolder.finals(0))) {
+    try (Archive none =
+        new Archive(null, Settings.DEFAULTS, ArchiveFolder.finals(0), ledger.hash)) {
       byte[] bytes =
           window.totals.encode(
               KeyFilter.ALL, join.count(window.totals, ledger.scopeOf(window.start), none));

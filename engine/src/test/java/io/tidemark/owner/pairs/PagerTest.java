@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.host.TableHash;
 import io.tidemark.join.PairList;
 import io.tidemark.join.Place;
 import io.tidemark.owner.archive.Archive;
@@ -62,7 +63,8 @@ class PagerTest {
             .mapToObj(number -> view(number, IntStream.of(readable).anyMatch(n -> n == number)))
             .toList();
     Query.Pairs query = new Query.Pairs(0, "m", 0, grade, null, null, 0);
-    Archive noDisk = new Archive(null, Settings.DEFAULTS, ArchiveFolder.finals(0));
+    Archive noDisk =
+        new Archive(null, Settings.DEFAULTS, ArchiveFolder.finals(0), TableHash.UNSEEDED);
     return new Pager(Settings.DEFAULTS, noDisk, query, views, views);
   }
 
@@ -76,7 +78,10 @@ class PagerTest {
       events.add(Event.signal("s" + step, "m").withStamp(stamp));
     }
     int count = events.count();
-    Page page = readable ? Page.forReading(count).decode(events.toBytes(), count) : null;
+    Page page =
+        readable
+            ? Page.forReading(count, TableHash.UNSEEDED).decode(events.toBytes(), count)
+            : null;
     return new PageView(
         0,
         count,

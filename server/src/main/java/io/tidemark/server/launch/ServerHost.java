@@ -6,6 +6,7 @@ import io.tidemark.host.Counters;
 import io.tidemark.host.Disk;
 import io.tidemark.host.Host;
 import io.tidemark.host.Network;
+import io.tidemark.host.TableHash;
 import io.tidemark.host.Tuning;
 import io.tidemark.host.Worker;
 import io.tidemark.server.runtime.CurrentLayout;
@@ -31,6 +32,7 @@ final class ServerHost implements Host {
   private final ClockSource clock;
   private final Counters counters;
   private final Halt halt;
+  private final TableHash tableHash = new TableHash(new SecureRandom().nextLong());
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
   private final CurrentLayout layout;
@@ -110,6 +112,11 @@ final class ServerHost implements Host {
   @Override
   public RandomGenerator random() {
     return random;
+  }
+
+  @Override
+  public TableHash tableHash() {
+    return tableHash;
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.Network;
 import io.tidemark.host.ReplacedException;
+import io.tidemark.host.TableHash;
 import io.tidemark.host.Tuning;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Cancellable;
@@ -27,6 +28,7 @@ final class Incarnation implements Host {
   private final World world;
   private final SimulatedDisk disk;
   private final SplittableRandom random;
+  private final TableHash tableHash;
   private final Counters counters = new Counters();
   private final Loop loop;
   private final Map<Integer, Loop> ownerLoops = new HashMap<>();
@@ -57,6 +59,7 @@ final class Incarnation implements Host {
     layout = machine.firstLayout;
     random = machine.random.split();
     monotonicShift = random.nextLong(-1L << 40, 1L << 40);
+    tableHash = new TableHash(monotonicShift);
     loop = new SimulatedLoop(this, machine);
     network =
         (to, message, payloadBytes) -> {
@@ -208,6 +211,11 @@ final class Incarnation implements Host {
   @Override
   public RandomGenerator random() {
     return random;
+  }
+
+  @Override
+  public TableHash tableHash() {
+    return tableHash;
   }
 
   @Override
