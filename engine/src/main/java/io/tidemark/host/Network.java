@@ -14,6 +14,11 @@ public interface Network {
    */
   void send(int to, byte[] message, int payloadBytes);
 
+  /** How much of what was sent to a node has not left yet; 0 if the network cannot tell. */
+  default long backlogBytes(int to) {
+    return 0;
+  }
+
   default void send(int to, Writer message) {
     send(to, message.toBytes(), 0);
   }

@@ -45,6 +45,8 @@ public enum Size {
   ARCHIVE_COPY_BYTES(1 << 20, 4 << 10),
   /** An owner that is catching up lets others on its thread have a turn after this much. */
   CATCH_UP_SLICE_BYTES(256 << 10, 1),
+  /** How many of one token's queries a partition computes at a time. The rest wait their turn. */
+  QUERY_JOBS_BY_TOKEN(8, 2),
   /** An answer with finals ends once it has this many bytes, or this many windows. */
   ANSWER_BYTES(2 << 20, 1),
   ANSWER_WINDOWS(256, 2);

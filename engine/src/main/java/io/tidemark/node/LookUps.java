@@ -42,17 +42,18 @@ final class LookUps implements Queries.Local {
   }
 
   @Override
-  public Cancellable ask(Query query, long waitMicros, Consumer<Answer> reply) {
+  public Cancellable ask(Query query, String token, long waitMicros, Consumer<Answer> reply) {
     if (!(query instanceof Query.FindEvent find)) {
-      return owner.ask(query, waitMicros, reply);
+      return owner.ask(query, token, waitMicros, reply);
     }
-    LookUp lookUp = new LookUp(find, waitMicros, reply);
+    LookUp lookUp = new LookUp(find, token, waitMicros, reply);
     lookUp.search(waitMicros);
     return lookUp;
   }
 
   private final class LookUp implements Cancellable {
     private final Query.FindEvent query;
+    private final String token;
     private final Consumer<Answer> reply;
     private final long giveUpAt;
 
@@ -61,7 +62,8 @@ final class LookUps implements Queries.Local {
 
     private Cancellable searching = Cancellable.NOTHING;
 
-    LookUp(Query.FindEvent query, long waitMicros, Consumer<Answer> reply) {
+    LookUp(Query.FindEvent query, String token, long waitMicros, Consumer<Answer> reply) {
+      this.token = token;
       this.query = query;
       this.reply = reply;
       this.giveUpAt = host.loop().now() + waitMicros + Query.FindEvent.CONFIRMATION_MICROS;
@@ -72,6 +74,7 @@ final class LookUps implements Queries.Local {
       searching =
           owner.ask(
               query,
+              token,
               waitMicros,
               answer -> {
                 if (upToDate || !(answer instanceof Answer.NotFound)) {

@@ -178,6 +178,11 @@ public final class Node implements Service {
   }
 
   @Override
+  public Asker asker(String token) {
+    return queries.forToken(token);
+  }
+
+  @Override
   public Asker asker() {
     return queries;
   }

@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import io.tidemark.host.Host;
 import io.tidemark.host.Network;
+import io.tidemark.host.OpenQueries;
 import io.tidemark.host.Topic;
 import io.tidemark.query.Answer;
 import io.tidemark.query.AnswerCodec;
@@ -13,24 +14,34 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 
-/** Carries queries to other nodes' owners, and theirs to this node's. */
+/**
+ * Carries queries to other nodes' owners, and theirs to this node's. Each goes with the name of the
+ * token that asked, so that owners can take turns between tokens.
+ */
 public final class Queries implements Asker {
   /**
    * This node's owner. It always replies, soon after the wait at the latest, on the node's loop.
    */
   public interface Local {
-    Cancellable ask(Query query, long waitMicros, Consumer<Answer> reply);
+    Cancellable ask(Query query, String token, long waitMicros, Consumer<Answer> reply);
   }
 
   private static final int ASK = 0;
   private static final int ANSWER = 1;
   private static final int CANCEL = 2;
+
+  /** Stands in for a token's name in the queries that nodes make for themselves. */
+  private static final String NODES = "";
+
+  /** An answer beyond the first size is not added to a link's backlog beyond the second. */
+  private static final int LARGE_ANSWER_BYTES = 16 << 10;
+
+  private static final long MOST_BACKLOG_BYTES = 16 << 20;
 
   private static final int MAX_OPEN = 100_000;
   private static final long LONGEST_WAIT = 60 * Micros.SECOND;
@@ -38,7 +49,9 @@ public final class Queries implements Asker {
   /** After this, an ask that nobody has withdrawn is taken as lost. */
   private static final long LIFETIME = 2 * LONGEST_WAIT;
 
-  private record Asked(long at, Consumer<Answer> reply) {}
+  private record Asked(long at, String token, Consumer<Answer> reply) {}
+
+  private record Served(String token, Cancellable asking) {}
 
   private record Origin(int node, long id) {}
 
@@ -48,7 +61,9 @@ public final class Queries implements Asker {
   private final Host host;
   private final Local local;
   private final Map<Long, Asked> asked = new LinkedHashMap<>();
-  private final Map<Origin, Cancellable> serving = new HashMap<>();
+  private final Map<Origin, Served> serving = new HashMap<>();
+  private final OpenQueries askedCounts = new OpenQueries(MAX_OPEN);
+  private final OpenQueries servingCounts = new OpenQueries(MAX_OPEN);
 
   /** Starts anywhere, so that an answer meant for an earlier run of this node matches nothing. */
   private long nextId;
@@ -63,18 +78,29 @@ public final class Queries implements Asker {
 
   @Override
   public Cancellable ask(int node, Query query, long waitMicros, Consumer<Answer> reply) {
+    return ask(node, query, NODES, waitMicros, reply);
+  }
+
+  /** Asks for the clients of one token. */
+  public Asker forToken(String token) {
+    return (node, query, waitMicros, reply) -> ask(node, query, token, waitMicros, reply);
+  }
+
+  private Cancellable ask(
+      int node, Query query, String token, long waitMicros, Consumer<Answer> reply) {
     if (node == host.self()) {
-      return askOwner(query, waitMicros, reply);
+      return askOwner(query, token, waitMicros, reply);
     }
     forgetLostAsks();
-    if (asked.size() >= MAX_OPEN) {
+    if (!askedCounts.tryOpen(token)) {
       return replySoon(reply, tooBusy());
     }
     long id = nextId++;
-    asked.put(id, new Asked(host.loop().now(), reply));
-    host.network().send(node, QueryCodec.write(message(ASK, id, 64).varint(waitMicros), query));
+    asked.put(id, new Asked(host.loop().now(), token, reply));
+    host.network()
+        .send(node, QueryCodec.write(message(ASK, id, 64).string(token).varint(waitMicros), query));
     return () -> {
-      if (asked.remove(id) != null) {
+      if (forget(id) != null) {
         host.network().send(node, message(CANCEL, id, 16));
       }
     };
@@ -85,18 +111,33 @@ public final class Queries implements Asker {
     int type = in.below(CANCEL + 1);
     long id = in.int64();
     switch (type) {
-      case ASK -> serve(new Origin(from, id), in.varint(), QueryCodec.read(in));
+      case ASK -> serve(new Origin(from, id), in.string(), in.varint(), QueryCodec.read(in));
       case ANSWER -> {
         // Looked up first, so that the loser of a race is not even decoded.
         if (asked.containsKey(id)) {
           Answer answer = AnswerCodec.read(in);
-          asked.remove(id).reply().accept(answer);
+          forget(id).reply().accept(answer);
         }
       }
-      default ->
-          Objects.requireNonNullElse(serving.remove(new Origin(from, id)), Cancellable.NOTHING)
-              .cancel();
+      default -> stopServing(new Origin(from, id)).cancel();
     }
+  }
+
+  private Asked forget(long id) {
+    Asked forgotten = asked.remove(id);
+    if (forgotten != null) {
+      askedCounts.close(forgotten.token());
+    }
+    return forgotten;
+  }
+
+  private Cancellable stopServing(Origin origin) {
+    Served served = serving.remove(origin);
+    if (served == null) {
+      return Cancellable.NOTHING;
+    }
+    servingCounts.close(served.token());
+    return served.asking();
   }
 
   /**
@@ -104,33 +145,35 @@ public final class Queries implements Asker {
    */
   void shutDown() {
     shuttingDown = true;
-    Map<Origin, Cancellable> open = new LinkedHashMap<>(serving);
-    serving.clear();
-    open.forEach(
-        (origin, asking) -> {
-          asking.cancel();
-          answer(origin, SHUTTING_DOWN);
-        });
-  }
-
-  private void serve(Origin origin, long waitMicros, Query query) {
-    if (serving.size() >= MAX_OPEN) {
-      answer(origin, tooBusy());
-    } else if (serving.putIfAbsent(origin, Cancellable.NOTHING) == null) {
-      // Replaced rather than put, because the owner may have replied already.
-      serving.replace(
-          origin,
-          askOwner(
-              query,
-              waitMicros,
-              answer -> {
-                serving.remove(origin);
-                answer(origin, answer);
-              }));
+    for (Origin origin : List.copyOf(serving.keySet())) {
+      stopServing(origin).cancel();
+      answer(origin, SHUTTING_DOWN);
     }
   }
 
-  private Cancellable askOwner(Query query, long waitMicros, Consumer<Answer> reply) {
+  private void serve(Origin origin, String token, long waitMicros, Query query) {
+    if (serving.containsKey(origin)) {
+      return;
+    }
+    if (!servingCounts.tryOpen(token)) {
+      answer(origin, tooBusy());
+      return;
+    }
+    serving.put(origin, new Served(token, Cancellable.NOTHING));
+    Cancellable asking =
+        askOwner(
+            query,
+            token,
+            waitMicros,
+            answer -> {
+              stopServing(origin);
+              answer(origin, answer);
+            });
+    // Replaced rather than put, because the owner may have replied already.
+    serving.replace(origin, new Served(token, asking));
+  }
+
+  private Cancellable askOwner(Query query, String token, long waitMicros, Consumer<Answer> reply) {
     if (shuttingDown) {
       return replySoon(reply, SHUTTING_DOWN);
     }
@@ -138,11 +181,18 @@ public final class Queries implements Asker {
       return replySoon(
           reply, new Answer.Invalid("There is no partition " + query.partition() + "."));
     }
-    return local.ask(query, Math.max(0, Math.min(waitMicros, LONGEST_WAIT)), reply);
+    return local.ask(query, token, Math.max(0, Math.min(waitMicros, LONGEST_WAIT)), reply);
   }
 
   private void answer(Origin origin, Answer answer) {
-    Writer out = message(ANSWER, origin.id(), AnswerCodec.capacityFor(answer));
+    int capacity = AnswerCodec.capacityFor(answer);
+    if (capacity > LARGE_ANSWER_BYTES
+        && host.network().backlogBytes(origin.node()) > MOST_BACKLOG_BYTES) {
+      // A full link drops messages, and lanes and feeds share it.
+      answer(origin, new Answer.Unavailable("The link from this owner is busy. Ask another."));
+      return;
+    }
+    Writer out = message(ANSWER, origin.id(), capacity);
     int header = out.size();
     if (AnswerCodec.write(out, answer).size() > Network.MAX_MESSAGE_BYTES) {
       answer(
@@ -156,9 +206,12 @@ public final class Queries implements Asker {
   }
 
   private void forgetLostAsks() {
-    Iterator<Asked> oldestFirst = asked.values().iterator();
-    while (oldestFirst.hasNext() && oldestFirst.next().at() < host.loop().now() - LIFETIME) {
-      oldestFirst.remove();
+    while (!asked.isEmpty()) {
+      Map.Entry<Long, Asked> oldest = asked.entrySet().iterator().next();
+      if (oldest.getValue().at() >= host.loop().now() - LIFETIME) {
+        return;
+      }
+      forget(oldest.getKey());
     }
   }
 

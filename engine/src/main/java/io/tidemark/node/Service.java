@@ -44,6 +44,9 @@ public interface Service {
   /** Reaches any node's owner, this one's included. */
   Asker asker();
 
+  /** The same, for the clients of one token. Owners take turns between tokens. */
+  Asker asker(String token);
+
   Status status();
 
   /** As {@link io.tidemark.lane.Lanes#declareGone}. Call it on every node that answers. */

@@ -29,8 +29,8 @@ final class WindowsBeforeStart implements Queries.Local {
   }
 
   @Override
-  public Cancellable ask(Query query, long waitMicros, Consumer<Answer> reply) {
-    return owner.ask(query, waitMicros, answer -> reply.accept(checked(query, answer)));
+  public Cancellable ask(Query query, String token, long waitMicros, Consumer<Answer> reply) {
+    return owner.ask(query, token, waitMicros, answer -> reply.accept(checked(query, answer)));
   }
 
   private Answer checked(Query query, Answer answer) {

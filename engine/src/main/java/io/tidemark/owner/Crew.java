@@ -231,12 +231,13 @@ final class Crew implements FeedSink {
     return policy.maySlowIngest();
   }
 
-  Cancellable ask(Query query, long waitMicros, boolean current, Consumer<Answer> reply) {
+  Cancellable ask(
+      Query query, String token, long waitMicros, boolean current, Consumer<Answer> reply) {
     ShardHandle shard = shard(query.partition());
     if (shard.hasGathered()) {
       passOn(shard);
     }
-    return shard.ask(query, waitMicros, current, reply);
+    return shard.ask(query, token, waitMicros, current, reply);
   }
 
   void tellAll(Consumer<Shard> message) {

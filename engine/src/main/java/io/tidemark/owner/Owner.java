@@ -112,14 +112,15 @@ public final class Owner {
   }
 
   /** Calls {@code reply} once, in a later turn of the node's loop, unless it is cancelled first. */
-  public Cancellable ask(Query query, long waitMicros, Consumer<Answer> reply) {
+  public Cancellable ask(Query query, String token, long waitMicros, Consumer<Answer> reply) {
     Call call = new Call(reply);
     PartitionGroup group = groupOf(query.partition());
     if (group == null || query instanceof Query.Locate) {
       host.loop().execute(() -> call.reply(new Answer.Owners(computing(query.partition()))));
     } else {
       call.asked =
-          group.ask(query, waitMicros, answer -> call.reply(withDirections(query, group, answer)));
+          group.ask(
+              query, token, waitMicros, answer -> call.reply(withDirections(query, group, answer)));
     }
     return call;
   }

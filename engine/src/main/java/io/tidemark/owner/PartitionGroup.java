@@ -145,21 +145,22 @@ final class PartitionGroup implements Crew.Policy {
     }
   }
 
-  Cancellable ask(Query query, long waitMicros, Consumer<Answer> reply) {
+  Cancellable ask(Query query, String token, long waitMicros, Consumer<Answer> reply) {
     if (query instanceof Query.Changes && isPreviewing()) {
-      return preview.crew().ask(query, waitMicros, true, reply);
+      return preview.crew().ask(query, token, waitMicros, true, reply);
     }
     Cancellable[] asked = new Cancellable[1];
     asked[0] =
         exact.ask(
             query,
+            token,
             waitMicros,
             caughtUp(),
             answer -> {
               if (isPreviewing()
                   && preview.crew().shard(query.partition()) != null
                   && preview.improvesOn(query, answer)) {
-                asked[0] = preview.crew().ask(query, 0, true, reply);
+                asked[0] = preview.crew().ask(query, token, 0, true, reply);
               } else {
                 reply.accept(answer);
               }

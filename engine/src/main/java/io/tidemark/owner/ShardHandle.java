@@ -95,10 +95,15 @@ final class ShardHandle {
     post(() -> shard.deliver(rest, frontier, nodeUsage, current), !current);
   }
 
-  Cancellable ask(Query query, long waitMicros, boolean current, Consumer<Answer> reply) {
+  Cancellable ask(
+      Query query, String token, long waitMicros, boolean current, Consumer<Answer> reply) {
     Question question =
         new Question(
-            query, waitMicros, current, answer -> host.loop().execute(() -> reply.accept(answer)));
+            query,
+            token,
+            waitMicros,
+            current,
+            answer -> host.loop().execute(() -> reply.accept(answer)));
     tell(shard -> shard.ask(question));
     return () -> post(question::end, false);
   }

@@ -1,5 +1,6 @@
 package io.tidemark.owner.answers;
 
+import io.tidemark.host.OpenQueries;
 import io.tidemark.host.Size;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.Gaps;
@@ -9,8 +10,10 @@ import io.tidemark.owner.ledger.Station;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.time.Micros;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -21,13 +24,16 @@ public final class Desk {
       new Answer.Unavailable("This owner is catching up. Ask another, or again soon.");
 
   private static final int MOST_QUESTIONS = 20_000;
-  private static final int MOST_JOBS = 4_096;
+
+  private record QueueKey(String token, Jobs.Line line) {}
 
   private final Station station;
   private final Ledger ledger;
   private final Jobs jobs;
   private final Consumer<DamagedException> onDamage;
   private final Set<Question> open = new LinkedHashSet<>();
+  private final OpenQueries counts = new OpenQueries(MOST_QUESTIONS);
+  private final Map<QueueKey, JobQueue> queues = new HashMap<>();
   private final WindowAnswers windows;
   private final ChangeAnswers changes;
   private final KeyAnswers keys;
@@ -51,12 +57,22 @@ public final class Desk {
   }
 
   public void take(Question question) {
-    if (open.size() >= MOST_QUESTIONS) {
-      question.answer(busy("open queries", MOST_QUESTIONS));
+    if (!counts.tryOpen(question.token)) {
+      question.answer(
+          new Answer.Unavailable(
+              "This owner has its limit of " + MOST_QUESTIONS + " open queries. Ask another."));
       return;
     }
     open.add(question);
-    question.onEnd = () -> open.remove(question);
+    question.onEnd =
+        () -> {
+          if (open.remove(question)) {
+            counts.close(question.token);
+          }
+          if (question.queue != null) {
+            question.queue.waiting.remove(question);
+          }
+        };
     attempt(question);
     if (!question.hasEnded() && !question.waitIsOver) {
       question.timer =
@@ -84,6 +100,12 @@ public final class Desk {
   private void attempt(Question question) {
     question.ready = null;
     Query query = question.query;
+    Jobs.Line line = lineFor(query);
+    if (line != null && isFull(queueOf(question, line))) {
+      question.queue = queueOf(question, line);
+      question.queue.waiting.add(question);
+      return;
+    }
     if (query instanceof Query.Finals finals) {
       windows.finals(question, finals);
     } else if (query instanceof Query.Changes since) {
@@ -103,6 +125,38 @@ public final class Desk {
     } else {
       events.find(question, (Query.FindEvent) query);
     }
+  }
+
+  /** The worker that a query may need. Null for a live stream's, which must wait for no job. */
+  private Jobs.Line lineFor(Query query) {
+    if (query instanceof Query.Finals finals && finals.from() >= ledger.inMemoryFrom()
+        || query instanceof Query.Changes since && !since.withPairs()) {
+      return null;
+    }
+    return query instanceof Query.FindEvent find && events.searches(find)
+        ? Jobs.Line.SEARCH
+        : Jobs.Line.QUERY;
+  }
+
+  private JobQueue queueOf(Question question, Jobs.Line line) {
+    return queues.computeIfAbsent(new QueueKey(question.token, line), key -> new JobQueue());
+  }
+
+  private boolean isFull(JobQueue queue) {
+    return queue.running >= size(Size.QUERY_JOBS_BY_TOKEN);
+  }
+
+  /** Counts a job as over once its outcome has been dealt with, and gives others their turn. */
+  private <T> Consumer<T> ending(JobQueue queue, Consumer<T> outcome) {
+    return value -> {
+      outcome.accept(value);
+      queue.running--;
+      while (!isFull(queue) && !queue.waiting.isEmpty()) {
+        Question next = queue.waiting.iterator().next();
+        queue.waiting.remove(next);
+        attempt(next);
+      }
+    };
   }
 
   /**
@@ -164,44 +218,44 @@ public final class Desk {
   }
 
   <T> void compute(Question question, Jobs.Line line, Jobs.Reading<T> reading, Consumer<T> done) {
-    if (jobs.running() >= MOST_JOBS) {
-      question.answer(busy("queries to compute", MOST_JOBS));
-      return;
-    }
+    JobQueue queue = queueOf(question, line);
+    queue.running++;
     Gaps gaps = ledger.gaps();
     jobs.tryToRead(
         line,
         reading,
-        value -> {
-          if (!question.hasEnded()) {
-            done.accept(value);
-          }
-        },
-        damage -> {
-          if (damage.window() < ledger.neededFrom()) {
-            question.answer(new Answer.Removed(ledger.oldest()));
-          } else if (gaps.contains(damage.window())) {
-            question.answer(missing(gaps, damage.window()));
-          } else {
-            question.answer(new Answer.Unavailable(damage.getMessage() + " Ask another owner."));
-            onDamage.accept(damage);
-          }
-        },
-        error ->
-            question.answer(
-                new Answer.Unavailable(
-                    "This owner could not read its disk: "
-                        + error.getMessage()
-                        + ". Ask another.")));
+        ending(
+            queue,
+            value -> {
+              if (!question.hasEnded()) {
+                done.accept(value);
+              }
+            }),
+        ending(
+            queue,
+            damage -> {
+              if (damage.window() < ledger.neededFrom()) {
+                question.answer(new Answer.Removed(ledger.oldest()));
+              } else if (gaps.contains(damage.window())) {
+                question.answer(missing(gaps, damage.window()));
+              } else {
+                question.answer(
+                    new Answer.Unavailable(damage.getMessage() + " Ask another owner."));
+                onDamage.accept(damage);
+              }
+            }),
+        ending(
+            queue,
+            error ->
+                question.answer(
+                    new Answer.Unavailable(
+                        "This owner could not read its disk: "
+                            + error.getMessage()
+                            + ". Ask another."))));
   }
 
   int size(Size size) {
     return station.host.tuning().get(size);
-  }
-
-  private static Answer busy(String what, int limit) {
-    return new Answer.Unavailable(
-        "This owner has its limit of " + limit + " " + what + ". Ask another.");
   }
 
   public void close() {

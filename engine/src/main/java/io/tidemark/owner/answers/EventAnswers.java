@@ -40,20 +40,32 @@ final class EventAnswers {
     this.settings = ledger.settings;
   }
 
+  /** Whether the event may be so old that the archive must be searched for it. */
+  boolean searches(Query.FindEvent query) {
+    return query.sent() != null && sentOf(query) - settings.horizon() < searchUntil();
+  }
+
+  private static Long sentOf(Query.FindEvent query) {
+    return query.sent() == null
+        ? null
+        : Math.max(Micros.BEGINNING / 2, Math.min(query.sent(), Micros.NEVER / 2));
+  }
+
+  /** A preview stores nothing, so what it has forgotten is in no archive. */
+  private long searchUntil() {
+    return Math.min(ledger.expiredBefore(), ledger.storedBefore());
+  }
+
   void find(Question question, Query.FindEvent query) {
     Event wanted = new Event(query.id(), query.key(), query.kind(), 0, null, null, null);
     long identity = Page.identity(Copy.cursorAt(wanted), ledger.hash);
     List<Candidate> candidates = candidates(ledger, identity);
     long frontier = ledger.frontier();
-    Long sent =
-        query.sent() == null
-            ? null
-            : Math.max(Micros.BEGINNING / 2, Math.min(query.sent(), Micros.NEVER / 2));
-    // A preview stores nothing, so what it has forgotten is in no archive.
-    long searchUntil = Math.min(ledger.expiredBefore(), ledger.storedBefore());
+    Long sent = sentOf(query);
+    long searchUntil = searchUntil();
     long oldest = ledger.oldest();
     long exactFrom = ledger.exactFrom();
-    boolean searches = sent != null && sent - settings.horizon() < searchUntil;
+    boolean searches = searches(query);
     desk.compute(
         question,
         searches ? Jobs.Line.SEARCH : Jobs.Line.QUERY,

@@ -11,6 +11,9 @@ public final class Question {
   final Query query;
   final long waitMicros;
 
+  /** The name of the token that asked. */
+  final String token;
+
   /** Whether the owner had caught up, so that what is not final here is worth telling. */
   final boolean ownerIsCurrent;
 
@@ -20,14 +23,19 @@ public final class Question {
   /** While it waits: whether it is worth trying again. */
   BooleanSupplier ready;
 
+  /** Where it waits for its turn to be computed, or null. */
+  JobQueue queue;
+
   Cancellable timer = Cancellable.NOTHING;
   Runnable onEnd = () -> {};
 
   private final Consumer<Answer> reply;
   private boolean ended;
 
-  public Question(Query query, long waitMicros, boolean ownerIsCurrent, Consumer<Answer> reply) {
+  public Question(
+      Query query, String token, long waitMicros, boolean ownerIsCurrent, Consumer<Answer> reply) {
     this.query = query;
+    this.token = token;
     this.waitMicros = waitMicros;
     this.ownerIsCurrent = ownerIsCurrent;
     this.reply = reply;

@@ -177,7 +177,7 @@ final class Calls {
         };
     asks.put(call, release);
     Cancellable asked =
-        node.service().asker().ask(owner, query, wait, answer -> answer(call, answer));
+        node.service().asker(caller.name()).ask(owner, query, wait, answer -> answer(call, answer));
     // Replaced rather than put, because the owner may have replied already.
     asks.replace(
         call,

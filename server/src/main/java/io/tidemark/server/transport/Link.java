@@ -38,6 +38,12 @@ final class Link {
     return current != null && current.heardLately();
   }
 
+  long backlogBytes() {
+    long unsent =
+        current == null ? 0 : Outbox.LIMIT_BYTES - current.channel().bytesBeforeUnwritable();
+    return outbox.size() + unsent;
+  }
+
   /** Returns false if the message was dropped, because the peer is far behind. */
   boolean send(byte[] message) {
     if (outbox.full() || current != null && !current.channel().isWritable()) {

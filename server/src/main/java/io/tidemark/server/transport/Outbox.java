@@ -32,6 +32,10 @@ final class Outbox {
     return size > LIMIT_BYTES;
   }
 
+  long size() {
+    return size;
+  }
+
   boolean isEmpty() {
     return size == 0;
   }

@@ -125,6 +125,11 @@ public final class PeerNetwork implements Network {
     }
   }
 
+  @Override
+  public long backlogBytes(int to) {
+    return to == setup.self() ? 0 : link(to).backlogBytes();
+  }
+
   int self() {
     return setup.self();
   }

@@ -134,6 +134,7 @@ class DigestCheckTest {
             var loop = world.machine(0).host().loop();
             rig.owner.ask(
                 new Query.Digest(rig.partitionOf(KEY), range.from(), range.until()),
+                "",
                 wait,
                 answer -> loop.execute(() -> reply.accept(answer)));
           }

@@ -124,7 +124,7 @@ final class OwnerRig implements Clock {
   /** The list gets the answer when it comes. */
   List<Answer> askLater(Query query, long waitMicros) {
     List<Answer> answers = new ArrayList<>();
-    owner.ask(query, waitMicros, answers::add);
+    owner.ask(query, "reader", waitMicros, answers::add);
     return answers;
   }
 

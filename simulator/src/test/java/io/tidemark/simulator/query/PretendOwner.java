@@ -35,7 +35,7 @@ final class PretendOwner implements Queries.Local {
   }
 
   @Override
-  public Cancellable ask(Query query, long waitMicros, Consumer<Answer> reply) {
+  public Cancellable ask(Query query, String token, long waitMicros, Consumer<Answer> reply) {
     if (query instanceof Query.Locate) {
       reply.accept(
           new Answer.Owners(

@@ -13,15 +13,19 @@ import io.tidemark.node.Service;
 import io.tidemark.node.Sighting;
 import io.tidemark.node.Status;
 import io.tidemark.query.Answer;
+import io.tidemark.query.Asker;
 import io.tidemark.query.Query;
 import io.tidemark.query.Reads;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.server.limits.Resource;
+import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -34,7 +38,7 @@ public final class Engine {
 
   private final NodeContext node;
   private final Host host;
-  private Reads reads;
+  private final Map<Caller, Reads> reads = new HashMap<>();
 
   public Engine(NodeContext node) {
     this.node = node;
@@ -70,16 +74,18 @@ public final class Engine {
   }
 
   /** Only on the loop. */
-  public Reads reads() {
-    if (reads == null) {
-      reads = Reads.at(self(), this::layout, node.service().asker(), loop());
-    }
-    return reads;
+  public Reads reads(Caller caller) {
+    return reads.computeIfAbsent(
+        caller, key -> Reads.at(self(), this::layout, askerOf(caller), loop()));
+  }
+
+  private Asker askerOf(Caller caller) {
+    return node.service().asker(caller.name());
   }
 
   /** Only on the loop. Asks once, and may never be answered. */
-  public Cancellable askOwner(int owner, Query query, Consumer<Answer> done) {
-    return node.service().asker().ask(owner, query, 0, done);
+  public Cancellable askOwner(Caller caller, int owner, Query query, Consumer<Answer> done) {
+    return askerOf(caller).ask(owner, query, 0, done);
   }
 
   /** Only on the loop. */
@@ -120,7 +126,10 @@ public final class Engine {
     return this.<Answer>await(
             (service, done) ->
                 cancelWith(
-                    call, local ? askSelf(query, wait, done) : reads().ask(query, wait, done)))
+                    call,
+                    local
+                        ? askSelf(call, query, wait, done)
+                        : reads(call.caller()).ask(query, wait, done)))
         .thenApply(
             answer -> {
               Problem problem =
@@ -174,8 +183,8 @@ public final class Engine {
         : null;
   }
 
-  private Cancellable askSelf(Query query, long wait, Consumer<Answer> done) {
-    Cancellable asking = node.service().asker().ask(self(), query, wait, done);
+  private Cancellable askSelf(Call call, Query query, long wait, Consumer<Answer> done) {
+    Cancellable asking = askerOf(call.caller()).ask(self(), query, wait, done);
     Cancellable patience =
         loop()
             .schedule(

@@ -6,6 +6,7 @@ import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
 import io.tidemark.server.http.call.Engine;
+import io.tidemark.server.runtime.Caller;
 import io.tidemark.time.Micros;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -60,7 +61,7 @@ public final class TimeToFinal {
   private void await(long from) {
     int partition = IntStream.of(engine.layout().partitionsOf(engine.self())).findFirst().orElse(0);
     Query query = new Query.Finals(partition, from, Stage.TOTALS_FINAL, KeyFilter.only(List.of()));
-    engine.reads().ask(query, Micros.NEVER, answer -> onAnswer(from, answer));
+    engine.reads(Caller.ANYONE).ask(query, Micros.NEVER, answer -> onAnswer(from, answer));
   }
 
   private void onAnswer(long from, Answer answer) {

@@ -8,11 +8,13 @@ import io.tidemark.query.Subscription;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
+import io.tidemark.server.http.call.Call;
 import io.tidemark.server.http.call.Engine;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.limits.Lease;
 import io.tidemark.server.limits.LimitException;
 import io.tidemark.server.limits.Resource;
+import io.tidemark.server.runtime.Caller;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -35,6 +37,7 @@ final class ResultQueue implements Cancellable {
   private static final long WATCH_PERIOD_MICROS = 500 * Micros.MILLI;
 
   private final Engine engine;
+  private final Caller caller;
   private final Lease lease;
   private final KeyFilter keys;
   private final List<Subscription> subscriptions = new ArrayList<>();
@@ -59,16 +62,17 @@ final class ResultQueue implements Cancellable {
   /** When finals last came, or the subscriber was last the one to hold them up. */
   private long waitingSince;
 
-  ResultQueue(Engine engine, Interest interest, long from, Lease lease) {
+  ResultQueue(Engine engine, Interest interest, long from, Call call) {
     this.engine = engine;
-    this.lease = lease;
+    this.caller = call.caller();
+    this.lease = call.lease();
     this.keys = interest.keys();
     this.completeBefore = engine.settings().windowOf(from);
     Position start = Position.at(completeBefore);
-    subscriptions.add(new Subscription(engine.reads(), interest, start, new Finals()));
+    subscriptions.add(new Subscription(engine.reads(caller), interest, start, new Finals()));
     if (interest.provisional()) {
       Interest totals = new Interest(Stage.TOTALS_FINAL, keys, false);
-      subscriptions.add(new Subscription(engine.reads(), totals, start, new FinalTotals()));
+      subscriptions.add(new Subscription(engine.reads(caller), totals, start, new FinalTotals()));
     }
     waitingSince = engine.loop().now();
     watchdog = engine.loop().every(WATCH_PERIOD_MICROS, this::endIfBehind);
@@ -208,7 +212,8 @@ final class ResultQueue implements Cancellable {
       } else if (block.stage() != Stage.FINAL && block.window() >= completeBefore) {
         Query query = new Query.Window(block.partition(), block.window());
         countingPairs.getOrDefault(block.partition(), Cancellable.NOTHING).cancel();
-        countingPairs.put(block.partition(), engine.askOwner(owner, query, this::onCounted));
+        countingPairs.put(
+            block.partition(), engine.askOwner(caller, owner, query, this::onCounted));
       }
     }
 

@@ -47,7 +47,7 @@ public final class ResultStream implements Reply.Chunks {
     return engine.call(
         service -> {
           long start = from.orElseGet(() -> oldestOpen(service.status(), engine.settings()));
-          ResultQueue queue = new ResultQueue(engine, interest, start, call.lease());
+          ResultQueue queue = new ResultQueue(engine, interest, start, call);
           engine.cancelWith(call, queue);
           return Reply.stream(Reply.EVENT_STREAM, new ResultStream(engine, queue, lastSeen));
         });

@@ -1,0 +1,143 @@
+package io.tidemark.simulator.owner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.host.Host;
+import io.tidemark.host.Network;
+import io.tidemark.host.Size;
+import io.tidemark.node.Queries;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import io.tidemark.wire.Reader;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** One token floods an owner with queries, and another asks once. */
+class QueryFairnessTest {
+  private static final long WINDOW = 1_800_000_000 * Micros.SECOND;
+
+  private final OwnerRig rig =
+      new OwnerRig(List.of(Event.authorization("a", "k", 5).withStamp(new Stamp(WINDOW, WINDOW))));
+  private final int partition = rig.partitionOf("k");
+  private final List<String> answered = new ArrayList<>();
+
+  @Test
+  void aQueryWaitsBehindOnlyAFewOfAnotherTokensJobs() {
+    rig.settle(WINDOW + 2 * Micros.SECOND);
+    Query costly = new Query.Window(partition, WINDOW);
+
+    for (int i = 0; i < 1_000; i++) {
+      ask("flood", costly, 0);
+    }
+    ask("modest", costly, 0);
+    ask(
+        "flood",
+        new Query.Finals(partition, WINDOW + 9 * Micros.SECOND, Stage.FINAL, KeyFilter.ALL),
+        0);
+    rig.world.runFor(60 * Micros.SECOND);
+
+    assertThat(answered).hasSize(1_002).allMatch(each -> !each.endsWith("Unavailable"));
+    assertThat(answered.indexOf("modest Window Blocks"))
+        .isBetween(0, Size.QUERY_JOBS_BY_TOKEN.usual() + 1);
+    assertThat(answered.get(0))
+        .as("a live stream waits for no job")
+        .isEqualTo("flood Finals Blocks");
+  }
+
+  @Test
+  void longPollsThatFillAnOwnerShutOutOnlyTheirOwnToken() {
+    rig.settle(WINDOW + 2 * Micros.SECOND);
+    Query later = new Query.KeyResult(partition, "k", WINDOW + 99 * Micros.SECOND);
+
+    for (int i = 0; i < 20_001; i++) {
+      ask("flood", later, 60 * Micros.SECOND);
+    }
+    ask("modest", new Query.KeyResult(partition, "k", WINDOW), 0);
+    rig.world.runFor(5 * Micros.SECOND);
+
+    assertThat(answered)
+        .containsExactly("flood KeyResult Unavailable", "modest KeyResult OneResult");
+  }
+
+  @Test
+  void aForwardedQueryKeepsItsTokenAndLargeAnswersLeaveRoomOnTheLink() {
+    var large =
+        new Answer.Blocks(
+            1, List.of(new ResultBlock(0, 0, Stage.FINAL, true, new byte[1 << 20])), 1);
+    World world = new World(1, Cluster.standard(2, Settings.DEFAULTS));
+    Queries[] nodes = new Queries[2];
+    List<String> tokens = new ArrayList<>();
+    long[] backlog = {0};
+    world.boot(
+        host -> {
+          Queries queries =
+              new Queries(
+                  withBacklog(host, backlog),
+                  (query, token, wait, reply) -> {
+                    tokens.add(token);
+                    reply.accept(large);
+                    return Cancellable.NOTHING;
+                  });
+          nodes[host.self()] = queries;
+          return (from, message) ->
+              queries.receive(from, new Reader(message, 1, message.length - 1));
+        });
+    world.runFor(Micros.SECOND);
+
+    for (long bytes : List.of(0L, 20L << 20)) {
+      backlog[0] = bytes;
+      nodes[0]
+          .forToken("reader")
+          .ask(1, new Query.Window(0, 0), 0, answer -> answered.add(nameOf(answer)));
+      world.runFor(5 * Micros.SECOND);
+    }
+
+    assertThat(tokens).containsExactly("reader", "reader");
+    assertThat(answered).containsExactly("Blocks", "Unavailable");
+  }
+
+  private void ask(String token, Query query, long waitMicros) {
+    rig.owner.ask(
+        query,
+        token,
+        waitMicros,
+        answer -> answered.add(token + " " + nameOf(query) + " " + nameOf(answer)));
+  }
+
+  private static String nameOf(Object value) {
+    return value.getClass().getSimpleName();
+  }
+
+  private static Host withBacklog(Host real, long[] backlog) {
+    Network network =
+        new Network() {
+          @Override
+          public void send(int to, byte[] message, int payloadBytes) {
+            real.network().send(to, message, payloadBytes);
+          }
+
+          @Override
+          public long backlogBytes(int to) {
+            return backlog[0];
+          }
+        };
+    return (Host)
+        Proxy.newProxyInstance(
+            Host.class.getClassLoader(),
+            new Class<?>[] {Host.class},
+            (self, method, args) ->
+                method.getName().equals("network") ? network : method.invoke(real, args));
+  }
+}
