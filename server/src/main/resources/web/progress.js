@@ -68,7 +68,7 @@ function waitingFor(names, nodes, down, stalled) {
   if (stalled) return ["no one node", "bad", "Look for a grace setting, or owners that are busy."];
   if (down.length === 0) return ["nobody", "", "No node is holding finals back."];
   const note = `Others stand in for ${describe(down, nodes)}, so finals go on.`;
-  return [`doing without ${down.length} of ${nodes.length}`, "wary", note];
+  return [`nobody, with ${down.length} down`, "wary", note];
 }
 
 // Names a whole region in place of its nodes.

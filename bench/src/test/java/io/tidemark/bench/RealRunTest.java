@@ -1,6 +1,7 @@
 package io.tidemark.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -39,6 +40,10 @@ class RealRunTest {
     assertAllRight(report);
     assertThat(report.at("/faults/1/slowest_window_ms").isNumber()).isTrue();
     assertThat(report.get("cpu_s_per_million").asDouble()).isPositive();
+    assertThat(report.get("takeovers").asLong()).as("the victim's lane").isPositive();
+    assertThat(report.get("disk_bytes_per_event").asDouble())
+        .as("six copies of over 16 bytes")
+        .isGreaterThan(6 * 16);
     assertThat(dir.toFile().list()).containsExactly("workload.json");
   }
 
@@ -88,6 +93,10 @@ class RealRunTest {
   private static void assertAllRight(JsonNode report) {
     assertThat(List.of("wrong", "lost", "doubled", "disagreements"))
         .allSatisfy(field -> assertThat(report.get(field).asLong()).isZero());
+    assertThat(report.get("cross_region_bytes_per_event").asDouble())
+        .as("each node has a region to itself")
+        .isGreaterThan(2 * 16)
+        .isCloseTo(report.get("network_bytes_per_event").asDouble(), withinPercentage(5));
     assertThat(report.at("/checked/events").asLong()).isBetween(5_400L, 6_300L);
     assertThat(
             List.of(

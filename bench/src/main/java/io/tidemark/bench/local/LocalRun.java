@@ -100,7 +100,6 @@ public final class LocalRun {
             .settings(options.settings)
             .wan(options.wan)
             .secure(options.secure)
-            .warm(workload.idBytesPerNode(Settings.of(options.settings)))
             .clocks(clocks);
     Optional.ofNullable(options.port).ifPresent(spec::port);
     log.printf("Starting %d nodes in %s%n", workload.nodes(), dir);
@@ -132,6 +131,7 @@ public final class LocalRun {
     try (FinalsFile finals =
         new FinalsFile(dir.resolve("received-finals"), seen.traffic().busiestKeys())) {
       Usage usage = load(sites, seen, finals);
+      long diskBytes = diskBytes();
       long checking = Wall.now();
       long inDoubt = doubts.stream().mapToLong(doubt -> doubt.serials().length).sum();
       log.printf(
@@ -144,6 +144,7 @@ public final class LocalRun {
           seen,
           findings,
           usage,
+          diskBytes,
           Map.of(
               "start_s",
               startSeconds,
@@ -176,6 +177,14 @@ public final class LocalRun {
     }
     local.stop();
     return usage;
+  }
+
+  private long diskBytes() throws IOException {
+    long bytes = 0;
+    for (int node = 0; node < local.cluster().size(); node++) {
+      bytes += Folders.bytes(local.dataFolder(node));
+    }
+    return bytes;
   }
 
   private String endOfLog(int node) {

@@ -146,7 +146,12 @@ public final class Meter {
     footprint.zeroCpu();
     generatorCpu.zero();
     stageMs.clear();
-    List.of(Counter.MESSAGES_SENT, Counter.GOSSIP_BYTES_SENT, Counter.PAYLOAD_BYTES_SENT)
+    List.of(
+            Counter.MESSAGES_SENT,
+            Counter.GOSSIP_BYTES_SENT,
+            Counter.PAYLOAD_BYTES_SENT,
+            Counter.CROSS_REGION_BYTES_SENT,
+            Counter.LANE_TAKEOVERS)
         .forEach(counter -> counters.get(counter).zero());
   }
 
@@ -157,6 +162,8 @@ public final class Meter {
         total(Counter.MESSAGES_SENT),
         total(Counter.GOSSIP_BYTES_SENT),
         total(Counter.PAYLOAD_BYTES_SENT),
+        total(Counter.CROSS_REGION_BYTES_SENT),
+        total(Counter.LANE_TAKEOVERS),
         connections,
         generatorCpu.total(),
         new TreeMap<>(stageMs),

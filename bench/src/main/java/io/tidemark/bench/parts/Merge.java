@@ -30,6 +30,7 @@ public final class Merge {
         seen,
         Check.run(seen, checksums, TrueTime.UNKNOWN),
         parts.stream().map(PartFile.Summary::usage).reduce(Usage::plus).orElseThrow(),
+        Double.NaN,
         Map.of(
             "parts",
             parts.size(),

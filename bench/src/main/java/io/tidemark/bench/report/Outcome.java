@@ -8,7 +8,12 @@ import java.util.Map;
 /**
  * A run that is over and checked.
  *
+ * @param diskBytes what all the nodes' folders held at the end; NaN if they are on other machines
  * @param notes further fields for the report, which only this kind of run has
  */
 public record Outcome(
-    Observations seen, Findings findings, Usage usage, Map<String, Object> notes) {}
+    Observations seen,
+    Findings findings,
+    Usage usage,
+    double diskBytes,
+    Map<String, Object> notes) {}

@@ -56,6 +56,7 @@ public final class Report {
       breakdown(outcome.usage(), outcome.findings().stamps());
     }
     usage(outcome.usage());
+    bytesPerEvent(outcome);
     workload.faults().forEach(fault -> fault(out.withArrayProperty("faults").addObject(), fault));
     minutes(outcome.usage());
     checked(outcome.findings().counts());
@@ -157,8 +158,22 @@ public final class Report {
     out.put("connections_per_node", round(usage.connections(), 0));
     out.put("gossip_bytes_per_node_s", round(usage.gossipBytes() / nodeSeconds, 0));
     out.put("payload_bytes_per_node_s", round(usage.payloadBytes() / nodeSeconds, 0));
+    out.put("takeovers", Math.round(usage.takeovers()));
     out.put("generator_cpu_cores", round(usage.generatorCpuSeconds() / plan.measuredSeconds(), 2));
     put(out, "generator_lateness_ms", Latency.of(tally.lateness));
+  }
+
+  /**
+   * The network's bytes are those of the measured period, and the disks' those of the whole run.
+   */
+  private void bytesPerEvent(Outcome outcome) {
+    Usage usage = outcome.usage();
+    double sent = usage.gossipBytes() + usage.payloadBytes();
+    out.put("network_bytes_per_event", round(sent / tally.saved, 1));
+    out.put("cross_region_bytes_per_event", round(usage.crossRegionBytes() / tally.saved, 1));
+    out.put(
+        "disk_bytes_per_event",
+        round(outcome.diskBytes() / outcome.findings().counts().events(), 1));
   }
 
   private void fault(ObjectNode into, Fault fault) {

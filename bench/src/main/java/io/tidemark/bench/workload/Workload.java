@@ -1,8 +1,6 @@
 package io.tidemark.bench.workload;
 
-import io.tidemark.cluster.Settings;
 import io.tidemark.server.runtime.ClockSpec;
-import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -28,9 +26,6 @@ public record Workload(
     List<Fault> faults) {
 
   public static final int REGIONS = 6;
-
-  /** Twice what its slot takes, since tables are copied as they grow. */
-  private static final int HEAP_BYTES_PER_ID = 30;
 
   /** Stands for a {@code region} that was left out. */
   public static final int ANY_REGION = -1;
@@ -68,23 +63,6 @@ public record Workload(
   /** The share of ordinary events that arise in a region. */
   public double shareOf(int region) {
     return regionWeights.get(region) / regionWeights.stream().mapToDouble(w -> w).sum();
-  }
-
-  /** About how much heap the busiest owner needs for the ids of two horizons. */
-  public long idBytesPerNode(Settings settings) {
-    double even = Math.min(1, (double) settings.replicas() / nodes);
-    double share =
-        Math.min(
-            1,
-            even + hot.stream().mapToDouble(one -> one.share() / one.merchants()).max().orElse(0));
-    long bytes =
-        (long)
-            (HEAP_BYTES_PER_ID
-                * share
-                * rate.highest()
-                * Math.min(length, 2 * settings.horizon())
-                / Micros.SECOND);
-    return settings.memoryBytes() > 0 ? Math.min(bytes, settings.memoryBytes()) : bytes;
   }
 
   /** The nodes whose process some fault kills or pauses. */

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.stream.Stream;
 
-/** Copies and deletes whole folders. */
+/** Copies, measures and deletes whole folders. */
 public final class Folders {
   private Folders() {}
 
@@ -15,6 +15,16 @@ public final class Folders {
       for (Path path : paths.toList()) {
         Files.copy(path, to.resolve(from.relativize(path)));
       }
+    }
+  }
+
+  /** The length of all its files together; 0 if it is gone. */
+  public static long bytes(Path folder) throws IOException {
+    if (!Files.exists(folder)) {
+      return 0;
+    }
+    try (Stream<Path> paths = Files.walk(folder)) {
+      return paths.filter(Files::isRegularFile).mapToLong(path -> path.toFile().length()).sum();
     }
   }
 

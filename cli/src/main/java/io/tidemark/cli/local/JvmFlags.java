@@ -11,18 +11,15 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The flags of every JVM that runs nodes. {@code TIDEMARK_JAVA_OPTS} adds to and overrides them.
+ * The flags of every JVM that runs nodes, whether {@code node}, {@code up} or {@code bench} starts
+ * it. They depend on its share of the machine, and never on the load that is expected. {@code
+ * TIDEMARK_JAVA_OPTS} adds to and overrides them.
  */
 public final class JvmFlags {
   private static final long GIB = 1024;
 
   /** More processes than this, and start-up time and memory matter more than speed. */
   private static final int CROWD = 64;
-
-  /** A heap that is to hold less grows too slowly for its pauses to matter. */
-  private static final long LEAST_WARM_MIB = 64;
-
-  private static final long YOUNG_MIB = 768;
 
   /** What a node's heap starts at. It holds 100,000 events a second on six nodes. */
   private static final long START_MIB = 384;
@@ -36,11 +33,11 @@ public final class JvmFlags {
 
   /** Prints the flags for a node with a machine to itself, for the launcher. */
   public static void main(String[] args) {
-    System.out.println(String.join(" ", forNodes(1, 1, 0)));
+    System.out.println(String.join(" ", forNodes(1, 1)));
   }
 
   /** For a process of {@code nodes} nodes, on a machine that it shares among {@code processes}. */
-  static List<String> forNodes(int nodes, int processes, long warmMib) {
+  static List<String> forNodes(int nodes, int processes) {
     List<String> flags = new ArrayList<>();
     flags.add("-Dtidemark.processes=" + processes);
     flags.add("--enable-native-access=ALL-UNNAMED");
@@ -56,9 +53,7 @@ public final class JvmFlags {
     long heap = heapMib(nodes, processes, extra);
     flags.add("-Xmx" + heap + "m");
     flags.addAll(processes > CROWD ? frugal() : fast(processes));
-    if (warmMib >= LEAST_WARM_MIB) {
-      flags.addAll(touchedInAdvance(Math.min(heap, YOUNG_MIB + warmMib)));
-    } else if (processes <= CROWD) {
+    if (processes <= CROWD) {
       long start = Math.min(GIB, Math.max(START_MIB * nodes, heap / 16));
       flags.addAll(followingLiveData(Math.min(heap, start)));
     }
@@ -98,15 +93,6 @@ public final class JvmFlags {
         "-XX:-G1UseAdaptiveIHOP",
         "-XX:InitiatingHeapOccupancyPercent=55",
         "-XX:GCTimeRatio=1");
-  }
-
-  /**
-   * A virtual machine takes up to 2.5 ms for each MB that it touches for the first time. What the
-   * heap grows by later is touched inside a pause, so it grows only when it must.
-   */
-  private static List<String> touchedInAdvance(long mib) {
-    return List.of(
-        "-Xms" + mib + "m", "-XX:+AlwaysPreTouch", "-XX:MinHeapFreeRatio=5", "-XX:GCTimeRatio=4");
   }
 
   private static List<String> frugal() {

@@ -55,7 +55,7 @@ public final class LocalCluster implements AutoCloseable {
   public static LocalCluster start(LocalSpec spec) {
     Path dir = realFolder(spec.dir);
     var plan = new LocalPlan(spec, dir);
-    var processes = new Processes(dir, spec.detached, spec.warmBytes);
+    var processes = new Processes(dir, spec.detached);
     new NodesFile(dir)
         .update(
             before -> {
@@ -90,7 +90,7 @@ public final class LocalCluster implements AutoCloseable {
   public static LocalCluster open(Path folder) {
     ClusterFile file = ClusterFile.read(folder.resolve(ClusterFile.NAME));
     Path dir = realFolder(folder);
-    return new LocalCluster(dir, file, new Processes(dir, true, 0));
+    return new LocalCluster(dir, file, new Processes(dir, true));
   }
 
   public Path dir() {

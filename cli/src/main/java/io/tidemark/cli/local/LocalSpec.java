@@ -19,7 +19,6 @@ public final class LocalSpec {
   boolean secure;
   List<ClockSpec> clocks;
   boolean detached;
-  long warmBytes;
 
   public LocalSpec(Path dir) {
     this.dir = dir;
@@ -82,12 +81,6 @@ public final class LocalSpec {
           option + " is " + value + "; it must be from " + least + " to " + most + ".");
     }
     return value;
-  }
-
-  /** Each node touches this much heap as it starts, and not later in a collector's pause. */
-  public LocalSpec warm(long bytesPerNode) {
-    warmBytes = bytesPerNode;
-    return this;
   }
 
   /** The {@code pace} at which this machine can carry so many nodes' messages and syncs. */

@@ -26,15 +26,13 @@ final class Processes {
 
   private final Path dir;
   private final boolean detached;
-  private final long warmBytes;
 
   /** On every command line, so that a pid that has been reused is never taken for ours. */
   private final String mark;
 
   private final Map<Long, Process> children = new ConcurrentHashMap<>();
 
-  Processes(Path dir, boolean detached, long warmBytes) {
-    this.warmBytes = warmBytes;
+  Processes(Path dir, boolean detached) {
     this.dir = dir;
     this.detached = detached;
     mark = "-Dtidemark.dir=" + dir + " ";
@@ -68,7 +66,7 @@ final class Processes {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(mark.substring(0, mark.length() - 1));
     command.add("-Dtidemark.tethered=" + !detached);
-    command.addAll(JvmFlags.forNodes(names.size(), processes, names.size() * warmBytes >> 20));
+    command.addAll(JvmFlags.forNodes(names.size(), processes));
     command.addAll(
         List.of(
             "-cp",

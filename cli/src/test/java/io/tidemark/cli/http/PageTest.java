@@ -121,7 +121,7 @@ class PageTest {
     try {
       cluster.faults().cut(Set.of(3));
       awaitText("#ready", "no answer from region frankfurt");
-      awaitText("#waiting", "doing without 1 of 4");
+      awaitText("#waiting", "with 1 down");
 
       cluster.faults().cut(Set.of(2, 3));
       awaitText("#ready", "finals are waiting");

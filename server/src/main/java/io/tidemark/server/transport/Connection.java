@@ -182,7 +182,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void send(byte[] message) {
     ByteBuf frame = channel.alloc().buffer();
     Frames.write(message, frame);
-    network.count(frame.readableBytes(), 0);
+    network.count(peer, frame.readableBytes(), 0);
     write(frame);
     channel.flush();
   }

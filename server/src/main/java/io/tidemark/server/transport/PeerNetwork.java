@@ -2,6 +2,7 @@ package io.tidemark.server.transport;
 
 import io.netty.channel.Channel;
 import io.netty.handler.codec.DecoderException;
+import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
@@ -121,7 +122,7 @@ public final class PeerNetwork implements Network {
     if (to == setup.self()) {
       loop.execute(() -> deliver(to, message));
     } else if (talksTo(to) && link(to).send(message)) {
-      count(Frames.HEADER_BYTES + message.length, payloadBytes);
+      count(to, Frames.HEADER_BYTES + message.length, payloadBytes);
     }
   }
 
@@ -178,10 +179,14 @@ public final class PeerNetwork implements Network {
     links.stream().filter(link -> link != null && !isMember(link.peer())).forEach(Link::retire);
   }
 
-  void count(int frameBytes, int payloadBytes) {
+  void count(int peer, int frameBytes, int payloadBytes) {
     counters.add(Counter.MESSAGES_SENT, 1);
     counters.add(Counter.GOSSIP_BYTES_SENT, frameBytes - payloadBytes);
     counters.add(Counter.PAYLOAD_BYTES_SENT, payloadBytes);
+    Cluster cluster = setup.layout().get().cluster();
+    if (peer >= 0 && peer < cluster.size() && cluster.region(peer) != cluster.region(self())) {
+      counters.add(Counter.CROSS_REGION_BYTES_SENT, frameBytes);
+    }
   }
 
   /** After all that the loop already has to do, so that one system call carries many messages. */

@@ -48,6 +48,24 @@ class PeerNetworkTest {
   }
 
   @Test
+  void onlyBytesThatLeaveTheRegionCountAsCrossing() throws Exception {
+    ClusterFile seven = rig.file(7);
+    Peer a = rig.start(seven, 0);
+    Peer far = rig.start(seven, 1);
+    Peer near = rig.start(seven, 6);
+    connect(a, 1, far);
+    connect(a, 6, near);
+    long before = a.counters.get(Counter.CROSS_REGION_BYTES_SENT);
+
+    a.send(6, "x".repeat(50_000));
+    a.send(1, "x".repeat(5_000));
+    near.next();
+    far.next();
+
+    assertThat(a.counters.get(Counter.CROSS_REGION_BYTES_SENT) - before).isBetween(5_000L, 10_000L);
+  }
+
+  @Test
   void messagesOfAnySizeArriveInOrderOverOneConnection() throws Exception {
     Peer a = rig.start(file, 0);
     Peer b = rig.start(file, 1);
