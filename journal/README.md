@@ -22,6 +22,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [stalls-and-memory.md](stalls-and-memory.md) | Does memory stay bounded in a long stall, a long run and under a hot merchant? |
 | [reads-by-long-poll.md](reads-by-long-poll.md) | How does a subscriber get each final once while owners fail? |
 | [http.md](http.md) | How can a result stream resume on any node? |
+| [saying-no.md](saying-no.md) | When may a node say that an event, a window or a difference does not exist? |
 | [peer-transport.md](peer-transport.md) | How do nodes connect, and notice a dead connection? |
 | [starting-nodes.md](starting-nodes.md) | How are hundreds of nodes started and stopped on one machine? |
 | [four-hundred-on-one-machine.md](four-hundred-on-one-machine.md) | How do 400 nodes fit on 32 cores and one disk? |
@@ -29,6 +30,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [baseline.md](baseline.md) | How fast was the first whole version, and what has been gained since? |
 | [where-the-cpu-goes.md](where-the-cpu-goes.md) | What does an event cost, and what made it cheaper? |
 | [bytes-per-event.md](bytes-per-event.md) | What limits the rate on one machine, and was it the disk? |
+| [one-jvm-policy.md](one-jvm-policy.md) | Which JVM flags do `node` and `bench` share? |
 | [audit.md](audit.md) | How is any length of history replayed on a fixed heap? |
 | [checking-every-answer.md](checking-every-answer.md) | How does `bench` check every final without slowing the run? |
 | [simulation.md](simulation.md) | What does the seeded simulation show, and what not? |

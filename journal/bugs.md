@@ -49,3 +49,11 @@
 | A relay that heard nobody, but could still send, kept its owners waiting for over 2 s | the simulation, 2 of 800 seeds with one-way cuts | it falls silent, so that they ask a stand-in |
 | A catch-up after a long stall nearly ran owners out of heap: each moment with room let the feeds run to the present | `bench` on `stall.json`, and the collector's log | [a bounded lead, and smaller windows](stalls-and-memory.md) |
 | `TIDEMARK_JAVA_OPTS=-Xmx768m` stopped every node at once, as the launcher's starting size was larger | `bench` on `stall.json` | sizes follow the given limit |
+| A cut-off node gave 404 for saved events, and so did every node for removed ones | a review on real processes | [only an owner that is up to date denies](saying-no.md); `HonestAnswersTest` |
+| A cut-off node's streams stayed open and silent | the same | they end with `behind`; `CutOffNodeTest` |
+| Windows from before the cluster had final zeros | the same | 404; `HonestAnswersTest` |
+| Differing finals raised no alarm if one side was empty, behind or restarted, or a message was lost | the same | [digests are asked for](saying-no.md); `DigestCheckTest` |
+| After a restart of all nodes but one, every read of new events gave 503 | the same | an owner in touch with most regions gives provisional results; `HonestAnswersTest` |
+| Unknown members, parameters and columns were ignored, so yen were added to dollars | the same | all are refused; `IngestTest`, `OpenApiTest`, `CommandsTest`, `EventRecordsTest` |
+| The demo's audit failed if the user sent an authorization | the same | the user's events get a row of their own; `DemoTest` |
+| The page said "ready" with a region down, and showed the last window's time in a stall | the same | its header speaks for the cluster, and it shows the window that waits; `PageTest` |

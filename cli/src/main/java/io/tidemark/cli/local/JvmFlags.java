@@ -56,6 +56,11 @@ public final class JvmFlags {
     if (processes <= CROWD) {
       long start = Math.min(GIB, Math.max(START_MIB * nodes, heap / 16));
       flags.addAll(followingLiveData(Math.min(heap, start)));
+      if (processes == 1 || 2 * processes <= Runtime.getRuntime().availableProcessors()) {
+        // A virtual machine is slow to give memory that is touched for the first time, and that
+        // should not happen in a collector's pause. On a crowded machine, memory matters more.
+        flags.add("-XX:+AlwaysPreTouch");
+      }
     }
     if (processes > CROWD || processes >= 3 * Runtime.getRuntime().availableProcessors()) {
       // So many optimising compilers would keep the cores from the nodes for minutes.
