@@ -21,6 +21,7 @@ def events(v):
     bad += [v.event(kind=kind) for kind in ("refund", "Authorization", "", 1)] + [v.event(kind="signal", amount=5)]
     bad += [v.event(earliest=t), v.event(latest=t), v.event(earliest=t, latest=t - 1), v.event(earliest=str(t), latest=t),
             v.event(earliest=t + 0.5, latest=t + 1), v.event(sent="now"), v.event(sent=1.5), v.event(sent=2**64)]
+    bad += [v.event(note={"a": [1]}), v.event(currency="JPY"), v.event(Amount=5)]
     bad += [None, 5, "event", [], {}, [v.event()]]
     batch = [event for pair in zip(bad, iter(v.event, None)) for event in pair]
     reply = v.post(batch)
@@ -28,7 +29,7 @@ def events(v):
     for event, receipt, wanted in zip(batch, reply.body, ["malformed", "saved"] * len(bad)):
         yield same(event, outcome(receipt), wanted)
     yield same("a refusal's id", v.send(v.event(id="mine", amount="x"))["id"], "mine")
-    for event in (v.event(amount=10**11 - 1), v.event(amount=1 - 10**11), v.event(amount=0), v.signal(device="d" * 64), v.event(note={"a": [1]})):
+    for event in (v.event(amount=10**11 - 1), v.event(amount=1 - 10**11), v.event(amount=0), v.signal(device="d" * 64)):
         yield same(event, set(v.send(event)) >= {"id", "status", "earliest", "latest", "window"}, True)
     for body in (b"", b"{}", b"null", b"5", b'"x"', b"[", b'[{"id":"a"},', b"[] x", b"[][]", b"\xff\xfe\x00", b"[1,]", b"[" * 100_000):
         yield problem(body[:20], v.post(body), 400)
@@ -146,22 +147,27 @@ def calls(v):
                    f"/v1/windows/{past}/keys/{'x' * 65}", f"/v1/windows/{past}/keys/%C3%A9", f"/v1/windows/{past}/keys/%zz",
                    f"{result}?wait=soon", f"{result}?wait=-1s", f"{result}?local=maybe", f"{result}/pairs?grade=sure",
                    f"{result}/pairs?limit=0", f"{result}/pairs?limit=x", f"{result}/pairs?cursor=nonsense",
-                   "/v1/keys/k/events/a?kind=refund", "/v1/keys/k/events/a?sent=x", "/v1/results?from=x"):
+                   "/v1/keys/k/events/a?kind=refund", "/v1/keys/k/events/a?sent=x", "/v1/results?from=x",
+                   f"{result}?min_sum=9", f"{result}?grade=likely", "/v1/status?verbose=true", "/metrics?x", "/readyz?x=1"):
         yield problem(target, v.cluster.call(v.node, target), 400)
     yield problem("a bad Last-Event-ID", v.cluster.call(v.node, "/v1/results", headers={"Last-Event-ID": "x"}), 400)
     for target in ("/v1/nothing", "/v1/keys/k/events/none", "/v1/keys/k/events/none?wait=200ms", "/v1/keys/k/events/none?sent=5"):
         yield problem(target, v.cluster.call(v.node, target), 404)
     for method, target in (("GET", "/v1/events"), ("POST", "/v1/status"), ("DELETE", result)):
         yield problem((method, target), v.cluster.call(v.node, target, method), 405)
-    for window, wait, status in ((past, "60s", "final"), (0, None, "final"), (past - 86_400 * SECOND, None, "final"), (soon, "0s", "provisional"), (soon, None, "provisional")):
+    for window, wait, status in ((past, "60s", "final"), (past - 20 * SECOND, None, "final"), (soon, "0s", "provisional"), (soon, None, "provisional")):
         idle = v.result("idle", window, wait=wait)
         yield same(f"an idle key in {window}", [idle.get("totals"), values(idle.get("pairs", {}))], [
             {"status": status, "count": 0, "sum": 0, "sum_low": 0, "sum_high": 0, "signals": 0}, {"certain": 0, "likely": 0, "possible": 0}])
         yield same("its pairs", v.get("windows", window, "keys", "idle", "pairs", wait=wait).body, {"status": status, "pairs": [], "next": None})
-    for window in (0, soon):
+    for window in (0, past - 86_400 * SECOND):
+        for rest in ((), ("keys", "idle"), ("keys", "idle", "pairs")):
+            yield problem(("before the cluster's start", window, rest), v.get("windows", window, *rest), 404)
+    oldest = v.finals(1, from_=0)[0][1]["window"]
+    for window in (oldest - 5 * SECOND, soon):
         yield same("an empty window", ((reply := v.get("windows", window)).status, reply.body), (200, []))
     for window in (2**63 - 1, -(2**63) + SECOND):
-        yield same("a window at the end of time", v.get("windows", v.rules.start(window), "keys", "k").status in (200, 400), True)
+        yield same("a window at the end of time", v.get("windows", v.rules.start(window), "keys", "k").status in (200, 400, 404), True)
     began = now()
     yield same("a wait that runs out", (v.result("k", soon, wait="1s")["totals"]["status"], now() - began >= 990 * MS), ("provisional", True))
     yield same("parameters left empty", v.cluster.call(v.node, f"{result}/pairs?grade=&limit=&cursor=").status, 200)

@@ -14,7 +14,7 @@ from web import MS, SECOND, now
 
 # (method, target, body, the right that it needs)
 CALLS = [("POST", "/v1/events", [], "send"), ("DELETE", "/v1/holds/h", None, "hold"), ("GET", "/v1/status", None, "read"),
-         ("GET", "/metrics", None, "read"), ("GET", "/v1/windows/0/keys/k", None, "read"),
+         ("GET", "/metrics", None, "read"), ("GET", "/v1/windows/4000000000000000/keys/k", None, "read"),
          ("POST", "/v1/faults/clock", {"reset": True}, "administer")]
 CHANGES = {'grace = "0"': 'grace = "200ms"', 'keep = "0"': 'keep = "1h"', 'memory_mb = "0"': 'memory_mb = "64"', 'pace = "1"': 'pace = "2"'}
 
