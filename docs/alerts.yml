@@ -107,6 +107,20 @@ groups:
           summary: Producers send events too late to be counted.
           description: A producer that brings its own stamps needs a hold, or the cluster needs `grace`.
 
+      - alert: TidemarkDiskErrors
+        expr: increase(tidemark_disk_errors_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Calls to {{ $labels.instance }}'s disk fail, and are repeated."
+          description: Its log has the error. Look at the limit on open files, at free space and at the device.
+
+      - alert: TidemarkFinalsDamaged
+        expr: increase(tidemark_archive_rebuilds_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} had damaged finals, and replaces them."
+          description: Nothing was lost, but the disk may be failing.
+
       - alert: TidemarkDiskDamaged
         expr: increase(tidemark_entries_repaired_total[1h]) > 0
         labels: {severity: warning}

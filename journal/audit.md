@@ -23,3 +23,16 @@ as many, and they were in the finals.
 We thought that a holder's lost tail could not matter, since it looks like lag. But a short run has one
 log file, and deleting it, or cutting it short, passed with "the logs are whole". Nodes now keep a mark
 of how far they have synced (`SyncedMark`), and both are damage.
+
+## Two ways to pass that should have failed
+
+With every `finals/` deleted, the audit compared nothing and passed: it only held a node to the range that the node
+claimed. And a `device` altered alike on all holders changed no total, so nothing differed.
+
+- **Missing finals.** Each window with results must now be shown by some folder, or have been removed by `keep`.
+  Requiring it of every owner would fail a cluster in which a node is catching up, so a single node is blamed only
+  if it has no finals at all. The last 15 s of the logs are excused, since a cluster that is killed has not stored
+  them, but not if no owner has stored anything: an owner writes its first index entry as soon as the cluster runs.
+- **Every field.** Owners keep each distinct copy beside its window's finals. A third sort gives the logs' copies
+  by window, and they are matched against salted SHA-256 fingerprints of the stored ones. A sum of hashes for each
+  window would need no sort, but could not name the event. The figures above are from before this sort.

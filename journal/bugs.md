@@ -57,3 +57,10 @@
 | Unknown members, parameters and columns were ignored, so yen were added to dollars | the same | all are refused; `IngestTest`, `OpenApiTest`, `CommandsTest`, `EventRecordsTest` |
 | The demo's audit failed if the user sent an authorization | the same | the user's events get a row of their own; `DemoTest` |
 | The page said "ready" with a region down, and showed the last window's time in a stall | the same | its header speaks for the cluster, and it shows the window that waits; `PageTest` |
+| One failed read made an owner cut its archive, and halted a node if it was in a lane | a review | [only a failed sync halts](disks-in-trouble.md) |
+| A start trusted bytes that a failed sync had left in the cache | a review; then the simulation | it writes the last batch again |
+| A leader whose own disk hung stayed ready, and its memory grew | a review | a stalled node goes deaf, and unwritten bytes are bounded |
+| Idle nodes used up a full disk's reserve, halted together, and could not start again | a review | idle entries are packed, writes are repeated, and a start needs no room |
+| A data folder of another cluster with the same settings was accepted | a review | the cluster's id is saved in it |
+| A holder that could not read its entries kept its relays waiting | the simulation, 9 of 3,700 seeds with tiny caches | it reports itself stale |
+| The audit passed with no finals, and with a device altered on all holders | a review | [it requires finals, and compares every field](audit.md) |

@@ -17,6 +17,9 @@ then holds every receipt and answer against the logs. `check.Promise` lists what
   found among the synced bytes of a majority's disks.
 - **A job runs at one instant**, so a crash between jobs never finds a half-written batch. A separate
   fault cuts the power at the nth write or sync inside a job.
+- **Disks also hang, fail reads, stay full and keep a failed sync's pages,** and in a third of the seeds
+  [buffers, caches and credits are tiny](disks-in-trouble.md) (`host.Size`). An entry that has been packed is the one
+  thing whose sync is checked through the journal's reader.
 - **Timers are a wheel of wheels**, since 4,000 nodes have about a million messages in flight. No
   other scheduler was built; in profiles this one takes 3 to 4%.
 
@@ -62,7 +65,7 @@ took 336 CPU seconds and 6 GB.
 
 ## What it does not show
 
-- Sockets, TLS, HTTP, real threads and their races, or overload: volumes are too small to use up credit.
+- Sockets, TLS, HTTP, real threads and their races, or overload. Credit runs out only where it is drawn tiny.
 - More than one damaged disk of a lane at a time, or salvage.
 - Recovery after most clocks have jumped far ahead. Their frontiers are then in the future, and only
   the answers' rightness is checked.

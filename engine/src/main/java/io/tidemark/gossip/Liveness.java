@@ -9,6 +9,7 @@ import io.tidemark.wire.Writer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +56,7 @@ public final class Liveness {
   private long inTouchSince = Micros.NEVER;
   private long reviewedAt;
   private int version;
+  private BooleanSupplier unfit = () -> false;
 
   public Liveness(Host host) {
     this.host = host;
@@ -93,6 +95,11 @@ public final class Liveness {
     return version;
   }
 
+  /** While this holds, the node does not vouch for itself, so others take it for away. */
+  public void countAsAwayWhile(BooleanSupplier cannotWork) {
+    unfit = cannotWork;
+  }
+
   /** Notes that a peer has answered this node, which shows that it can both send and receive. */
   void answered(int peer) {
     if (peer != host.self()) {
@@ -102,7 +109,8 @@ public final class Liveness {
 
   void writeTo(Writer out) {
     long now = host.loop().now();
-    if (now - answeredAt < host.layout().settings().paced(ANSWERED_WITHIN_MICROS)) {
+    if (!unfit.getAsBoolean()
+        && now - answeredAt < host.layout().settings().paced(ANSWERED_WITHIN_MICROS)) {
       peer(host.self()).workingAt = now;
     }
     out.varint(peers.size());

@@ -14,6 +14,7 @@ import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
 import io.tidemark.gossip.Gossip;
+import io.tidemark.gossip.Liveness;
 import io.tidemark.gossip.Progress;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
@@ -95,6 +96,7 @@ public final class Node implements Service {
     checkedClock = new CheckedClock(host, seats);
     clock = new NarrowedClock(host, checkedClock);
     gossip = new Gossip(host, seats, checkedClock, progress, changes);
+    gossip.liveness().countAsAwayWhile(store::isStalled);
     lanes =
         new FencedLanes(
             PacedHost.of(host),
@@ -287,6 +289,10 @@ public final class Node implements Service {
 
   public Owner owner() {
     return owner;
+  }
+
+  public Liveness liveness() {
+    return gossip.liveness();
   }
 
   public Lanes lanes() {

@@ -129,11 +129,16 @@ record Scenario(
   }
 
   /** In a third of the seeds, each size has an even chance of being far smaller than usual. */
-  static Map<Size, Integer> drawSizes(Dice dice) {
+  Map<Size, Integer> drawSizes(Dice dice) {
     Map<Size, Integer> sizes = new EnumMap<>(Size.class);
     boolean tiny = dice.oneIn(3);
     for (Size size : Size.values()) {
-      if (tiny && dice.oneIn(2)) {
+      // A reader gets one answer each round trip, so tiny answers can't keep up with short windows.
+      boolean limitsPace =
+          tolerable
+              && (size == Size.ANSWER_BYTES || size == Size.ANSWER_WINDOWS)
+              && cluster.settings().window() < 500 * Micros.MILLI;
+      if (tiny && dice.oneIn(2) && !limitsPace) {
         sizes.put(
             size,
             (int)

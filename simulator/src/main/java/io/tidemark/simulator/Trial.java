@@ -97,7 +97,7 @@ final class Trial {
       LOG.info("Paths are asymmetric");
       world.network().makePathsAsymmetric();
     }
-    Map<Size, Integer> sizes = Scenario.drawSizes(dice.split());
+    Map<Size, Integer> sizes = scenario.drawSizes(dice.split());
     LOG.info("Sizes that differ from the usual: {}", sizes);
     for (Machine machine : world.machines()) {
       long bound = dice.pick(1, 20, 100, 100, 100) * Micros.MILLI;

@@ -45,6 +45,8 @@ class DiskTroubleTest {
     assertThat(saved).isEqualTo(sent);
     assertThat(nodes[0].lanes().get(1).committed()).as("as a follower").isEqualTo(taken);
 
+    assertThat(nodes[1].liveness().isAway(0)).isTrue();
+
     disk(0).respond();
     awaitReady();
   }
