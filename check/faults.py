@@ -98,7 +98,7 @@ class Faults:
             file.write_bytes(content)
 
     def corrupt_finals(self, node):
-        self.corrupt(node, "finals/*/*.data")
+        self.corrupt(node, "finals/**/*.data")
 
     @contextlib.contextmanager
     def paused(self, victims):

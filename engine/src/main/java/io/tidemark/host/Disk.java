@@ -25,6 +25,7 @@ public interface Disk {
   /** Unlike {@link #list}, this takes no longer in a large folder. */
   boolean exists(String path) throws IOException;
 
+  /** Folders that this leaves empty go too. */
   void delete(String path) throws IOException;
 
   /** Replaces {@code to} atomically and durably. */

@@ -103,7 +103,6 @@ class DiskTroubleTest {
   private long allocatedBytes() {
     List<String> logs = disk(0).paths().stream().filter(path -> path.endsWith(".log")).toList();
     return disk(0).paths().stream()
-        .filter(path -> path.startsWith("lanes/"))
         .filter(path -> !logs.subList(logs.size() - 2, logs.size()).contains(path))
         .mapToLong(path -> (disk(0).size(path) + 4095) / 4096 * 4096)
         .sum();

@@ -297,7 +297,9 @@ class AuditTest {
   private Path newestFinals(String suffix) throws IOException {
     int partition = DataFolders.find(List.of(copy)).layout().partitionOf(TARGET.key());
     long segment = window - window % (60 * Micros.SECOND);
-    return folders.get(2).resolve("finals/" + partition + "/" + segment + suffix);
+    try (Stream<Path> files = Files.walk(folders.get(2).resolve("finals/" + partition))) {
+      return files.filter(file -> file.endsWith(segment + suffix)).findFirst().orElseThrow();
+    }
   }
 
   @Test

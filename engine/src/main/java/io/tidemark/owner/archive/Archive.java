@@ -11,12 +11,11 @@ import io.tidemark.wire.Reader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Reads a partition's stored finals and events, for the length of one job. Everything is checked.
@@ -28,7 +27,7 @@ public final class Archive implements Closeable {
   private final TableHash hash;
   private final int partition;
   private final long windowMicros;
-  private TreeSet<Long> indexed;
+  private List<Seal> idleSeals;
   private long loadedSegment = Micros.NEVER;
   private List<Seal> loadedSeals;
   private Page scratch;
@@ -47,13 +46,13 @@ public final class Archive implements Closeable {
 
   /** The newest whole seal, or null. */
   public Seal last() throws IOException {
-    for (long segment : indexed().descendingSet()) {
-      List<Seal> seals = sealsOf(segment);
-      if (!seals.isEmpty()) {
-        return Collections.max(seals, Comparator.comparingLong(Seal::until));
-      }
+    List<Seal> newest = new ArrayList<>(idleSeals());
+    Long segment = segments.indexedBefore(Long.MAX_VALUE);
+    while (segment != null && sealsOf(segment).isEmpty()) {
+      segment = segments.indexedBefore(segment);
     }
-    return null;
+    newest.addAll(segment == null ? List.of() : sealsOf(segment));
+    return newest.stream().max(Comparator.comparingLong(Seal::until)).orElse(null);
   }
 
   /** How far the archive says that it reaches, whatever is left of its index. */
@@ -96,7 +95,9 @@ public final class Archive implements Closeable {
     Seal best = null;
     long bestStart = Micros.NEVER;
     try {
-      for (long segment : indexed().tailSet(segments.holding(window))) {
+      for (Long segment = sealedFrom(segments.holding(window));
+          segment != null;
+          segment = sealedFrom(segments.after(segment))) {
         // An idle stretch is sealed in the segment in which it ends, but spans no busy window.
         boolean passedBusyWindow = false;
         for (Seal seal : sealsOf(segment)) {
@@ -211,16 +212,40 @@ public final class Archive implements Closeable {
     return bytes;
   }
 
-  private TreeSet<Long> indexed() throws IOException {
-    if (indexed == null) {
-      indexed = segments.indexed();
+  /**
+   * The first segment from this one on that has an index, or in which an idle seal ends; or null.
+   */
+  private Long sealedFrom(long first) throws IOException {
+    if (first == loadedSegment) {
+      return first;
     }
-    return indexed;
+    List<Seal> idle = idleSeals();
+    Long found = segments.indexedFrom(first);
+    for (Seal seal : idle) {
+      long segment = segments.holding(seal.until() - 1);
+      if (segment >= first && (found == null || segment < found)) {
+        found = segment;
+      }
+    }
+    return found;
+  }
+
+  /** They are read before any index, since a seal is in the index before its slot is used again. */
+  private List<Seal> idleSeals() throws IOException {
+    if (idleSeals == null) {
+      idleSeals = IdleSeals.read(segments);
+    }
+    return idleSeals;
   }
 
   private List<Seal> sealsOf(long segment) throws IOException {
     if (segment != loadedSegment) {
-      loadedSeals = segments.seals(segment).stream().filter(Objects::nonNull).toList();
+      loadedSeals =
+          Stream.concat(
+                  idleSeals().stream()
+                      .filter(seal -> segments.holding(seal.until() - 1) == segment),
+                  segments.seals(segment).stream().filter(Objects::nonNull))
+              .toList();
       loadedSegment = segment;
     }
     return loadedSeals;

@@ -40,6 +40,10 @@ public final class ArchiveWriter implements Closeable {
   private long oldest = Micros.BEGINNING;
   private long syncedBefore = Micros.BEGINNING;
   private long unsyncedBytes;
+
+  /** The newest seal if it is one of the {@link IdleSeals}, and not yet in the index; else null. */
+  private Seal openIdle;
+
   private Excerpt.Resume copying = Excerpt.Resume.NONE;
   private final Writer copiedPages = new Writer();
   private long clearedBefore = Micros.BEGINNING;
@@ -58,9 +62,21 @@ public final class ArchiveWriter implements Closeable {
   }
 
   private void dropAfter(long time) throws IOException {
+    Seal idle = IdleSeals.dropAfter(segments, time);
+    dropIndexedAfter(time);
+    openIdle = idle != null && idle.until() > until ? idle : null;
+    if (openIdle != null) {
+      until = idle.until();
+      syncedBefore = until;
+    }
+  }
+
+  private void dropIndexedAfter(long time) throws IOException {
     until = Micros.BEGINNING;
     syncedBefore = Micros.BEGINNING;
-    for (long segment : segments.all().descendingSet()) {
+    for (Long segment = segments.lastBefore(Long.MAX_VALUE);
+        segment != null;
+        segment = segments.lastBefore(segment)) {
       List<Seal> seals = segment >= time ? List.of() : segments.seals(segment);
       List<Seal> kept =
           seals.stream().filter(seal -> seal != null && seal.until() <= time).toList();
@@ -101,7 +117,7 @@ public final class ArchiveWriter implements Closeable {
 
   /** Deletes the archive. An audit that is reading it sees a gap, and not damage. */
   public void deleteAll() throws IOException {
-    if (!segments.all().isEmpty()) {
+    if (segments.first() != null || !IdleSeals.read(segments).isEmpty()) {
       saveGaps(Gaps.NONE.with(Micros.BEGINNING, Micros.NEVER));
     }
     segments.deleteMark();
@@ -216,7 +232,8 @@ public final class ArchiveWriter implements Closeable {
     this.oldest = oldest;
     long segment = segments.holding(finals.window());
     boolean rolls = until == Micros.BEGINNING || segment != segments.holding(until - 1);
-    if (rolls && syncedBefore < until) {
+    boolean idle = finals.bytes().length == 0 && pages.isEmpty();
+    if ((rolls || idle) && syncedBefore < until) {
       sync();
       segments.close();
     }
@@ -226,22 +243,61 @@ public final class ArchiveWriter implements Closeable {
     boolean freesRoom = oldest > Micros.BEGINNING && expired > clearedBefore;
     List<Extent> extents;
     try {
-      if (!freesRoom) {
-        requireRoom();
+      if (idle) {
+        extendIdle(finals.window() + reach.window(), exactFrom);
+        extents = List.of();
+      } else {
+        if (!freesRoom) {
+          requireRoom();
+        }
+        closeIdle();
+        extents = append(finals, pages, exactFrom);
       }
-      extents = append(finals, pages, exactFrom);
-    } catch (IOException | DiskUnavailableException full) {
+    } catch (DiskUnavailableException full) {
       return null;
     }
     if (freesRoom || until - syncedBefore >= reach.storePeriod()) {
       try {
-        sync();
+        if (!idle) {
+          sync();
+        }
         clearBefore(expired);
       } catch (DiskUnavailableException e) {
         // The seal is written, so this job must not be repeated. A later seal's job does the rest.
       }
     }
     return new Written(extents, syncedBefore);
+  }
+
+  /**
+   * All before it must have been synced. It needs no room, so it goes on while the disk is full.
+   */
+  private void extendIdle(long end, long exactFrom) throws IOException {
+    if (openIdle != null && (openIdle.until() != until || openIdle.exactFrom() != exactFrom)) {
+      closeIdle();
+    }
+    Seal seal =
+        new Seal(
+            openIdle == null ? until : openIdle.from(),
+            end,
+            oldest,
+            exactFrom,
+            until,
+            Extent.EMPTY,
+            Extent.EMPTY);
+    IdleSeals.write(segments, seal, partition);
+    SealedMark.write(segments, end);
+    openIdle = seal;
+    until = end;
+    syncedBefore = end;
+  }
+
+  private void closeIdle() throws IOException {
+    if (openIdle != null) {
+      index(openIdle);
+      segments.index(segments.holding(openIdle.until() - 1)).sync();
+      openIdle = null;
+    }
   }
 
   private List<Extent> append(ResultBlock finals, List<PageView> pages, long exactFrom)
@@ -313,7 +369,8 @@ public final class ArchiveWriter implements Closeable {
 
   private void requireRoom() throws IOException {
     if (disk.freeBytes() < RESERVE_BYTES) {
-      throw new IOException("Less than " + RESERVE_BYTES + " bytes of the disk are free.");
+      throw new DiskUnavailableException(
+          new IOException("Less than " + RESERVE_BYTES + " bytes of the disk are free."));
     }
   }
 
@@ -327,7 +384,7 @@ public final class ArchiveWriter implements Closeable {
 
   private void clearBefore(long segment) throws IOException {
     if (segment > clearedBefore) {
-      for (long old : segments.all().headSet(segment)) {
+      for (Long old = segments.first(); old != null && old < segment; old = segments.first()) {
         segments.delete(old);
       }
       clearedBefore = segment;

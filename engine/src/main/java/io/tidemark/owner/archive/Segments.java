@@ -16,9 +16,19 @@ import java.util.regex.Pattern;
 /**
  * The files of one partition's archive. Each segment covers a fixed stretch of windows, and is a
  * data file with an index of {@link Seal}s. Files stay open until this is closed. For one thread.
+ *
+ * <p>Segments lie two folders deep, and each folder is named by the time at which it starts. So
+ * finding a segment lists a few hundred names at most, however long the history is.
  */
 final class Segments implements Closeable {
-  private static final Pattern NAME = Pattern.compile("(-?\\d{1,18})\\.(index|data)");
+  private static final String INDEX = ".index";
+  private static final String DATA = ".data";
+
+  /** With 1 s windows, an outer folder covers 23 days and an inner one two hours. */
+  private static final int[] SEGMENTS_PER_FOLDER = {1 << 15, 1 << 7};
+
+  private static final Pattern FOLDER_NAME = Pattern.compile("(-?\\d{1,18})");
+  private static final Pattern FILE_NAME = Pattern.compile("(-?\\d{1,18})\\.(index|data)");
   private static final String MARK = "sealed";
   private static final int WINDOWS = 60;
   private static final int MOST_OPEN = 16;
@@ -41,48 +51,95 @@ final class Segments implements Closeable {
     return Math.floorDiv(time, span) * span;
   }
 
-  /** The segments that have an index. */
-  TreeSet<Long> indexed() throws IOException {
-    return list("index");
+  long after(long segment) {
+    return holding(segment) + span;
   }
 
-  TreeSet<Long> all() throws IOException {
-    return list("");
+  /** The first segment from this one on that has an index, or null. */
+  Long indexedFrom(long segment) throws IOException {
+    return has(name(segment, INDEX)) ? Long.valueOf(segment) : search("", 0, segment, true, INDEX);
   }
 
-  private TreeSet<Long> list(String suffix) throws IOException {
-    TreeSet<Long> segments = new TreeSet<>();
-    for (String name : disk.list(folder())) {
-      Matcher match = NAME.matcher(name);
-      if (name.endsWith(suffix) && match.matches()) {
-        segments.add(Long.parseLong(match.group(1)));
+  /** The last segment before a time that has an index, or null. */
+  Long indexedBefore(long time) throws IOException {
+    return search("", 0, time - 1, false, INDEX);
+  }
+
+  /** The first segment that has any file, or null. */
+  Long first() throws IOException {
+    return search("", 0, Long.MIN_VALUE, true, "");
+  }
+
+  /** The last segment before a time that has any file, or null. */
+  Long lastBefore(long time) throws IOException {
+    return search("", 0, time - 1, false, "");
+  }
+
+  /** The nearest segment at or beyond {@code bound}, forward or back, below one folder. */
+  private Long search(String below, int level, long bound, boolean forward, String suffix)
+      throws IOException {
+    boolean files = level == SEGMENTS_PER_FOLDER.length;
+    TreeSet<Long> starts = new TreeSet<>();
+    for (String name : disk.list(folder() + below)) {
+      Matcher match = (files ? FILE_NAME : FOLDER_NAME).matcher(name);
+      if (match.matches() && (!files || name.endsWith(suffix))) {
+        starts.add(Long.parseLong(match.group(1)));
       }
     }
-    return segments;
+    for (long start : forward ? starts : starts.descendingSet()) {
+      long end = start + (files ? 1 : span * SEGMENTS_PER_FOLDER[level]);
+      if (forward ? end <= bound : start > bound) {
+        continue;
+      }
+      Long found =
+          files
+              ? Long.valueOf(start)
+              : search(below + "/" + start, level + 1, bound, forward, suffix);
+      // A file that lies in the wrong folder is none of this archive's.
+      if (found != null && (!files || ("/" + name(start, "")).equals(below + "/" + start))) {
+        return found;
+      }
+    }
+    return null;
+  }
+
+  private String name(long segment, String suffix) {
+    StringBuilder name = new StringBuilder();
+    for (int segments : SEGMENTS_PER_FOLDER) {
+      name.append(Math.floorDiv(segment, span * segments) * span * segments).append('/');
+    }
+    return name.append(segment).append(suffix).toString();
+  }
+
+  /** The seal at that place in a file, or null if it is broken. */
+  Seal parse(byte[] bytes, int at) {
+    Seal seal = at + Seal.BYTES <= bytes.length ? Seal.parse(bytes, at, folder.partition()) : null;
+    return seal != null && seal.until() % window == 0 ? seal : null;
   }
 
   /** A segment's seals in order, with null in place of any that is broken. */
   List<Seal> seals(long segment) throws IOException {
+    if (!has(name(segment, INDEX))) {
+      return List.of();
+    }
     Disk.File index = index(segment);
     byte[] bytes = new byte[(int) Math.min(index.size(), 1 << 20)];
     index.read(0, bytes, 0, bytes.length);
     List<Seal> seals = new ArrayList<>();
     for (int at = 0; at < bytes.length; at += Seal.BYTES) {
-      Seal seal =
-          at + Seal.BYTES <= bytes.length ? Seal.parse(bytes, at, folder.partition()) : null;
-      boolean belongs =
-          seal != null && seal.until() % window == 0 && holding(seal.until() - 1) == segment;
+      Seal seal = parse(bytes, at);
+      boolean belongs = seal != null && holding(seal.until() - 1) == segment;
       seals.add(belongs ? seal : null);
     }
     return seals;
   }
 
   Disk.File index(long segment) throws IOException {
-    return file(segment + ".index");
+    return file(name(segment, INDEX));
   }
 
   Disk.File data(long segment) throws IOException {
-    return file(segment + ".data");
+    return file(name(segment, DATA));
   }
 
   /** The file of the {@link SealedMark}. */
@@ -91,7 +148,7 @@ final class Segments implements Closeable {
   }
 
   boolean hasData(long segment) throws IOException {
-    return has(segment + ".data");
+    return has(name(segment, DATA));
   }
 
   boolean hasMark() throws IOException {
@@ -120,7 +177,7 @@ final class Segments implements Closeable {
   }
 
   void delete(long segment) throws IOException {
-    delete(segment + ".index", segment + ".data");
+    delete(name(segment, INDEX), name(segment, DATA));
   }
 
   void deleteMark() throws IOException {
@@ -129,9 +186,8 @@ final class Segments implements Closeable {
 
   void delete(String... files) throws IOException {
     close();
-    List<String> names = disk.list(folder());
     for (String name : files) {
-      if (names.contains(name)) {
+      if (has(name)) {
         disk.delete(folder() + "/" + name);
       }
     }

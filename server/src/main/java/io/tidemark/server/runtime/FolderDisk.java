@@ -122,6 +122,14 @@ public final class FolderDisk implements Disk {
     Path file = root.resolve(path);
     if (!Files.notExists(file)) {
       calls.run(() -> change(file.getParent(), () -> Files.deleteIfExists(file)));
+      pruneEmpty(file.getParent());
+    }
+  }
+
+  /** An empty folder means nothing, so its removal need not be synced, or even succeed. */
+  private void pruneEmpty(Path folder) {
+    for (Path empty = folder; !empty.equals(root) && empty.toFile().delete(); ) {
+      empty = empty.getParent();
     }
   }
 

@@ -77,6 +77,16 @@ class FolderDiskTest {
   }
 
   @Test
+  void aFolderGoesWithItsLastFile() throws IOException {
+    var disk = new FolderDisk(folder);
+    disk.open("a/b/one").close();
+    disk.open("a/two").close();
+    disk.delete("a/b/one");
+    assertThat(disk.list("a")).containsExactly("two");
+    assertThat(List.of(disk.exists("a/b/one"), disk.exists("a/two"))).containsExactly(false, true);
+  }
+
+  @Test
   void spillLeavesNoFileBehind() throws IOException {
     var disk = new FolderDisk(folder);
 

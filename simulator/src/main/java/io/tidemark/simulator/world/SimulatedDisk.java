@@ -50,6 +50,7 @@ public final class SimulatedDisk implements Disk {
   private boolean failNextSync;
   private double readErrorRate;
   private long calls;
+  private long namesListed;
   private Hang hang;
   private final List<Runnable> hungJobs = new ArrayList<>();
 
@@ -73,11 +74,19 @@ public final class SimulatedDisk implements Disk {
   public List<String> list(String folder) {
     beforeRead();
     String prefix = folder.isEmpty() || folder.equals(".") ? "" : folder + "/";
-    return files.subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream()
-        .map(path -> path.substring(prefix.length()).split("/")[0])
-        .distinct()
-        .sorted()
-        .toList();
+    List<String> names =
+        files.subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream()
+            .map(path -> path.substring(prefix.length()).split("/")[0])
+            .distinct()
+            .sorted()
+            .toList();
+    namesListed += names.size();
+    return names;
+  }
+
+  /** How many names all listings so far have given. */
+  public long namesListed() {
+    return namesListed;
   }
 
   @Override

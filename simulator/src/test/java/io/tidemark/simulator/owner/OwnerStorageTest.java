@@ -76,8 +76,8 @@ class OwnerStorageTest {
     for (String suffix : List.of(".data", ".index")) {
       OwnerRig rig = new OwnerRig(steady(200, 4));
       rig.settle(ms(201_000));
-      String folder = "finals/" + rig.partitionOf(KEY) + "/";
-      rig.machine.disk().corrupt(folder + ms(0) + suffix, 30);
+
+      rig.machine.disk().corrupt(file(rig, ms(0), suffix), 30);
       assertThat(damage(rig)).isNotEmpty();
 
       Query pairs =
@@ -193,7 +193,11 @@ class OwnerStorageTest {
   }
 
   private static String file(OwnerRig rig, long segment, String suffix) {
-    return "finals/" + rig.partitionOf(KEY) + "/" + segment + suffix;
+    return rig.machine.disk().paths().stream()
+        .filter(path -> path.startsWith("finals/" + rig.partitionOf(KEY) + "/"))
+        .filter(path -> path.endsWith("/" + segment + suffix))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test
