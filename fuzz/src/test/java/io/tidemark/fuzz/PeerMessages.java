@@ -41,8 +41,14 @@ final class PeerMessages implements Target {
     World world = new LiveCluster(3).mayHaltByName().boot(wire).world();
     world.runFor(1_600 * Micros.MILLI);
     world.machine(1).crash();
+    // Segments from before the first event have been packed.
+    String oldest =
+        world.machine(1).disk().paths().stream()
+            .filter(path -> path.endsWith(".log"))
+            .findFirst()
+            .orElseThrow();
     for (int at = 0; at < 2_000; at += 150) {
-      world.machine(1).disk().corrupt("lanes/0000000001.log", at);
+      world.machine(1).disk().corrupt(oldest, at);
     }
     world.runFor(800 * Micros.MILLI);
     world.machine(1).start();

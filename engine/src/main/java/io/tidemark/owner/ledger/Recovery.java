@@ -47,6 +47,7 @@ public final class Recovery {
         Ledger ledger = new Ledger(station.settings, station.partition, station.host.tableHash());
         long start = neededFrom - ledger.reach.warmUp();
         if (start > until) {
+          verifyUnsynced(archive, last);
           startAt(ledger, start);
           ledger.exactFrom = neededFrom;
           writer.skipTo(start);
@@ -68,6 +69,20 @@ public final class Recovery {
     try (Archive archive = station.openArchive()) {
       Seal last = archive.last();
       return last == null ? Micros.BEGINNING : last.oldest();
+    }
+  }
+
+  /**
+   * A power cut may have torn the end of an archive, which must be cut off before a gap hides it.
+   */
+  private static void verifyUnsynced(Archive archive, Seal last) throws IOException {
+    if (last == null) {
+      return;
+    }
+    for (long next = Math.max(last.syncedBefore(), last.oldest()); next < last.until(); ) {
+      Seal seal = archive.coveringIds(next);
+      archive.verify(seal);
+      next = seal.until();
     }
   }
 

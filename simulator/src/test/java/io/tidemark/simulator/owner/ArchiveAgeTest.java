@@ -3,6 +3,7 @@ package io.tidemark.simulator.owner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.TableHash;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.ArchiveFolder;
 import io.tidemark.owner.archive.ArchiveReader;
@@ -77,7 +78,7 @@ class ArchiveAgeTest {
     }
     disk.corrupt("finals/0/idle", 20);
     restart();
-    try (Archive archive = new Archive(disk, Settings.DEFAULTS, FOLDER)) {
+    try (Archive archive = new Archive(disk, Settings.DEFAULTS, FOLDER, TableHash.UNSEEDED)) {
       assertThat(archive.last().until()).isEqualTo(World.EPOCH + HOUR + Micros.SECOND);
     }
   }
@@ -88,7 +89,7 @@ class ArchiveAgeTest {
   }
 
   private byte[] finals(long time) throws IOException {
-    try (Archive archive = new Archive(disk, Settings.DEFAULTS, FOLDER)) {
+    try (Archive archive = new Archive(disk, Settings.DEFAULTS, FOLDER, TableHash.UNSEEDED)) {
       return archive.finals(World.EPOCH + time).bytes();
     }
   }

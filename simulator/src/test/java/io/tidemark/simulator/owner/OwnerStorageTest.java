@@ -11,8 +11,13 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.host.Disk;
+import io.tidemark.host.Host;
+import io.tidemark.owner.archive.ArchiveFolder;
 import io.tidemark.owner.archive.ArchiveReader;
+import io.tidemark.owner.archive.ArchiveWriter;
 import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.ledger.Recovery;
+import io.tidemark.owner.ledger.Station;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
@@ -181,6 +186,25 @@ class OwnerStorageTest {
     }
     rig.machine.start();
     assertRepairedAfter(rig, Micros.SECOND, ms(5000));
+  }
+
+  @Test
+  void aTornTailIsCutOffEvenIfTheArchiveGoesOnAfterAGap() throws IOException {
+    OwnerRig rig = new OwnerRig(steady(5, 4));
+    rig.settle(ms(5000));
+    Host host = rig.machine.host();
+    rig.machine.kill();
+    Disk.File data = rig.machine.disk().open(file(rig, ms(0), ".data"));
+    data.truncate(data.size() - 1);
+
+    ArchiveFolder folder = ArchiveFolder.finals(rig.partitionOf(KEY));
+    new Recovery(
+            new Station(host, folder, host.loop()),
+            new ArchiveWriter(host.disk(), rig.settings, folder),
+            1 << 20)
+        .run(Micros.NEVER, ms(3_600_000));
+
+    assertThat(damage(rig)).isEmpty();
   }
 
   private static void assertRepairedAfter(OwnerRig rig, long micros, long until)
