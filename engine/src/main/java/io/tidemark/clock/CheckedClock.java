@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -234,6 +235,13 @@ public final class CheckedClock implements Clock {
     }
   }
 
+  /** A seat that is at odds with itself votes as most of its nodes do, or else abstains. */
+  private static Band vote(List<Band> bands, long now) {
+    return bands.stream().allMatch(one -> bands.stream().allMatch(one::meets))
+        ? bands.stream().reduce(Band::span).orElseThrow()
+        : Band.agreed(bands, bands.size() / 2 + 1, now);
+  }
+
   private Map<Integer, Band> ofPeers(Function<Sample, Band> part, long now) {
     Map<Integer, Band> bands = new TreeMap<>();
     samples.forEach(
@@ -245,7 +253,7 @@ public final class CheckedClock implements Clock {
     return bands;
   }
 
-  /** Each seat votes with the span of its bands. A seat that is at odds with itself abstains. */
+  /** What a majority of seats hold, or null. */
   private Band majority(Map<Integer, Band> byNode, long now) {
     Map<Integer, List<Band>> bySeat = new TreeMap<>();
     byNode.forEach(
@@ -253,10 +261,7 @@ public final class CheckedClock implements Clock {
             bySeat.computeIfAbsent(seats.of(node), seat -> new ArrayList<>()).add(band));
     bySeat.remove(Seats.NONE);
     List<Band> votes =
-        bySeat.values().stream()
-            .filter(bands -> bands.stream().allMatch(one -> bands.stream().allMatch(one::meets)))
-            .map(bands -> bands.stream().reduce(Band::span).orElseThrow())
-            .toList();
+        bySeat.values().stream().map(bands -> vote(bands, now)).filter(Objects::nonNull).toList();
     return Band.agreed(votes, seats.count() / 2 + 1, now);
   }
 }

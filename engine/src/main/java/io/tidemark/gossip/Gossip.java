@@ -17,7 +17,7 @@ import io.tidemark.wire.Writer;
  */
 public final class Gossip {
   private static final long PERIOD = 200 * Micros.MILLI;
-  private static final int ROUNDS_TO_REDRAW = 30;
+  private static final int ROUNDS_TO_REDRAW = 15;
   private static final int PING = 0;
   private static final int PONG = 1;
 
@@ -85,6 +85,7 @@ public final class Gossip {
     uncheckedRounds = clock.isChecked() ? 0 : uncheckedRounds + 1;
     if (uncheckedRounds % ROUNDS_TO_REDRAW == ROUNDS_TO_REDRAW - 1) {
       // A few wrong clocks, one in each seat, may be all that keeps these peers from agreeing.
+      // The old peers' samples last a while, so the new ones can break the ties.
       view.redraw();
     }
     for (int pings = clock.isChecked() ? 1 : seats.count(); pings > 0; pings--) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -68,21 +69,25 @@ final class ChronySlewRate {
         directives.add(words.get(i));
       }
     }
-    // Directives on the command line take the place of the file.
-    List<String> source = directives;
-    if (directives.isEmpty()) {
-      Path config = file.orElseThrow(() -> new IOException("it has no configuration file"));
-      requireOlder(config, daemon.info().startInstant().orElse(Instant.MIN));
-      source = List.of("-f", config.toString());
-    }
-    double ppm = DEFAULT_PPM;
-    for (String line : printConfiguration(source).lines().toList()) {
-      String[] parts = line.strip().split("\\s+");
-      if (parts.length == 2 && parts[0].equalsIgnoreCase("maxslewrate")) {
-        ppm = Double.parseDouble(parts[1]);
+    // Directives on the command line take the place of the file. chronyd cuts them up as it reads.
+    if (!directives.isEmpty()) {
+      if (directives.stream().anyMatch(word -> word.matches("(?i)(include|confdir)\\b.*"))) {
+        throw new IOException("its command line names further files");
       }
+      return ppmIn(String.join(" ", directives), "(?:^| )");
     }
-    return ppm;
+    Path config = file.orElseThrow(() -> new IOException("it has no configuration file"));
+    requireOlder(config, daemon.info().startInstant().orElse(Instant.MIN));
+    return ppmIn(printConfiguration(config), "(?m)^");
+  }
+
+  /** The last directive counts. */
+  private static double ppmIn(String text, String directiveStart) {
+    return Pattern.compile(directiveStart + "(?i)maxslewrate\\s+(\\S+)")
+        .matcher(text)
+        .results()
+        .mapToDouble(match -> Double.parseDouble(match.group(1)))
+        .reduce(DEFAULT_PPM, (earlier, later) -> later);
   }
 
   /** A file that was edited after the daemon read it says nothing about the daemon. */
@@ -98,11 +103,10 @@ final class ChronySlewRate {
     }
   }
 
-  private static String printConfiguration(List<String> source) throws IOException {
+  private static String printConfiguration(Path config) throws IOException {
     String program =
         Files.isExecutable(Path.of("/usr/sbin/chronyd")) ? "/usr/sbin/chronyd" : "chronyd";
-    List<String> command = new ArrayList<>(List.of(program, "-x", "-p"));
-    command.addAll(source);
+    List<String> command = List.of(program, "-x", "-p", "-f", config.toString());
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     try (InputStream output = process.getInputStream()) {
       String text = new String(output.readAllBytes(), StandardCharsets.UTF_8);
