@@ -277,7 +277,7 @@ public final class Node implements Service {
     changes.learn(other.history(), Micros.BEGINNING);
   }
 
-  /** Passes this node's work on, and calls back when the process may end. Call it only once. */
+  /** Passes this node's work on, and calls back when the process may end. */
   public void shutDown(Runnable done) {
     Shutdown.run(host.loop(), ingest, lanes, routes, queries, done);
   }

@@ -129,24 +129,27 @@ class DeploymentTest {
 
   private Process node(Path clusterFile, String name) throws IOException {
     Path log = dir.resolve(logs.size() + ".log");
-    Process node =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx512m",
-                "-XX:TieredStopAtLevel=1",
-                "-Dtidemark.tethered=true",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName(),
-                "node",
-                "--config",
-                clusterFile.toString(),
-                "--name",
-                name)
-            .redirectErrorStream(true)
-            .redirectOutput(log.toFile())
-            .start();
+    Process node = startNode(clusterFile, name, log);
     logs.put(node, log);
     return node;
+  }
+
+  static Process startNode(Path clusterFile, String name, Path log) throws IOException {
+    return new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx512m",
+            "-XX:TieredStopAtLevel=1",
+            "-Dtidemark.tethered=true",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "node",
+            "--config",
+            clusterFile.toString(),
+            "--name",
+            name)
+        .redirectErrorStream(true)
+        .redirectOutput(log.toFile())
+        .start();
   }
 }

@@ -162,6 +162,21 @@ public final class Fleet {
     };
   }
 
+  /**
+   * Has the machine's process hand its work over and end. Returns what ends that process at once.
+   */
+  public Runnable shutDown(Machine machine) {
+    Node process = nodes.get(machine.node());
+    Runnable kill =
+        () -> {
+          if (machine.isUp() && nodes.get(machine.node()) == process) {
+            machine.kill();
+          }
+        };
+    call(machine.node(), running -> process.shutDown(() -> world.loop().execute(kill)));
+    return kill;
+  }
+
   /** Of the node's latest process. */
   public Status status(int node) {
     return nodes.get(node).status();

@@ -127,8 +127,20 @@ public final class Nemesis {
       case DAYS_PASS -> apply(lies::letDaysPass, () -> {});
       case FAST_STAND_IN -> standInFast(machine);
       case CHANGING_PARTNERS -> new ChangingPartners(world, damage, dice).start(node, longAbsence);
+      case PLANNED_RESTART -> restartAsPlanned(node);
+      case PLANNED_REGION_RESTART -> restartAsPlanned(region);
       case REPLACED_MACHINE -> new ReplacedMachine(fleet, damage, dice).start(node);
       case ATTRITION -> new Attrition(fleet, power, damage, dice).start(node);
+    };
+  }
+
+  /** SIGTERM. A process that has not ended when the fault does is killed, as systemd would. */
+  private Runnable restartAsPlanned(int... nodes) {
+    List<Runnable> kills = new ArrayList<>();
+    Runnable restart = power.stop(machine -> kills.add(fleet.shutDown(machine)), nodes);
+    return () -> {
+      kills.forEach(Runnable::run);
+      restart.run();
     };
   }
 
