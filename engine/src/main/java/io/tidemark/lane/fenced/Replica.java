@@ -155,7 +155,11 @@ final class Replica {
   /** Takes the leader's committed number. */
   void commit(long number) {
     commitUpTo(Math.min(number, matched));
-    abreast |= number <= matched && log.termAt(log.committed()) == log.term();
+    if (!abreast && number <= matched && log.termAt(log.committed()) == log.term()) {
+      abreast = true;
+      // The leader of a closed lane has no later entry whose sync would bring this about.
+      save();
+    }
   }
 
   /**
