@@ -13,6 +13,8 @@ final class Peer {
   /** After so long without a message to it, its earlier silence is no longer held against it. */
   private static final long FORGIVE_AFTER_MICROS = 5 * Micros.SECOND;
 
+  private static final long STEADY_MICROS = 1_500 * Micros.MILLI;
+
   final int node;
   private final Holders holders;
   private final Detours detours;
@@ -21,6 +23,7 @@ final class Peer {
   private long theirStamp;
   private long echoed = Micros.BEGINNING;
   private long answeredAt;
+  private long steadySince;
   private long unansweredSince = Micros.NEVER;
   private long heardAt = Micros.BEGINNING;
   private long delay;
@@ -38,6 +41,7 @@ final class Peer {
     this.clock = clock;
     this.node = node;
     answeredAt = clock.now();
+    steadySince = answeredAt;
   }
 
   void sendHello(Address.Kind kind) {
@@ -160,6 +164,11 @@ final class Peer {
     return isForgiven() ? 0 : Math.max(0, clock.now() - unansweredSince);
   }
 
+  /** For how long it has been answering without a break. */
+  long steadyFor() {
+    return silence() > STEADY_MICROS ? 0 : answeredAt - steadySince;
+  }
+
   long sinceHeard() {
     return clock.now() - heardAt;
   }
@@ -181,6 +190,7 @@ final class Peer {
   }
 
   private void noteAnswer() {
+    steadySince = silence() > STEADY_MICROS ? clock.now() : steadySince;
     answeredAt = clock.now();
     unansweredSince = Micros.NEVER;
   }

@@ -26,6 +26,11 @@ final class Steering {
   /** A node that ignores an invitation for this long is passed over for the next in line. */
   private static final long INVITATION_MICROS = 1_500 * Micros.MILLI;
 
+  private static final long PROBE_PERIOD_MICROS = 500 * Micros.MILLI;
+
+  /** A node that answers for so many times {@code away_after} is back, whatever gossip says. */
+  private static final int STEADY_ABSENCES = 4;
+
   private final Host host;
   private final Holders holders;
   private final Patience patience;
@@ -55,8 +60,10 @@ final class Steering {
       leader.teach(List.of());
       return;
     }
+    probe(usual);
+    IntPredicate trusted = node -> available.test(node) || usual.contains(node) && isSteady(node);
     // The failure detector distrusts a node that flaps, but such a holder is better than none.
-    IntPredicate eligible = place(available).size() < usual.size() ? node -> true : available;
+    IntPredicate eligible = place(trusted).size() < usual.size() ? node -> true : trusted;
     List<Integer> wanted = place(node -> eligible.test(node) && !ignoresInvitations(node));
     leader.teach(
         Stream.concat(wanted.stream(), place(eligible).stream())
@@ -84,7 +91,7 @@ final class Steering {
   private List<Integer> nextHolders(Leader leader, List<Integer> wanted, int places) {
     List<Integer> present = holders.configuration().holders();
     List<Integer> next = new ArrayList<>(wanted);
-    next.removeIf(node -> !present.contains(node) && !leader.keepsUp(node));
+    next.removeIf(node -> !present.contains(node) && (isAbsent(node) || !leader.keepsUp(node)));
     boolean hasSpare = wanted.stream().anyMatch(node -> !present.contains(node) && answers(node));
     Cluster cluster = host.layout().cluster();
     List<Integer> regions = next.stream().map(cluster::region).toList();
@@ -103,6 +110,20 @@ final class Steering {
   private List<Integer> place(IntPredicate eligible) {
     return holders.placed(
         node -> holders.configuration().hasVoter(node) ? !isAbsent(node) : eligible.test(node));
+  }
+
+  /** Gossip takes no detours, so the leader also finds out for itself whether a node is back. */
+  private void probe(List<Integer> usual) {
+    for (int node : usual) {
+      if (!holders.configuration().hasVoter(node)
+          && holders.peer(node).sinceOwnHello() > PROBE_PERIOD_MICROS) {
+        holders.peer(node).sendHello(Address.Kind.HELLO);
+      }
+    }
+  }
+
+  private boolean isSteady(int node) {
+    return holders.peer(node).steadyFor() > STEADY_ABSENCES * host.layout().settings().awayAfter();
   }
 
   private boolean isAbsent(int holder) {

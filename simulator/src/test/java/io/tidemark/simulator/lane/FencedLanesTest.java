@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tidemark.host.Counter;
+import io.tidemark.lane.Lane;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.SimulatedDisk;
@@ -220,6 +221,25 @@ class FencedLanesTest {
                 () -> rig.atRest() && rig.lanes(1).missingHistory().isEmpty(), 5 * SECOND))
         .isTrue();
     assertThat(rig.lane(1, 0).seek(Micros.BEGINNING).after()).isPositive();
+  }
+
+  /** A lane that began without one holder would take it for a second lost disk. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aHolderThatDiesWhileALaneIsBornDoesNotCountAsALostDisk(int early) {
+    for (long life = 50 * MILLI; life < 700 * MILLI; life += 100 * MILLI) {
+      LaneRig young = new LaneRig(1, 3, 3, 300 * MILLI);
+      young.world.runFor(life);
+      young.world.machine(early).kill();
+      for (int turn = 0; turn < 2; turn++) {
+        young.world.runFor(2 * SECOND);
+        if (turn == 0 || young.lanes(0).all().stream().allMatch(Lane::caughtUp)) {
+          wipeAndStart(young.world.machine(0));
+        }
+      }
+      young.world.machine(early).start();
+      young.assertRecovers();
+    }
   }
 
   @Test

@@ -47,6 +47,12 @@ final class LaneRig {
   /** The nodes that the failure detector takes for away. */
   final Set<Integer> away = new HashSet<>();
 
+  /** The lanes whose next entry closes them. */
+  final Set<Integer> closing = new HashSet<>();
+
+  /** How many appends have been answered with false. */
+  int unconfirmed;
+
   private final long longAbsence;
   private final Lanes[] lanes;
   private final long[][] checked;
@@ -56,9 +62,12 @@ final class LaneRig {
   private boolean removing;
 
   LaneRig(long seed, int nodes, int replicas, long longAbsence) {
+    this(seed, nodes, Map.of("replicas", "" + replicas), longAbsence);
+  }
+
+  LaneRig(long seed, int nodes, Map<String, String> settings, long longAbsence) {
     this.longAbsence = longAbsence;
-    world =
-        new World(seed, Cluster.standard(nodes, Settings.of(Map.of("replicas", "" + replicas))));
+    world = new World(seed, Cluster.standard(nodes, Settings.of(settings)));
     lanes = new Lanes[nodes];
     checked = new long[nodes][nodes];
     for (int lane = 0; lane < nodes; lane++) {
@@ -86,6 +95,16 @@ final class LaneRig {
     return confirmed.get(lane).size();
   }
 
+  boolean confirmsWithin(int lane, long micros) {
+    int before = confirmed(lane);
+    return world.runUntil(() -> confirmed(lane) > before, micros);
+  }
+
+  /** After an accepted loss, entry numbers are used again. */
+  void forgetHistories() {
+    history.forEach(Map::clear);
+  }
+
   /** As {@code keep} would, on every node. */
   void removeAllSoFar() {
     long time = serial;
@@ -101,7 +120,9 @@ final class LaneRig {
     return IntStream.range(0, lanes.length)
         .allMatch(
             node ->
-                lane(node, node).leads() && lanes[node].all().stream().allMatch(Lane::caughtUp));
+                lane(node, node).leads()
+                    && lanes[node].all().stream().allMatch(Lane::caughtUp)
+                    && Arrays.equals(lane(node, node).holders(), world.layout().holders(node)));
   }
 
   /**
@@ -139,11 +160,12 @@ final class LaneRig {
             node -> !away.contains(node),
             longAbsence);
     lanes[host.self()] = opened;
-    Arrays.fill(checked[host.self()], 0);
+    long[] checkedHere = new long[lanes.length];
+    checked[host.self()] = checkedHere;
     opened.onOpen(
         lane -> {
           host.loop().every(APPEND_PERIOD, () -> append(host, lane));
-          host.loop().every(Lane.IDLE_PERIOD, () -> check(host.self(), lane));
+          host.loop().every(Lane.IDLE_PERIOD, () -> check(host.self(), checkedHere, lane));
         });
     return (from, message) -> {
       Reader in = new Reader(message);
@@ -153,27 +175,29 @@ final class LaneRig {
 
   /** The frontier doubles as the entry's name. */
   private void append(Host host, Lane lane) {
-    if (lane.leads()) {
+    if (lane.leads() && lane.promised() < Micros.NEVER) {
       serial = Math.max(serial + 1, lane.promised());
-      long name = serial;
+      long name = closing.contains(lane.id()) ? Micros.NEVER : serial;
       long start = world.now();
       lane.append(
-          new Entry(Entry.header(name, name, 0).toBytes()),
+          new Entry(Entry.header(name, serial, 0).toBytes()),
           committed -> {
             if (committed) {
               confirmed.get(lane.id()).add(name);
               if (host.self() == lane.id()) {
                 confirmTimes.add(world.now() - start);
               }
+            } else {
+              unconfirmed++;
             }
           });
     }
   }
 
-  private void check(int node, Lane lane) {
+  private void check(int node, long[] checked, Lane lane) {
     // A holder is believed to have removed entries only once it was told to.
     long removed = removing ? lane.seek(Micros.BEGINNING).after() : 0;
-    long after = Math.max(checked[node][lane.id()], removed);
+    long after = Math.max(checked[lane.id()], removed);
     if (after >= lane.committed()) {
       return;
     }
@@ -189,9 +213,9 @@ final class LaneRig {
                   "Node %d has another entry %d in lane %d.".formatted(node, number, lane.id()));
             }
           }
-          if (!entries.isEmpty() && number > checked[node][lane.id()]) {
-            checked[node][lane.id()] = number;
-            check(node, lane);
+          if (!entries.isEmpty() && number > checked[lane.id()]) {
+            checked[lane.id()] = number;
+            check(node, checked, lane);
           }
         });
   }

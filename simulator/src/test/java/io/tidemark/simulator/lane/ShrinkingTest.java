@@ -12,7 +12,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Restarts while a holder is away. Lane 0 is held by nodes 0, 1 and 2. All times are simulated. */
+/**
+ * Restarts while a holder is away and there is no spare. Lane 0 is held by nodes 0, 1 and 2. All
+ * times are simulated.
+ */
 class ShrinkingTest {
   private static final int SEEDS = Integer.getInteger("seeds", 6);
   private static final long LONG_ABSENCE = 4 * SECOND;
@@ -49,7 +52,7 @@ class ShrinkingTest {
   }
 
   @Test
-  void aPledgeOutlivesAStartThatFails() {
+  void theOthersGoOnAfterStartsThatFail() {
     world.machine(2).crash();
     world.runFor(LONG_ABSENCE + SECOND);
     for (long life = 0; life < 600 * MILLI; life += 50 * MILLI) {
@@ -60,7 +63,10 @@ class ShrinkingTest {
     assertThat(confirmsWithin(2 * SECOND)).isTrue();
   }
 
-  /** Why a pledge is needed: to nodes 0 and 1, this looks just like a plain restart of node 1. */
+  /**
+   * Why a start waits for every holder: to nodes 0 and 1, this looks just like a plain restart of
+   * node 1.
+   */
   @Test
   void aLeaderThatWasNeverDeposedMayStillLackWhatWasConfirmed() {
     SimulatedDisk backup = world.machine(1).disk().snapshot();
@@ -75,9 +81,9 @@ class ShrinkingTest {
     goOnWithoutNodeTwo();
   }
 
-  /** The price of a pledge. */
+  /** The price of going on with two holders. */
   @Test
-  void aPledgedHolderDoesNotGoOnWithTheThirdWithoutItsPartner() {
+  void oneOfTwoHoldersDoesNotGoOnWithTheFormerThird() {
     world.network().isolate(2);
     world.runFor(LONG_ABSENCE + SECOND);
     world.network().heal();
@@ -89,14 +95,14 @@ class ShrinkingTest {
   }
 
   @Test
-  void aHolderThatWasVouchedForIsStillPledged() {
+  void norDoesItAfterARestart() {
     world.network().isolate(2);
     world.runFor(LONG_ABSENCE + SECOND);
     world.machine(0).kill();
     world.network().heal();
     world.machine(0).start();
 
-    // It hears both, but its partner does not hear it again, and so goes on vouching for it.
+    // It hears both, but the other holder does not hear it again.
     world.runFor(100 * MILLI);
     world.network().cutOneWay(0, 1);
     world.runFor(100 * MILLI);
@@ -107,7 +113,7 @@ class ShrinkingTest {
   }
 
   @Test
-  void halfASecondAfterTheThirdIsBackThePledgeIsOverForBoth() {
+  void halfASecondAfterTheThirdIsBackItIsAHolderAgain() {
     world.network().isolate(2);
     world.runFor(LONG_ABSENCE + SECOND);
     world.network().heal();
@@ -121,7 +127,7 @@ class ShrinkingTest {
   }
 
   @Test
-  void aPartnerThatLacksEntriesDoesNotVouch() {
+  void aHolderThatLacksEntriesDoesNotDropOneThatHasThem() {
     // Node 2 gets reports and no entries, so the last ones are only on nodes 0 and 1.
     world.network().drop((from, to, message) -> to == 2 && LaneRig.isAppend(message));
     world.runFor(SECOND);
@@ -138,7 +144,7 @@ class ShrinkingTest {
   }
 
   @Test
-  void nothingConfirmedIsLostUnderRandomFaultsWhenPledgesAreHasty() {
+  void nothingConfirmedIsLostUnderRandomFaultsWhenHoldersAreDroppedHastily() {
     for (long seed = 0; seed < SEEDS; seed++) {
       LaneRig hasty = new LaneRig(seed, 3, 3, 300 * MILLI);
       hasty.assertRecovers();

@@ -1,0 +1,244 @@
+package io.tidemark.simulator.lane;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.tidemark.host.Counter;
+import io.tidemark.lane.Lane;
+import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.SimulatedDisk;
+import io.tidemark.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Lanes that move. There are six nodes in six regions. A holder counts as away after a second. All
+ * times are simulated.
+ */
+class HolderChangesTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 2);
+  private static final Map<String, String> SETTINGS = Map.of("away_after", "1s");
+
+  private final LaneRig rig = new LaneRig(1, 6, SETTINGS, FencedLanes.LONG_ABSENCE);
+  private final World world = rig.world;
+  private final int[] usual = world.layout().holders(0);
+  private final int[] spares =
+      IntStream.range(0, 6).filter(node -> IntStream.of(usual).noneMatch(n -> n == node)).toArray();
+
+  HolderChangesTest() {
+    rig.assertRecovers();
+  }
+
+  @Test
+  void allOfALanesHoldersFailInTurnAndComeBackWithoutAStall() {
+    moveLaneZeroToTheSpares();
+    rig.away.clear();
+    world.machines().forEach(Machine::start);
+    for (long until = world.now() + 5 * SECOND; world.now() < until; ) {
+      assertThat(rig.confirmsWithin(0, 600 * MILLI)).isTrue();
+    }
+    rig.assertRecovers();
+    for (int spare : spares) {
+      assertThat(rig.lanes(spare).all()).noneMatch(lane -> lane.id() == 0);
+    }
+  }
+
+  @Test
+  void aNodeThatNeverAnswersIsPassedOverThoughItIsNotKnownToBeAway() {
+    int first = world.layout().holders(0, node -> node != usual[1])[1];
+    world.machine(first).crash();
+    world.machine(usual[1]).crash();
+    world.runFor(7 * SECOND);
+    assertThat(rig.lane(0, 0).holders()).hasSize(3).doesNotContain(usual[1], first);
+  }
+
+  @Test
+  void aNodeThatFlapsIsNotTakenBackWhileTheFailureDetectorDistrustsIt() {
+    fail(usual[1]);
+    long changes = world.machine(0).host().counters().get(Counter.LANE_HOLDER_CHANGES);
+    for (int turn = 0; turn < 3; turn++) {
+      world.machine(usual[1]).start();
+      world.runFor(2 * SECOND);
+      world.machine(usual[1]).crash();
+      world.runFor(2 * SECOND);
+    }
+    assertThat(world.machine(0).host().counters().get(Counter.LANE_HOLDER_CHANGES))
+        .isEqualTo(changes);
+  }
+
+  @Test
+  void aNodeThatAnswersSteadilyIsTakenBackEvenIfGossipDoesNotReachIt() {
+    fail(usual[1]);
+    world.machine(usual[1]).start();
+    rig.assertRecovers();
+  }
+
+  @Test
+  void emptiedUsualHoldersDoNotFoundALaneThatLivesElsewhere() {
+    moveLaneZeroToTheSpares();
+    for (int node : usual) {
+      world.machine(node).disk().wipe();
+    }
+    // The lane's present holders answer, but send nothing unasked.
+    world.network().drop((from, to, message) -> isSpare(from) && !isSpare(to) && !isReply(message));
+    world.machines().forEach(Machine::start);
+    assertThat(world.runUntil(rig.lane(0, 0)::leads, 3 * SECOND)).isFalse();
+    assertThat(rig.lane(0, 0).holders()).containsExactlyInAnyOrder(spares);
+  }
+
+  @Test
+  void aHolderWithAnOldDiskDoesNotGoOnWithOneThatWasDropped() {
+    int dropped = usual[2];
+    int rolledBack = usual[1];
+    SimulatedDisk backup = world.machine(rolledBack).disk().snapshot();
+    world.machine(dropped).pause();
+    rig.away.add(dropped);
+    world.runFor(3 * SECOND);
+    assertThat(rig.lane(0, 0).holders()).doesNotContain(dropped);
+
+    world.machine(rolledBack).crash();
+    world.machine(rolledBack).disk().rollBackTo(backup);
+    world.network().isolate(rolledBack, dropped);
+    world.machine(dropped).resume();
+    world.machine(rolledBack).start();
+    assertThat(
+            world.runUntil(
+                () -> rig.lane(dropped, 0).leads() || rig.lane(rolledBack, 0).leads(), 4 * SECOND))
+        .isFalse();
+    world.network().heal();
+    rig.away.clear();
+    rig.assertRecovers();
+  }
+
+  @Test
+  void theOthersSaySoWhileAnEmptiedStandInHasNotCaughtUp() {
+    fail(usual[1]);
+    int standIn = rig.lane(0, 0).holders()[1];
+    assertThat(rig.lane(0, 0).laggingHolders()).isEmpty();
+    world.network().drop((from, to, message) -> to == standIn && LaneRig.isAppend(message));
+    world.machine(standIn).crash();
+    world.machine(standIn).disk().wipe();
+    world.machine(standIn).start();
+    world.runFor(SECOND);
+    assertThat(rig.lane(0, 0).laggingHolders()).containsExactly(standIn);
+    world.network().heal();
+    assertThat(world.runUntil(() -> rig.lane(0, 0).laggingHolders().length == 0, SECOND)).isTrue();
+  }
+
+  @Test
+  void aClosedLaneStillChangesItsHolders() {
+    rig.closing.add(0);
+    world.runFor(SECOND);
+    long closedAt = rig.lane(0, 0).committed();
+    fail(0);
+    Lane lane = rig.lane(usual[1], 0);
+    assertThat(lane.holders()).hasSize(3).doesNotContain(0);
+    assertThat(lane.committed()).as("one entry for the new leader").isEqualTo(closedAt + 1);
+  }
+
+  @Test
+  void aNodeThatStopsHandsOverItsLanesAndConfirmsAllThatItAppended() {
+    fail(0);
+    int standIn =
+        IntStream.range(1, 6)
+            .filter(n -> rig.lane(n, 0) != null && rig.lane(n, 0).leads())
+            .findAny()
+            .orElseThrow();
+    int unconfirmed = rig.unconfirmed;
+    boolean[] done = {false};
+    world
+        .machine(standIn)
+        .host()
+        .loop()
+        .execute(() -> rig.lanes(standIn).handOver(() -> done[0] = true));
+    assertThat(world.runUntil(() -> done[0], 500 * MILLI)).isTrue();
+    world.runFor(SECOND);
+    assertThat(rig.lanes(standIn).all()).noneMatch(Lane::leads);
+    assertThat(rig.unconfirmed).isEqualTo(unconfirmed);
+    world.machine(standIn).kill();
+    assertThat(rig.confirmsWithin(0, 200 * MILLI)).isTrue();
+    assertThat(rig.confirmsWithin(standIn, 200 * MILLI)).isTrue();
+  }
+
+  @Test
+  void afterAPowerCutTheOperatorsWordLetsTheOthersStart() {
+    world.machines().forEach(Machine::crash);
+    world.machines().stream().filter(machine -> machine.node() != 0).forEach(Machine::start);
+    rig.away.add(0);
+    assertThat(rig.confirmsWithin(0, 3 * SECOND)).isFalse();
+    assertThat(declareGone(Set.of(0), false)).isEmpty();
+    assertThat(rig.confirmsWithin(0, 2 * SECOND)).isTrue();
+    world.runFor(2 * SECOND);
+    assertThat(rig.lane(usual[1], 0).holders()).hasSize(3).doesNotContain(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aLaneThatHasLostItsMajorityGoesOnOnlyIfTheLossIsAccepted(int lost) {
+    Set<Integer> gone = Set.copyOf(IntStream.of(usual).limit(lost).boxed().toList());
+    gone.forEach(node -> world.machine(node).crash());
+    rig.away.addAll(gone);
+    world.runFor(3 * SECOND);
+    assertThat(declareGone(gone, false)).contains(world.layout().cluster().name(0));
+    assertThat(rig.confirmsWithin(0, 3 * SECOND)).isFalse();
+
+    long now = world.now();
+    rig.forgetHistories();
+    declareGone(gone, true);
+    assertThat(rig.confirmsWithin(0, 5 * SECOND)).isTrue();
+    world.runFor(3 * SECOND);
+    Lane lane = rig.lane(world.layout().holders(0, node -> !gone.contains(node))[0], 0);
+    assertThat(lane.holders()).hasSize(3).doesNotContain(gone.stream().mapToInt(n -> n).toArray());
+    assertThat(lane.promised()).isGreaterThan(now);
+  }
+
+  @Test
+  void nothingConfirmedIsLostUnderRandomFaultsWhileLanesMove() {
+    for (long seed = 0; seed < SEEDS; seed++) {
+      LaneRig hasty = new LaneRig(seed, 4 + (int) (seed % 2), SETTINGS, 2 * SECOND);
+      hasty.assertRecovers();
+      assertThatCode(new Torment(hasty)::run).as("seed %d", seed).doesNotThrowAnyException();
+    }
+  }
+
+  private void moveLaneZeroToTheSpares() {
+    for (int node : usual) {
+      fail(node);
+      assertThat(rig.confirmsWithin(0, 300 * MILLI)).isTrue();
+    }
+    assertThat(rig.lane(spares[0], 0).holders()).containsExactlyInAnyOrder(spares);
+  }
+
+  private void fail(int node) {
+    world.machine(node).crash();
+    rig.away.add(node);
+    world.runFor(4 * SECOND);
+  }
+
+  private List<String> declareGone(Set<Integer> nodes, boolean acceptLoss) {
+    List<String> atRisk = new ArrayList<>();
+    for (Machine machine : world.machines()) {
+      if (machine.isUp()) {
+        atRisk.addAll(rig.lanes(machine.node()).declareGone(nodes, acceptLoss));
+      }
+    }
+    return atRisk;
+  }
+
+  private boolean isSpare(int node) {
+    return IntStream.of(spares).anyMatch(spare -> spare == node);
+  }
+
+  private static boolean isReply(byte[] message) {
+    return message[4] == 4;
+  }
+}

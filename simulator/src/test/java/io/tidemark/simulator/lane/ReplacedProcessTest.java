@@ -1,0 +1,92 @@
+package io.tidemark.simulator.lane;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.World;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Two live processes with one name. Lane 0 is held by nodes 0, 1 and 2. All times are simulated.
+ */
+class ReplacedProcessTest {
+  private final LaneRig rig = new LaneRig(1, 3, 3, FencedLanes.LONG_ABSENCE);
+  private final World world = rig.world;
+  private final Machine replaced = world.machine(1);
+
+  ReplacedProcessTest() {
+    rig.assertRecovers();
+    replaced.replace();
+    replaced.start();
+  }
+
+  @Test
+  void itIsNotHeardAndStops() {
+    rig.assertRecovers();
+    leaveNodeTwoBehind();
+    assertThatTheOldProcessGetsNowhere();
+  }
+
+  @Test
+  void aRestartDoesNotMakeAHolderForget() {
+    rig.assertRecovers();
+    for (int node : new int[] {0, 2}) {
+      world.machine(node).crash();
+    }
+    // Now nobody runs that has heard the new process, except that itself.
+    world.network().isolate(1);
+    world.machines().forEach(Machine::start);
+    world.runFor(SECOND);
+    world.network().heal();
+    replaced.wakeReplaced(other -> true);
+    assertThat(world.runUntil(() -> !replaced.isReplacedProcessAlive(), SECOND)).isTrue();
+  }
+
+  @Test
+  void anEmptiedHolderLearnsFromTheThirdWhichProcessIsTheNewer() {
+    rig.assertRecovers();
+    world.machine(2).crash();
+    world.machine(2).disk().wipe();
+    replaced.wakeReplaced(other -> other == 2);
+    world.machine(2).start();
+    assertThat(world.runUntil(() -> !replaced.isReplacedProcessAlive(), 3 * SECOND)).isTrue();
+    replaced.endReplaced();
+    rig.assertRecovers();
+  }
+
+  @Test
+  void startsThatFailDoNotStopALaterOne() {
+    for (long life = 0; life < 500 * MILLI; life += 25 * MILLI) {
+      world.runFor(life);
+      replaced.crash();
+      replaced.disk().wipe();
+      replaced.start();
+    }
+    rig.assertRecovers();
+  }
+
+  private void leaveNodeTwoBehind() {
+    world.network().isolate(2);
+    world.runFor(2 * SECOND);
+    world.machine(0).pause();
+    replaced.pause();
+    world.runFor(SECOND);
+    world.network().heal();
+    world.network().isolate(0);
+  }
+
+  private void assertThatTheOldProcessGetsNowhere() {
+    replaced.wakeReplaced(other -> other == 2);
+    for (int lane = 0; lane < 3; lane++) {
+      assertThat(rig.confirmsWithin(lane, 2 * SECOND)).as("lane %d", lane).isFalse();
+    }
+    assertThat(replaced.isReplacedProcessAlive()).isFalse();
+    replaced.endReplaced();
+    world.network().heal();
+    world.machines().forEach(Machine::resume);
+    rig.assertRecovers();
+  }
+}
