@@ -38,6 +38,9 @@ broken link was ready 1.2 s after it first answered (one run).
 
 ## While a holder is away
 
+The pledge that this section describes has since been [replaced by changes of holder](changing-holders.md).
+The argument that one of two stalls must remain still stands.
+
 Say that C is away, B restarts, and A has led all along. Doesn't A hold everything? It can't know:
 
 1. A is paused, or B's messages to it are lost. B and C elect one of themselves, and confirm events.

@@ -64,3 +64,7 @@
 | A data folder of another cluster with the same settings was accepted | a review | the cluster's id is saved in it |
 | A holder that could not read its entries kept its relays waiting | the simulation, 9 of 3,700 seeds with tiny caches | it reports itself stale |
 | The audit passed with no finals, and with a device altered on all holders | a review | [it requires finals, and compares every field](audit.md) |
+| A hung machine that had been replaced woke beside one holder, and the two confirmed other entries, so two nodes gave different finals | a test from outside, on real processes | [incarnations](changing-holders.md#a-process-that-was-replaced) |
+| One lost disk stranded a lane: a holder admitted on a pledge had never heard that the third was still blank, and began the lane without it | the simulation, seed 2974946572 | the first leader needs every holder's report that it is not blank |
+| A leader added a node back at once after dropping it, on the strength of its last report, twenty times a second | reading the log of a simulation with very short absences | a node that is silent is not added |
+| A node that gossip reached only by hearsay never got its lanes back | the simulation, 1 of 500 seeds, with a broken link and `away_after = 1s` | the leader also asks for itself |

@@ -34,6 +34,8 @@ e4a5caf removes it.
 
 ## How it works
 
+This is the protocol as it was first built. [docs/lane-protocol.md](../docs/lane-protocol.md) has the present one.
+
 There are two messages. The leader streams `Append`s. Everything else is a `Report` of the sender's
 state, repeated every 150 ms, so no request is ever retried and any message may be lost.
 
@@ -71,7 +73,7 @@ seeds with three holders, nor in 300, 1,000, 500, 500 and 60 with one, two, four
 | committing inherited entries only under a new one | 0 |
 | not leading again in the term found at a start | 0 |
 
-The last two rest on argument alone.
+The last two rested on argument alone, until [the model](changing-holders.md#the-model) found a loss without either.
 
 ## Limits
 

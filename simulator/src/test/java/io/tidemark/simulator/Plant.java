@@ -26,7 +26,7 @@ import javax.tools.ToolProvider;
  * # What the bug is.
  * breaks: RIGHT_ANSWERS|NOT_EARLY
  * needs: CRASH (optional: seeds without one of these faults are skipped, to save time)
- * story: lane.PledgeTest aMethod (instead of those two, for a bug that chance would not find)
+ * story: lane.ShrinkingTest aMethod (instead of those two, for a bug that chance would not find)
  * first: 17 (optional: the search begins at this seed and goes round, to save time)
  * file: engine owner/Shard.java
  * - a line to find, without its indent
@@ -36,11 +36,15 @@ import javax.tools.ToolProvider;
 record Plant(String name, List<String> lines) {
   private static final Path PLANTS = Path.of("src/test/resources/plants");
 
+  /** With {@code -Dplants=REGEX}, only those of such names. */
   static List<Plant> all() throws IOException {
     List<Plant> plants = new ArrayList<>();
     try (Stream<Path> files = Files.list(PLANTS)) {
       for (Path file : files.sorted().toList()) {
-        plants.add(new Plant(file.getFileName().toString(), Files.readAllLines(file)));
+        String name = file.getFileName().toString();
+        if (name.matches(System.getProperty("plants", ".*"))) {
+          plants.add(new Plant(name, Files.readAllLines(file)));
+        }
       }
     }
     return plants;

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tidemark.host.Counter;
-import io.tidemark.lane.Lane;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.SimulatedDisk;
@@ -224,22 +223,40 @@ class FencedLanesTest {
   }
 
   /** A lane that began without one holder would take it for a second lost disk. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void aHolderThatDiesWhileALaneIsBornDoesNotCountAsALostDisk(int early) {
-    for (long life = 50 * MILLI; life < 700 * MILLI; life += 100 * MILLI) {
-      LaneRig young = new LaneRig(1, 3, 3, 300 * MILLI);
-      young.world.runFor(life);
-      young.world.machine(early).kill();
-      for (int turn = 0; turn < 2; turn++) {
-        young.world.runFor(2 * SECOND);
-        if (turn == 0 || young.lanes(0).all().stream().allMatch(Lane::caughtUp)) {
-          wipeAndStart(young.world.machine(0));
-        }
-      }
-      young.world.machine(early).start();
-      young.assertRecovers();
-    }
+  @Test
+  void aHolderThatMissesALanesBirthDoesNotCountAsALostDisk() {
+    LaneRig young = new LaneRig(1, 3, 3, FencedLanes.LONG_ABSENCE);
+    young
+        .world
+        .network()
+        .drop(
+            (from, to, message) ->
+                to == 1 && LaneRig.isReport(message) && LaneRig.senderOf(message) == 2);
+    young.world.runFor(3 * SECOND);
+    young.world.machine(1).kill();
+    young.world.network().heal();
+    wipeAndStart(young.world.machine(0));
+    young.world.machine(1).start();
+    young.assertRecovers();
+  }
+
+  /**
+   * The two that were left once went on without the first, and one lost disk then stranded them.
+   */
+  @Test
+  void aHolderDiesAtALanesBirthAndAnotherIsEmptiedTwice() {
+    LaneRig young = new LaneRig(1, 3, 3, 300 * MILLI);
+    young.world.runFor(111 * MILLI);
+    young.world.machine(1).kill();
+    young.world.runFor(3 * SECOND);
+    wipeAndStart(young.world.machine(0));
+    young.world.runFor(3 * SECOND);
+    young.world.machine(0).crash();
+    young.world.machine(0).disk().wipe();
+    young.world.machine(1).start();
+    young.world.runFor(2 * SECOND);
+    young.world.machine(0).start();
+    young.assertRecovers();
   }
 
   @Test

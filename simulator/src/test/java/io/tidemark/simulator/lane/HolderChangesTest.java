@@ -53,6 +53,14 @@ class HolderChangesTest {
   }
 
   @Test
+  void standInsGoOnAfterAPowerCutOfAll() {
+    moveLaneZeroToTheSpares();
+    IntStream.of(spares).mapToObj(world::machine).forEach(Machine::crash);
+    IntStream.of(spares).mapToObj(world::machine).forEach(Machine::start);
+    assertThat(rig.confirmsWithin(0, 3 * SECOND)).isTrue();
+  }
+
+  @Test
   void aNodeThatNeverAnswersIsPassedOverThoughItIsNotKnownToBeAway() {
     int first = world.layout().holders(0, node -> node != usual[1])[1];
     world.machine(first).crash();
@@ -89,7 +97,11 @@ class HolderChangesTest {
       world.machine(node).disk().wipe();
     }
     // The lane's present holders answer, but send nothing unasked.
-    world.network().drop((from, to, message) -> isSpare(from) && !isSpare(to) && !isReply(message));
+    world
+        .network()
+        .drop(
+            (from, to, message) -> isSpare(from) && !isSpare(to) && !LaneRig.isHelloReply(message));
+    rig.away.clear();
     world.machines().forEach(Machine::start);
     assertThat(world.runUntil(rig.lane(0, 0)::leads, 3 * SECOND)).isFalse();
     assertThat(rig.lane(0, 0).holders()).containsExactlyInAnyOrder(spares);
@@ -236,9 +248,5 @@ class HolderChangesTest {
 
   private boolean isSpare(int node) {
     return IntStream.of(spares).anyMatch(spare -> spare == node);
-  }
-
-  private static boolean isReply(byte[] message) {
-    return message[4] == 4;
   }
 }

@@ -83,6 +83,18 @@ final class LaneRig {
     return message[0] == Topic.LANE.ordinal() && message[4] == 1;
   }
 
+  static boolean isReport(byte[] message) {
+    return message[0] == Topic.LANE.ordinal() && message[4] == 0;
+  }
+
+  static boolean isHelloReply(byte[] message) {
+    return message[0] == Topic.LANE.ordinal() && message[4] == 4;
+  }
+
+  static int senderOf(byte[] message) {
+    return message[2];
+  }
+
   Lane lane(int node, int lane) {
     return lanes[node].get(lane);
   }

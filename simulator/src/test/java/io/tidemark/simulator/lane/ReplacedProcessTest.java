@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.World;
+import io.tidemark.time.Cancellable;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -51,9 +52,14 @@ class ReplacedProcessTest {
     world.machine(2).crash();
     world.machine(2).disk().wipe();
     replaced.wakeReplaced(other -> other == 2);
+    Cancellable noDetours =
+        world.network().drop((from, to, message) -> LaneRig.senderOf(message) != from);
+    // What the new process has already sent must not reach it either.
+    world.runFor(200 * MILLI);
     world.machine(2).start();
     assertThat(world.runUntil(() -> !replaced.isReplacedProcessAlive(), 3 * SECOND)).isTrue();
     replaced.endReplaced();
+    noDetours.cancel();
     rig.assertRecovers();
   }
 
