@@ -187,6 +187,17 @@ public final class Fleet {
     return world.machine(node).isUp() ? nodes.get(node).status().notReady() : List.of("it is down");
   }
 
+  /** The running nodes that compute a partition, be they its owners or not. */
+  public int[] computing(int partition) {
+    return IntStream.range(0, size())
+        .filter(
+            node ->
+                world.machine(node).isUp()
+                    && nodes.containsKey(node)
+                    && nodes.get(node).owner().partitions().contains(partition))
+        .toArray();
+  }
+
   /** What the node's archives lack, and the partitions that it computes or stores needlessly. */
   public List<String> archiveFaults(int node) {
     Machine machine = world.machine(node);

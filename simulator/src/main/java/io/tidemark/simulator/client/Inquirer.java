@@ -118,7 +118,12 @@ public final class Inquirer {
   }
 
   private void ask(Query query, Consumer<Answer> reply) {
-    ask(dice.pick(layout.owners(query.partition())), query, reply);
+    int[] computing = fleet.computing(query.partition());
+    boolean usual = computing.length == 0 || dice.oneIn(2);
+    ask(
+        dice.pick(usual ? fleet.world().layout().owners(query.partition()) : computing),
+        query,
+        reply);
   }
 
   private void ask(int owner, Query query, Consumer<Answer> reply) {

@@ -130,6 +130,8 @@ public final class Nemesis {
       case PLANNED_RESTART -> restartAsPlanned(node);
       case PLANNED_REGION_RESTART -> restartAsPlanned(region);
       case REPLACED_MACHINE -> new ReplacedMachine(fleet, damage, dice).start(node);
+      case LOST_OWNERS -> new LostOwners(fleet, power, damage, dice).start();
+      case LOST_ARCHIVES -> new LostOwners(fleet, power, damage, dice).deleteArchives(node);
       case ATTRITION -> new Attrition(fleet, power, damage, dice).start(node);
     };
   }

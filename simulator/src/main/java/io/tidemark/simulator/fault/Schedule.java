@@ -46,6 +46,7 @@ public final class Schedule {
     return switch (fault) {
       case CHANGING_PARTNERS -> ChangingPartners.LENGTH;
       case REPLACED_MACHINE -> ReplacedMachine.LENGTH_MICROS;
+      case LOST_OWNERS -> LostOwners.LENGTH_MICROS;
       case ATTRITION -> Attrition.LENGTH_MICROS;
       default -> 0;
     };

@@ -3,6 +3,7 @@ package io.tidemark.simulator.world;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.time.Micros;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -199,6 +200,11 @@ public final class SimulatedDisk implements Disk {
 
   public void wipe() {
     files.clear();
+  }
+
+  /** Loses the files whose paths start like this, as by an operator's slip. */
+  public void lose(String prefix) {
+    files.keySet().removeIf(path -> path.startsWith(prefix));
   }
 
   /** A separate disk with just what has been synced: a backup, or evidence for a check. */

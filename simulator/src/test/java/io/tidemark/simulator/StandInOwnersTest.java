@@ -1,0 +1,216 @@
+package io.tidemark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Size;
+import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Interest;
+import io.tidemark.query.Query;
+import io.tidemark.simulator.check.Fleet;
+import io.tidemark.simulator.client.Inquirer;
+import io.tidemark.simulator.client.Merchants;
+import io.tidemark.simulator.client.Producer;
+import io.tidemark.simulator.client.Subscriber;
+import io.tidemark.simulator.fault.Dice;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Whole nodes under load, while a partition's owners come and go. Every answer is checked. */
+class StandInOwnersTest {
+  private static final long SECOND = Micros.SECOND;
+  private static final int PARTITION = 0;
+
+  private final Dice dice = new Dice(new SplittableRandom(1));
+  private final List<Subscriber> subscribers = new ArrayList<>();
+  private World world;
+  private Fleet fleet;
+  private Merchants merchants;
+  private Producer producer;
+  private Inquirer inquirer;
+  private int[] owners;
+  private int bystander;
+
+  @Test
+  void finalsAndHistoryOutliveAllThreeOwnersWhoThenTakeTheirWorkBack() {
+    boot(12, Map.of());
+    world.runFor(12 * SECOND);
+    long start = settings().windowOf(world.now());
+    Subscriber client = subscribe(start, true);
+    Subscriber viaNode = subscribe(start, false);
+    for (int owner : owners) {
+      world.machine(owner).crash();
+      world.runFor(5 * SECOND);
+    }
+    assertThat(fleet.computing(PARTITION)).hasSize(3).doesNotContain(owners);
+    assertThat(count(Counter.ARCHIVE_BYTES_COPIED)).as("copied before anyone asks").isZero();
+
+    Subscriber late = subscribe(World.EPOCH, true);
+    assertThat(world.runUntil(() -> late.completeBefore() > start, 15 * SECOND)).isTrue();
+    assertThat(count(Counter.ARCHIVE_RECOMPUTATIONS)).isPositive();
+
+    IntStream.of(owners).forEach(owner -> world.machine(owner).start());
+    world.runFor(12 * SECOND);
+    assertThat(fleet.computing(PARTITION)).containsExactlyInAnyOrder(owners);
+    for (long end = start + SECOND; end < world.now(); end += SECOND) {
+      assertThat(Math.max(client.lag(end), viaNode.lag(end)))
+          .as("lag at %d", end - start)
+          .isLessThan(2 * SECOND);
+    }
+    reckon();
+  }
+
+  @Test
+  void anEmptiedOwnerComputesOnlyThePresentAndCopiesThePast() {
+    boot(3, Map.of());
+    // A window is then often too large for one message.
+    world
+        .machines()
+        .forEach(
+            machine ->
+                machine.setTuning(size -> size == Size.ARCHIVE_COPY_BYTES ? 200 : size.usual()));
+    world.runFor(70 * SECOND);
+    world.machine(0).crash();
+    fleet.excuses().damaged(0);
+    world.machine(0).disk().wipe();
+    world.machine(0).start();
+    assertThat(
+            world.runUntil(
+                () -> fleet.starts() > 3 && fleet.status(0).ownerCaughtUp(), 10 * SECOND))
+        .isTrue();
+
+    assertThat(ask(0, new Query.Window(PARTITION, World.EPOCH + 50 * SECOND)))
+        .isInstanceOf(Answer.Missing.class);
+    assertThat(fleet.archiveFaults(0)).anyMatch(fault -> fault.contains("lacks the windows"));
+    reckon();
+    assertThat(count(Counter.ARCHIVE_BYTES_COPIED)).isPositive();
+    assertThat(count(Counter.ARCHIVE_RECOMPUTATIONS)).isZero();
+  }
+
+  @Test
+  void aStandInThatStartsInAStallLeavesOutNoWindow() {
+    boot(12, Map.of());
+    world.runFor(8 * SECOND);
+    long start = settings().windowOf(world.now());
+    Subscriber client = subscribe(start, true);
+    // With two of its holders gone at once, a lane stands still, and so do all finals.
+    int[] holders =
+        IntStream.range(0, 12)
+            .mapToObj(lane -> world.layout().holders(lane))
+            .map(
+                nodes ->
+                    IntStream.of(nodes)
+                        .filter(node -> node != bystander && !owns(node))
+                        .limit(2)
+                        .toArray())
+            .filter(nodes -> nodes.length == 2)
+            .findFirst()
+            .orElseThrow();
+    Cancellable cut = world.network().isolate(holders);
+    for (int owner : owners) {
+      world.runFor(4 * SECOND);
+      world.machine(owner).crash();
+    }
+    world.runFor(4 * SECOND);
+    assertThat(client.completeBefore()).isLessThanOrEqualTo(start + SECOND);
+
+    cut.cancel();
+    assertThat(
+            world.runUntil(() -> client.completeBefore() > world.now() - 2 * SECOND, 15 * SECOND))
+        .isTrue();
+    assertThat(count(Counter.ARCHIVE_RECOMPUTATIONS)).isZero();
+    subscribers.forEach(Subscriber::close);
+    fleet.reckon();
+  }
+
+  @Test
+  void aStandInCopiesHistoryAfterTheDelayButNotForAWholeRegion() {
+    boot(12, Map.of("copy_delay", "8s"));
+    world.runFor(12 * SECOND);
+    int[] region = world.layout().nodesIn(world.layout().cluster().region(owners[0]));
+    IntStream.of(region).forEach(node -> world.machine(node).kill());
+    world.runFor(12 * SECOND);
+    assertThat(fleet.computing(PARTITION)).hasSize(3);
+    assertThat(count(Counter.ARCHIVE_BYTES_COPIED)).isZero();
+
+    IntStream.of(region).forEach(node -> world.machine(node).start());
+    new Recovery(fleet).require(merchants, inquirer, subscribers);
+    long copied = count(Counter.ARCHIVE_BYTES_COPIED);
+    world.machine(owners[1]).pause();
+    world.runFor(7 * SECOND);
+    assertThat(count(Counter.ARCHIVE_BYTES_COPIED)).isEqualTo(copied);
+    world.runFor(5 * SECOND);
+    Query old = new Query.Window(PARTITION, World.EPOCH + 2 * SECOND);
+    assertThat(
+            IntStream.of(fleet.computing(PARTITION))
+                .filter(node -> node != owners[1])
+                .mapToObj(node -> ask(node, old)))
+        .hasSize(3)
+        .hasOnlyElementsOfType(Answer.Blocks.class);
+    world.machine(owners[1]).resume();
+    reckon();
+  }
+
+  private void boot(int nodes, Map<String, String> overrides) {
+    Map<String, String> settings = new HashMap<>(Map.of("horizon", "1s", "away_after", "2s"));
+    settings.putAll(overrides);
+    world = new World(1, Cluster.standard(nodes, Settings.of(settings)));
+    fleet = new Fleet(world);
+    fleet.boot(Scenario.AMPLE, FencedLanes.LONG_ABSENCE);
+    owners = world.layout().owners(PARTITION);
+    bystander = IntStream.range(0, nodes).filter(node -> !owns(node)).max().orElse(1);
+    merchants = new Merchants(world, 20, dice.split());
+    inquirer = new Inquirer(fleet, merchants, dice.split());
+    producer = new Producer(fleet, merchants, dice.split());
+    producer.start(50 * Micros.MILLI, Micros.NEVER);
+  }
+
+  /** A direct subscriber asks each owner itself, as the Java client does. */
+  private Subscriber subscribe(long from, boolean direct) {
+    Subscriber subscriber =
+        new Subscriber(fleet, Interest.ALL_FINALS, from, fleet.reads(bystander, direct));
+    subscribers.add(subscriber);
+    return subscriber;
+  }
+
+  private Answer ask(int node, Query query) {
+    List<Answer> got = new ArrayList<>();
+    fleet.asker(node).ask(node, query, 0, got::add);
+    assertThat(world.runUntil(() -> !got.isEmpty(), SECOND)).isTrue();
+    return got.get(0);
+  }
+
+  private long count(Counter counter) {
+    return world.machines().stream()
+        .filter(Machine::isUp)
+        .mapToLong(machine -> machine.host().counters().get(counter))
+        .sum();
+  }
+
+  private boolean owns(int node) {
+    return IntStream.of(owners).anyMatch(owner -> owner == node);
+  }
+
+  private Settings settings() {
+    return world.layout().settings();
+  }
+
+  private void reckon() {
+    producer.stop();
+    new Recovery(fleet).require(merchants, inquirer, subscribers);
+    subscribers.forEach(Subscriber::close);
+    fleet.reckon();
+  }
+}
