@@ -40,6 +40,10 @@ final class Crew implements FeedSink {
 
     long lead(Crew crew);
 
+    default long limit() {
+      return Micros.NEVER;
+    }
+
     /** The memory that the shards must keep within the node's budget. */
     Usage usage();
 
@@ -217,6 +221,11 @@ final class Crew implements FeedSink {
   @Override
   public long lead() {
     return policy.lead(this);
+  }
+
+  @Override
+  public long limit() {
+    return policy.limit();
   }
 
   @Override

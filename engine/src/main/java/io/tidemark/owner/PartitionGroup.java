@@ -37,6 +37,9 @@ final class PartitionGroup implements Crew.Policy {
   /** Feeds from the start of history get this long to show that it is short. */
   private static final long FIRST_FRONTIER_MICROS = 3 * Micros.SECOND;
 
+  /** By then the other owners have answered an announcement. */
+  private static final long FIRST_NEWS_MICROS = 1_500 * Micros.MILLI;
+
   /** What all of a node's groups share. */
   record Context(
       Host host,
@@ -58,6 +61,7 @@ final class PartitionGroup implements Crew.Policy {
   private Preview preview;
   private IntFunction<Consumer<Shard>> opening;
   private long startedAt;
+  private ReplayPace pace;
   private long frontierLastSecond = Micros.BEGINNING;
   private boolean stoodStill;
 
@@ -89,6 +93,7 @@ final class PartitionGroup implements Crew.Policy {
                     neededFrom,
                     idBudget);
     startedAt = host.loop().now();
+    pace = new ReplayPace(host.loop());
     exact = new Crew(host, context.opener(), this);
     if (stations.isEmpty()) {
       exact.openWithoutShards(neededFrom);
@@ -122,7 +127,7 @@ final class PartitionGroup implements Crew.Policy {
             || host.loop().now() - startedAt > settings.paced(FIRST_FRONTIER_MICROS);
     if (exact.feeds() != null && known && start - reach.storePeriod() > exact.frontier()) {
       LOG.info(
-          "Partitions {} are far behind. They go on from {}, and older windows are copied.",
+          "The feeds of partitions {} are far behind, and skip to {}. Older windows will be copied.",
           partitions(),
           start);
       restart(-1, Micros.NEVER);
@@ -257,7 +262,23 @@ final class PartitionGroup implements Crew.Policy {
   /** A catch-up is no reason to refuse events while others give the finals. */
   @Override
   public boolean maySlowIngest() {
-    return exact.caughtUp() || !partitions().stream().allMatch(context.others()::anyCaughtUp);
+    return exact.caughtUp() || !othersGiveFinals();
+  }
+
+  /** Nor is there any hurry then. It goes at full speed only once it has found no other owner. */
+  @Override
+  public long limit() {
+    if (exact.caughtUp()) {
+      return Micros.NEVER;
+    }
+    boolean justStarted = host.loop().now() - startedAt < settings.paced(FIRST_NEWS_MICROS);
+    return justStarted || othersGiveFinals() && exact.frontier() > Micros.BEGINNING
+        ? pace.limit(exact.frontier())
+        : Micros.NEVER;
+  }
+
+  private boolean othersGiveFinals() {
+    return partitions().stream().allMatch(context.others()::anyCaughtUp);
   }
 
   @Override

@@ -303,7 +303,10 @@ final class RowFeeds implements Feeds {
       long all = RowFeeds.this.frontier;
       return new Credit(
           bytes,
-          Math.max(from, all) + Math.max(host.layout().settings().paced(LEAST_LEAD), sink.lead()),
+          Math.min(
+              sink.limit(),
+              Math.max(from, all)
+                  + Math.max(host.layout().settings().paced(LEAST_LEAD), sink.lead())),
           sink.storedBefore(),
           strain.isStrained(all) && sink.maySlowIngest());
     }

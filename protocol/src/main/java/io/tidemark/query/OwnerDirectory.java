@@ -22,6 +22,8 @@ final class OwnerDirectory {
   /** Nodes are asked about one partition no more often than this. */
   static final long LOCATE_PERIOD_MICROS = 500 * Micros.MILLI;
 
+  private static final int MOST_NODES_ASKED = 3;
+
   private static final class Entry {
     /** The most recently named comes last. */
     final Set<Integer> named = new LinkedHashSet<>();
@@ -79,31 +81,39 @@ final class OwnerDirectory {
     }
     entry.askedAt = loop.now();
     entry.waiting.add(done);
+    ask(partition, entry, MOST_NODES_ASKED);
+  }
+
+  private void ask(int partition, Entry entry, int triesLeft) {
+    Loop loop = reads.loop();
     int node = self >= 0 ? self : nextToAsk(partition, entry);
-    Cancellable[] timeout = new Cancellable[1];
-    Cancellable asking =
+    Cancellable[] asking = new Cancellable[1];
+    Cancellable timeout =
+        loop.schedule(
+            reads.roundTrip(node) + Reads.HEDGE,
+            () -> {
+              asking[0].cancel();
+              reads.suspects().failed(node);
+              if (self < 0 && triesLeft > 1) {
+                ask(partition, entry, triesLeft - 1);
+              } else {
+                wake(entry);
+              }
+            });
+    asking[0] =
         reads
             .asker()
             .ask(
                 node,
                 new Query.Locate(partition),
                 0,
-                answer ->
-                    loop.execute(
-                        () -> {
-                          if (answer instanceof Answer.Owners owners) {
-                            learn(partition, node, owners.nodes());
-                          }
-                          timeout[0].cancel();
-                          wake(entry);
-                        }));
-    timeout[0] =
-        loop.schedule(
-            reads.roundTrip(node) + Reads.HEDGE,
-            () -> {
-              asking.cancel();
-              wake(entry);
-            });
+                answer -> {
+                  if (answer instanceof Answer.Owners owners) {
+                    timeout.cancel();
+                    learn(partition, node, owners.nodes());
+                    loop.execute(() -> wake(entry));
+                  }
+                });
   }
 
   private static void wake(Entry entry) {

@@ -91,11 +91,21 @@ final class Read implements Cancellable {
       Leg leg = legs.get(started++);
       leg.ask();
       if (!races || !suspects.contains(leg.node)) {
-        hedge = loop.schedule(nextAskAt(leg) - loop.now(), this::widen);
+        hedge = loop.schedule(nextAskAt(leg) - loop.now(), this::onHedge);
         return;
       }
     }
     startSearch();
+  }
+
+  /**
+   * If the answer is late, the other owners may be gone too, so the search does not wait for them.
+   */
+  private void onHedge() {
+    if (loop.now() >= dueAt + Reads.HEDGE) {
+      startSearch();
+    }
+    widen();
   }
 
   private void startSearch() {

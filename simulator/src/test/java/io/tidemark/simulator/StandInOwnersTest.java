@@ -24,8 +24,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Whole nodes under load, while a partition's owners come and go. Every answer is checked. */
@@ -64,6 +66,7 @@ class StandInOwnersTest {
     IntStream.of(owners).forEach(owner -> world.machine(owner).start());
     world.runFor(12 * SECOND);
     assertThat(fleet.computing(PARTITION)).containsExactlyInAnyOrder(owners);
+
     for (long end = start + SECOND; end < world.now(); end += SECOND) {
       assertThat(Math.max(client.lag(end), viaNode.lag(end)))
           .as("lag at %d", end - start)
@@ -75,12 +78,11 @@ class StandInOwnersTest {
   @Test
   void anEmptiedOwnerComputesOnlyThePresentAndCopiesThePast() {
     boot(3, Map.of());
-    // A window is then often too large for one message.
+    // History then takes many reads, and a window is often too large for one message.
+    Set<Size> small = Set.of(Size.LANE_READ_BYTES, Size.ARCHIVE_COPY_BYTES);
     world
         .machines()
-        .forEach(
-            machine ->
-                machine.setTuning(size -> size == Size.ARCHIVE_COPY_BYTES ? 200 : size.usual()));
+        .forEach(machine -> machine.setTuning(size -> small.contains(size) ? 200 : size.usual()));
     world.runFor(70 * SECOND);
     world.machine(0).crash();
     fleet.excuses().damaged(0);
@@ -100,6 +102,7 @@ class StandInOwnersTest {
   }
 
   @Test
+  @Tag("slow")
   void aStandInThatStartsInAStallLeavesOutNoWindow() {
     boot(12, Map.of());
     world.runFor(8 * SECOND);
@@ -136,6 +139,7 @@ class StandInOwnersTest {
   }
 
   @Test
+  @Tag("slow")
   void aStandInCopiesHistoryAfterTheDelayButNotForAWholeRegion() {
     boot(12, Map.of("copy_delay", "8s"));
     world.runFor(12 * SECOND);

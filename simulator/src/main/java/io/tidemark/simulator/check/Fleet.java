@@ -208,9 +208,11 @@ public final class Fleet {
     for (int partition = 0; partition < world.layout().partitions(); partition++) {
       int[] owners = world.layout().owners(partition);
       String folder = "finals/" + partition + "/";
-      // With links that stay broken, a node may go on thinking that an owner is away.
+      // Links that stay broken, or a very short away_after, can keep an owner away in its eyes.
       boolean isLeftOver =
-          !excuses.hasBrokenLinks() && IntStream.of(owners).noneMatch(owner -> owner == node);
+          !excuses.hasBrokenLinks()
+              && IntStream.of(owners)
+                  .noneMatch(owner -> owner == node || nodes.get(node).liveness().isAway(owner));
       if (isLeftOver
           && (nodes.get(node).owner().partitions().contains(partition)
               || machine.disk().paths().stream().anyMatch(path -> path.startsWith(folder)))) {
