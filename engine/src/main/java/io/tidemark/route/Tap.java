@@ -108,7 +108,12 @@ final class Tap implements Outlet.Filler {
     boolean stepsBack = lane.has(start.after()) || start.after() > lane.committed();
     position = Math.max(oldest.after(), start.after() - (stepsBack ? 1 : 0));
     reach = start.reach();
-    frontier = Math.max(oldest.frontier(), stepsBack ? Micros.BEGINNING : start.frontier());
+    frontier = oldest.frontier();
+    if (!stepsBack) {
+      // That entry is not here, but the copy may know its frontier.
+      Lane.Start known = position == lane.committed() ? lane.seek(Micros.NEVER) : start;
+      frontier = Math.max(frontier, known.frontier());
+    }
     if (start.after() < oldest.after() || reach >= request.from() && reach != Micros.BEGINNING) {
       skipTo(oldest);
     }

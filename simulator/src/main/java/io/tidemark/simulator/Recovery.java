@@ -62,6 +62,7 @@ final class Recovery {
     awaitReady();
     awaitAll("to save an event", everyNode(), (node, done) -> save(node, merchants.key(), done));
     awaitAll("to show its logs whole", everyNode(), fleet::whenWhole);
+    await("every lane to be whole, and in its place", () -> complaints(fleet::historyFaults));
     await("every archive to be whole, and in its place", () -> complaints(fleet::archiveFaults));
     long end = world.now();
     awaitAll("to give all its finals", everyNode(), (node, done) -> readAll(node, end, done));

@@ -146,6 +146,10 @@ record Scenario(
                     size.least(), Math.min(size.usual(), Math.max(size.least() * 16L, 1 << 10))));
       }
     }
+    // Else a run is so short that all of its history is recent.
+    if (dice.oneIn(2)) {
+      sizes.put(Size.RECENT_HISTORY_MARGIN_SECONDS, Size.RECENT_HISTORY_MARGIN_SECONDS.least());
+    }
     return sizes;
   }
 }

@@ -222,6 +222,27 @@ public final class Fleet {
     return faults;
   }
 
+  /** What the node says that its lanes lack, and the copied files that it keeps needlessly. */
+  public List<String> historyFaults(int node) {
+    Machine machine = world.machine(node);
+    if (!machine.isUp()) {
+      return List.of("it is down");
+    }
+    // With links that stay broken, a node may go on standing in for a holder that seems away.
+    if (excuses.hasBrokenLinks()) {
+      return List.of();
+    }
+    List<String> faults = new ArrayList<>(nodes.get(node).lanes().missingHistory());
+    for (String path : machine.disk().paths()) {
+      if (path.endsWith(".entries")
+          && IntStream.of(world.layout().holders(Integer.parseInt(path.split("/")[1])))
+              .noneMatch(holder -> holder == node)) {
+        faults.add("It still has " + path + ".");
+      }
+    }
+    return faults;
+  }
+
   /** Calls back once the node's present process has caught up and shown all its log copies. */
   public void whenWhole(int node, Runnable whole) {
     Host host = world.machine(node).host();
