@@ -45,7 +45,8 @@ class MovedHistoryTest {
 
   @BeforeAll
   static void runACluster() {
-    WORLD.onHalt((node, reason, cause) -> {
+    WORLD.onHalt(
+        (node, reason, cause) -> {
           if (node != REMOVED) {
             throw new AssertionError(reason, cause);
           }

@@ -1,5 +1,6 @@
 package io.tidemark.lane.store;
 
+import io.tidemark.host.Counter;
 import io.tidemark.host.Disk;
 import io.tidemark.host.Host;
 import io.tidemark.host.Worker;
@@ -106,6 +107,8 @@ final class HistoryFiles {
         pieces -> {
           salvaging.remove(file);
           if (!pieces.contains(file)) {
+            long sound = pieces.stream().mapToLong(piece -> piece.range().size()).sum();
+            host.counters().add(Counter.ENTRIES_REPAIRED, file.range().size() - sound);
             delete(file);
             pieces.forEach(copy::add);
           }
