@@ -41,6 +41,7 @@ final class IdleSegment {
   /** So many fit even if each is in the outline. */
   private static final int MOST_RECORDS = MOST_BYTES / 200;
 
+  private static final int MOST_BYTES_OF_TIMES = 20;
   private static final int PREFIX_BYTES = 8;
 
   private record Place(int lane, long term, long number) {
@@ -208,7 +209,7 @@ final class IdleSegment {
     index = new ArrayList<>();
     entries = new HashMap<>();
     try (InputStream inflated = new InflaterInputStream(new ByteArrayInputStream(deflated))) {
-      Reader times = new Reader(inflated.readNBytes(MOST_BYTES));
+      Reader times = new Reader(inflated.readNBytes(MOST_RECORDS * MOST_BYTES_OF_TIMES));
       long frontier = 0;
       long writtenAfter = 0;
       Header before = null;
@@ -219,7 +220,7 @@ final class IdleSegment {
                 && before.type() == Header.Type.ENTRY
                 && before.term() == end.term();
         for (long at = continues ? before.number() + 1 : end.number();
-            end.type() == Header.Type.ENTRY && at <= end.number();
+            end.type() == Header.Type.ENTRY && at <= end.number() && index.size() < MOST_RECORDS;
             at++) {
           frontier += times.zigzag();
           writtenAfter += times.zigzag();
