@@ -20,6 +20,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [journal-format.md](journal-format.md) | How do lanes lie on disk, and how is a torn tail told from damage? |
 | [disks-in-trouble.md](disks-in-trouble.md) | What does a node do when its disk fails a call, hangs or stays full? |
 | [owner-storage.md](owner-storage.md) | What does an owner store, and what if memory is short? |
+| [archive-age.md](archive-age.md) | Why does a read take no longer after months of history? |
 | [overload.md](overload.md) | What happens when more is sent than the cluster can take? |
 | [stalls-and-memory.md](stalls-and-memory.md) | Does memory stay bounded in a long stall, a long run and under a hot merchant? |
 | [reads-by-long-poll.md](reads-by-long-poll.md) | How does a subscriber get each final once while owners fail? |

@@ -68,3 +68,4 @@
 | One lost disk stranded a lane: a holder admitted on a pledge had never heard that the third was still blank, and began the lane without it | the simulation, seed 2974946572 | the first leader needs every holder's report that it is not blank |
 | A leader added a node back at once after dropping it, on the strength of its last report, twenty times a second | reading the log of a simulation with very short absences | a node that is silent is not added |
 | A node that gossip reached only by hearsay never got its lanes back | the simulation, 1 of 500 seeds, with a broken link and `away_after = 1s` | the leader also asks for itself |
+| A stand-in's archive that a power cut had torn kept its torn end when it later went on after a gap | the simulation's check that damage is real | the end is verified first |

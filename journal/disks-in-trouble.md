@@ -46,6 +46,11 @@ of timers. So a lane that has been idle for 5 s rounds its times down to 20 ms, 
 block, or 0.65 MB a day. A segment with even one event is not packed. The disk still takes the small writes; they
 just don't stay.
 
+We had forgotten the archives. Each partition sealed its idle time every 10 s, in two new files a minute, and counted
+in 4 KB blocks the node still grew by 52.5 MB a day. Sealing less often would hold back `keep`, and make restarts and
+stand-ins read further back. So the seal of a growing idle stretch is overwritten in place (`IdleSeals`). A simulated
+idle node now grows by 1.3 MB a day, measured over one segment.
+
 ## Deleting without room
 
 A ballast file, as CockroachDB keeps, can be spent only once, and whatever filled the disk takes that room too.

@@ -26,6 +26,13 @@ final class Checksums {
             mendHeaders(file, numberOf(path), 0, true);
           } else if (path.endsWith(".sum") && bytes.length >= 4) {
             mendSummary(file, numberOf(path));
+          } else if (path.endsWith(".idle") && bytes.length >= 8) {
+            file.putInt(
+                0,
+                crc(
+                    bytes,
+                    8,
+                    (int) Math.min(bytes.length - 8, Integer.toUnsignedLong(file.getInt(4)))));
           } else if (path.endsWith(".index")) {
             mendIndex(file, files.get(path.replace(".index", ".data")));
           }

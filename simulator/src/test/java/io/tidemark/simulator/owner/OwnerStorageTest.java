@@ -24,6 +24,7 @@ import io.tidemark.result.Grade;
 import io.tidemark.result.Result;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
+import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -236,6 +237,21 @@ class OwnerStorageTest {
     rig.machine.disk().mend();
     rig.settle(ms(20_000));
     assertThat(rig.feed().sink.storedBefore()).isEqualTo(ms(20_000));
+  }
+
+  @Test
+  void anOwnerWhoseDiskHangsOwesWhatItCannotStoreSoItsFeedsWait() {
+    OwnerRig rig = new OwnerRig(1, Settings.DEFAULTS, 256 << 10, steady(200, 20));
+    rig.settle(ms(1_000));
+    rig.machine.disk().hang(SimulatedDisk.Hang.INSIDE_JOBS);
+    rig.settle(ms(100_000));
+    rig.settle(ms(101_000));
+    assertThat(rig.feed().sink.backlogBytes()).isGreaterThan(64 << 10);
+
+    rig.machine.disk().respond();
+    rig.settle(ms(201_000));
+    rig.settle(ms(202_000));
+    assertThat(rig.feed().sink.backlogBytes()).isZero();
   }
 
   @Test
