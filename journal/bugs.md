@@ -69,3 +69,4 @@
 | A leader added a node back at once after dropping it, on the strength of its last report, twenty times a second | reading the log of a simulation with very short absences | a node that is silent is not added |
 | A node that gossip reached only by hearsay never got its lanes back | the simulation, 1 of 500 seeds, with a broken link and `away_after = 1s` | the leader also asks for itself |
 | A stand-in's archive that a power cut had torn kept its torn end when it later went on after a gap | the simulation's check that damage is real | the end is verified first |
+| A copy that had skipped ahead, and then had to replace its very next entry, dropped the whole gap and stored that entry as number 1 | the simulation, with nodes that join | the entry that was skipped to stays; and an append checks its own number |

@@ -142,6 +142,9 @@ final class Replica {
     for (int i = 0; i < append.terms().length; i++) {
       if (++number > matched && !has(number, append.terms()[i])) {
         log.truncateAfter(number - 1);
+        if (log.last() != number - 1) {
+          throw new IllegalStateException("Entry " + number + " would follow " + log.last() + ".");
+        }
         log.append(append.terms()[i], append.entries().get(i));
       }
     }

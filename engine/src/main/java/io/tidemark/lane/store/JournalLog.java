@@ -96,7 +96,8 @@ final class JournalLog implements LaneLog {
     }
     if (number < last()) {
       Range gap = index.skipped().newestWithin(new Range(0, number));
-      boolean inGap = gap != null && gap.upTo() == number;
+      // The entry that a copy skipped to is in the gap too, but its header is known.
+      boolean inGap = gap != null && gap.upTo() == number && index.floor(number).number() < number;
       recordAt(Header.Type.TRUNCATE, inGap ? gap.after() : Math.max(number, removed()));
     }
   }

@@ -3,6 +3,7 @@ package io.tidemark.simulator.check;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventCursor;
 import io.tidemark.lane.Entry;
+import io.tidemark.lane.Lane;
 import io.tidemark.lane.Sections;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -22,6 +23,7 @@ final class LaneHistory {
   private final List<Event> events = new ArrayList<>();
   private final Map<Event, Long> savedAt = new HashMap<>();
   private final BitSet everHolders = new BitSet();
+  private final Map<Integer, Lane> copies = new HashMap<>();
   private int[] holders = {};
 
   private long frontier = Micros.BEGINNING;
@@ -49,14 +51,15 @@ final class LaneHistory {
     return frontier;
   }
 
-  /** Takes the holders as any node knows them, which may be out of date. */
-  void named(int[] nodes) {
-    IntStream.of(nodes).forEach(everHolders::set);
+  /** Takes the copy of a node's latest process. */
+  void watch(int node, Lane copy) {
+    everHolders();
+    copies.put(node, copy);
   }
 
   /** Takes the holders as a leader knows them. */
   void heldBy(int[] nodes) {
-    named(nodes);
+    IntStream.of(nodes).forEach(everHolders::set);
     holders = nodes;
   }
 
@@ -65,6 +68,7 @@ final class LaneHistory {
   }
 
   IntStream everHolders() {
+    copies.values().forEach(copy -> IntStream.of(copy.holders()).forEach(everHolders::set));
     return everHolders.stream();
   }
 

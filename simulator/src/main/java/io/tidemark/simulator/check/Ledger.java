@@ -44,6 +44,7 @@ public final class Ledger {
         lane -> {
           Follower follower =
               new Follower(host, lane, Math.min(lane.committed(), histories.get(lane.id()).size()));
+          histories.get(lane.id()).watch(host.self(), lane);
           lane.onCommit(follower::follow);
           follower.follow();
           host.loop().every(READ_AGAIN, follower::noteHolders);
@@ -242,7 +243,7 @@ public final class Ledger {
     }
 
     void follow() {
-      history.named(lane.holders());
+
       noteHolders();
       history.committed(lane.committed(), world.now());
       if (!reading && after < lane.committed()) {

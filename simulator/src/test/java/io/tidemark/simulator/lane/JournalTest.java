@@ -289,6 +289,23 @@ class JournalTest {
   }
 
   @Test
+  void theFirstEntryAfterASkipCanBeReplaced() {
+    world.machine(1).kill();
+    world.machine(2).kill();
+    log().skipTo(List.of(new TermEnd(100, 1, 100, 100)));
+    log().append(1, entry(101));
+    log().truncateAfter(100);
+    log().append(2, entry(101));
+    journals[0].sync(() -> {});
+    world.runFor(5 * MILLI);
+    restart();
+
+    assertThat(log().last()).isEqualTo(101);
+    assertThat(log().termAt(101)).isEqualTo(2);
+    assertThat(log().base()).isEqualTo(100);
+  }
+
+  @Test
   void aFullDiskMustGainSomeRoomBeforeItCountsAsFree() {
     List<Boolean> full = new ArrayList<>();
     for (long freeMegabytes : new long[] {300, 200, 300, 400}) {
