@@ -17,6 +17,10 @@ import io.tidemark.wire.Writer;
  */
 public final class Gossip {
   private static final long PERIOD = 200 * Micros.MILLI;
+
+  /** News of a node must reach all others in well under the time after which it counts as away. */
+  private static final int ROUNDS_BEFORE_AWAY = 25;
+
   private static final int ROUNDS_TO_REDRAW = 15;
   private static final int PING = 0;
   private static final int PONG = 1;
@@ -46,7 +50,8 @@ public final class Gossip {
     this.start = new ClusterStart(host, clock);
     this.run = host.random().nextLong();
     host.loop().execute(this::round);
-    host.loop().every(PERIOD, this::round);
+    long awayAfter = host.layout().settings().awayAfter();
+    host.loop().every(Math.min(PERIOD, awayAfter / ROUNDS_BEFORE_AWAY), this::round);
   }
 
   public Liveness liveness() {

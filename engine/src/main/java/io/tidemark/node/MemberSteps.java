@@ -25,14 +25,18 @@ import java.util.stream.IntStream;
  * Finishes the changes that operators begin. It activates a joining node once its lane runs, and
  * retires a leaving node once its lane is closed and no copy depends on it any more.
  *
- * <p>To save messages, only the first active node that is up asks the others how far they are. It
- * is not in charge: if two do so at once, the change log rejects the second proposal.
+ * <p>To save messages, only the first active node that is up asks the others how far they are, and
+ * a few more join in if that takes long, since a broken link may hide an answer from it. It is not
+ * in charge: if two do so at once, the change log rejects the second proposal.
  */
 final class MemberSteps {
   private static final long PERIOD_MICROS = Micros.SECOND;
 
   /** Each activation makes feeds follow new rows, so joiners that are ready wait for the rest. */
   private static final int ROUNDS_TO_WAIT_FOR_JOINERS = 3;
+
+  private static final int ROUNDS_BEFORE_ANOTHER_ASKS = 4;
+  private static final int MOST_ASKERS = 5;
 
   private static final int ASK = 0;
   private static final int ANSWER = 1;
@@ -51,6 +55,7 @@ final class MemberSteps {
   private int joinersRunning;
   private int roundsWithoutNewJoiner;
   private boolean proposing;
+  private long roundsUnfinished;
 
   /** {@code whole} is whether this node has all that the newest layout gives it. */
   MemberSteps(
@@ -99,7 +104,8 @@ final class MemberSteps {
     Layout layout = host.layout();
     int[] joining = layout.nodes(MemberState.JOINING);
     int[] leaving = layout.nodes(MemberState.LEAVING);
-    if (joining.length + leaving.length > 0 && isFirstUp(layout) && !proposing) {
+    roundsUnfinished = joining.length + leaving.length > 0 ? roundsUnfinished + 1 : 0;
+    if (roundsUnfinished > 0 && isAmongFirstUp(layout) && !proposing) {
       if (askedAtVersion == layout.version()) {
         activate(joining);
         retire(layout, leaving);
@@ -114,12 +120,11 @@ final class MemberSteps {
     closedReach.clear();
   }
 
-  private boolean isFirstUp(Layout layout) {
+  private boolean isAmongFirstUp(Layout layout) {
     return IntStream.of(layout.nodes(MemberState.ACTIVE))
-            .filter(liveness::isAvailable)
-            .findFirst()
-            .orElse(-1)
-        == host.self();
+        .filter(liveness::isAvailable)
+        .limit(Math.min(MOST_ASKERS, 1 + roundsUnfinished / ROUNDS_BEFORE_ANOTHER_ASKS))
+        .anyMatch(node -> node == host.self());
   }
 
   private void activate(int[] joining) {

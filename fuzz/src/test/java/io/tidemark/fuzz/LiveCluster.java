@@ -9,7 +9,9 @@ import io.tidemark.query.Query;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -18,7 +20,7 @@ final class LiveCluster {
   private static final long SEGMENT_BYTES = 2 << 10;
 
   private final World world;
-  private final Node[] nodes;
+  private final Map<Integer, Node> nodes = new HashMap<>();
 
   LiveCluster(int size) {
     // Nodes that are close together get through more protocol in each simulated second.
@@ -26,7 +28,6 @@ final class LiveCluster {
     List<Member> members =
         IntStream.range(0, size).mapToObj(node -> new Member("n" + node, 0)).toList();
     world = new World(1, new Cluster(members, nearby, Settings.DEFAULTS));
-    nodes = new Node[size];
   }
 
   /** For inputs that lie in good form, which no decoder can see through. */
@@ -55,7 +56,7 @@ final class LiveCluster {
     world.boot(
         host -> {
           Node node = Node.open(host, SEGMENT_BYTES);
-          nodes[host.self()] = node;
+          nodes.put(host.self(), node);
           host.loop().every(300 * Micros.MILLI, () -> submit(node));
           if (host.self() == 0) {
             host.loop().every(1_300 * Micros.MILLI, () -> inquire(node));
@@ -70,7 +71,7 @@ final class LiveCluster {
   }
 
   Node node(int number) {
-    return nodes[number];
+    return nodes.get(number);
   }
 
   private void submit(Node node) {
@@ -82,7 +83,8 @@ final class LiveCluster {
     node.status();
     node.survey(seen -> {});
     for (Query query : Samples.queries(world.layout())) {
-      node.asker().ask(nodes.length - 1, query, 100 * Micros.MILLI, answer -> {});
+      node.asker()
+          .ask(world.layout().founding().size() - 1, query, 100 * Micros.MILLI, answer -> {});
     }
   }
 }

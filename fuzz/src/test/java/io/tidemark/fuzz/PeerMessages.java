@@ -1,5 +1,6 @@
 package io.tidemark.fuzz;
 
+import io.tidemark.cluster.Change;
 import io.tidemark.host.Topic;
 import io.tidemark.owner.archive.Excerpt;
 import io.tidemark.owner.archive.Gaps;
@@ -9,12 +10,13 @@ import io.tidemark.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
  * Edits the messages of every {@link Topic} on their way into live nodes, through a cold start, a
- * crash, a takeover and a return with a damaged log.
+ * crash, a takeover, a join and a return with a damaged log.
  */
 final class PeerMessages implements Target {
   private static final int TOPICS = Topic.values().length;
@@ -38,8 +40,14 @@ final class PeerMessages implements Target {
   }
 
   static void play(UnaryOperator<byte[]> wire) {
-    World world = new LiveCluster(3).mayHaltByName().boot(wire).world();
+    LiveCluster cluster = new LiveCluster(3).mayHaltByName().boot(wire);
+    World world = cluster.world();
+    world.onNewLayout(
+        layout ->
+            world.loop().execute(() -> world.machines().get(world.machines().size() - 1).start()));
     world.runFor(1_600 * Micros.MILLI);
+    Change join = new Change.Join(List.of(new Change.Joiner("n3", 0, Map.of("peer", "h:1"))));
+    world.machine(0).host().loop().execute(() -> cluster.node(0).propose(join, outcome -> {}));
     world.machine(1).crash();
     // Segments from before the first event have been packed.
     String oldest =
@@ -58,7 +66,7 @@ final class PeerMessages implements Target {
     Writer fetch = Topic.ARCHIVE.message().varint(FETCH).varint(0).int64(1);
     Gaps.NONE.with(Micros.BEGINNING, Micros.NEVER).writeTo(fetch);
     world.machine(0).host().network().send(2, Excerpt.Resume.NONE.writeTo(fetch));
-    world.runFor(Micros.SECOND);
+    world.runFor(2 * Micros.SECOND);
   }
 
   @Override

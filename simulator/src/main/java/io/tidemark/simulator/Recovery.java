@@ -1,6 +1,6 @@
 package io.tidemark.simulator;
 
-import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.node.Service;
@@ -38,13 +38,12 @@ final class Recovery {
 
   private final Fleet fleet;
   private final World world;
-  private final Layout layout;
+
   private final BitSet haveSaved = new BitSet();
 
   Recovery(Fleet fleet) {
     this.fleet = fleet;
     this.world = fleet.world();
-    this.layout = world.layout();
   }
 
   void require(Merchants merchants, Inquirer inquirer, List<Subscriber> subscribers) {
@@ -59,6 +58,7 @@ final class Recovery {
               TRY_AGAIN,
               () -> everyNode().forEach(node -> fleet.call(node, Service::acceptClockJump)));
     }
+    awaitSettledMembers();
     awaitReady();
     awaitAll("to save an event", everyNode(), (node, done) -> save(node, merchants.key(), done));
     awaitAll("to show its logs whole", everyNode(), fleet::whenWhole);
@@ -69,9 +69,35 @@ final class Recovery {
     await(
         "subscribers to catch up",
         () -> subscribers.stream().map(Subscriber::completeBefore).filter(w -> w < end).toList());
-    if (layout.settings().keep() == 0) {
+    if (world.layout().settings().keep() == 0) {
       awaitAll("to be found", settledEvents(end), inquirer::findSettled);
     }
+  }
+
+  /** A change that was saved during a stall is judged only once finals have passed it. */
+  private void awaitSettledMembers() {
+    if (!fleet.excuses().membersMayChange()) {
+      return;
+    }
+    for (int version = -1; version != world.layout().version(); ) {
+      version = world.layout().version();
+      long healedAt = world.now();
+      await(
+          "every member to have joined or left, and to have judged all changes",
+          () -> complaints(node -> unsettled(node, healedAt + Micros.SECOND)));
+    }
+  }
+
+  private List<String> unsettled(int node, long frontier) {
+    if (world.layout().state(node) != MemberState.ACTIVE) {
+      return List.of("it is " + world.layout().state(node));
+    } else if (!world.machine(node).isUp() || fleet.status(node).frontier() < frontier) {
+      return List.of("it is down, or its finals wait");
+    }
+    // A removal waits for the other nodes, so what they lack is the likely cause.
+    return world.layout().nodes(MemberState.LEAVING).length == 0
+        ? List.of()
+        : fleet.status(node).copies().missing();
   }
 
   void awaitReady() {
@@ -119,9 +145,9 @@ final class Recovery {
 
   private void readAll(int node, long end, Runnable done) {
 
-    long start = layout.settings().windowOf(World.EPOCH - 2 * Micros.SECOND);
+    long start = world.layout().settings().windowOf(World.EPOCH - 2 * Micros.SECOND);
     Runnable chain = done;
-    for (int partition : layout.partitionsOf(node)) {
+    for (int partition : world.layout().partitionsOf(node)) {
       Query.Finals first = new Query.Finals(partition, start, Stage.FINAL, KeyFilter.ALL);
       Runnable rest = chain;
       chain = () -> read(node, first, end, rest);
@@ -151,8 +177,9 @@ final class Recovery {
 
   /** A few counted events, spread over the run, that are final on every owner. */
   private List<Event> settledEvents(long end) {
-    long reach = 2 * layout.settings().maxUncertainty() + layout.settings().within();
-    Oracle oracle = new Oracle(layout.settings(), fleet.ledger().events());
+    long reach =
+        2 * world.layout().settings().maxUncertainty() + world.layout().settings().within();
+    Oracle oracle = new Oracle(world.layout().settings(), fleet.ledger().events());
     List<Event> settled =
         fleet.ledger().events().stream()
             .filter(event -> event.stamp().latest() + reach < end)
@@ -196,6 +223,6 @@ final class Recovery {
   }
 
   private List<Integer> everyNode() {
-    return IntStream.range(0, fleet.size()).boxed().toList();
+    return IntStream.of(world.layout().members()).boxed().toList();
   }
 }

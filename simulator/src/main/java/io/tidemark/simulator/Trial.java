@@ -168,6 +168,6 @@ final class Trial {
   }
 
   private int anyNode() {
-    return dice.below(fleet.size());
+    return dice.pick(world.layout().members());
   }
 }

@@ -60,7 +60,10 @@ public final class FencedLanes implements Lanes {
 
   @Override
   public List<Lane> all() {
-    return byNumber.values().stream().filter(FencedLane::isHeld).map(Lane.class::cast).toList();
+    return byNumber.values().stream()
+        .filter(lane -> !lane.isAheadOfLayout() && !isAbandoned(lane.id()) && lane.isHeld())
+        .map(Lane.class::cast)
+        .toList();
   }
 
   @Override
@@ -86,7 +89,9 @@ public final class FencedLanes implements Lanes {
     }
     Address address = Address.read(message);
     Layout layout = host.layout();
-    if (address.namesNodeBeyond(layout.cluster().size()) || !layout.isMember(address.sender())) {
+    if (address.namesNodeBeyond(layout.cluster().size())
+        || !layout.isMember(address.sender())
+        || isAbandoned(address.lane())) {
       return;
     }
     if (address.sender() == host.self()) {
@@ -179,6 +184,11 @@ public final class FencedLanes implements Lanes {
     };
   }
 
+  /** The lane of a node that was removed while it was joining. It has nothing that anyone needs. */
+  private boolean isAbandoned(int lane) {
+    return host.layout().holders(lane).length == 0;
+  }
+
   private FencedLane open(int number) {
     FencedLane lane = byNumber.get(number);
     if (lane == null) {
@@ -220,7 +230,9 @@ public final class FencedLanes implements Lanes {
     shared.clock().tick();
     followLayout();
     for (FencedLane lane : byNumber.values()) {
-      if (!lane.isAheadOfLayout()) {
+      if (isAbandoned(lane.id())) {
+        store.log(lane.id()).heldBy(new int[0]);
+      } else if (!lane.isAheadOfLayout()) {
         lane.tick();
       }
     }

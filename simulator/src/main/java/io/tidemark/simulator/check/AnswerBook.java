@@ -238,10 +238,13 @@ public final class AnswerBook {
   }
 
   private void requireClosed(long time) {
-    Promise.NOT_EARLY.require(
-        ledger.closedAt(time) <= heardAt,
-        "all before %d was called final before every lane's frontier had reached it",
-        time);
+    if (ledger.closedAt(time) > heardAt) {
+      Promise.NOT_EARLY.require(
+          false,
+          "all before %d was called final before every lane's frontier had reached it: %s",
+          time,
+          ledger.passedAt(time));
+    }
   }
 
   private static void require(boolean right, Object got, Object expected) {

@@ -20,6 +20,7 @@ public final class Excuses {
   private final BitSet failedSyncs = new BitSet();
   private final BitSet lied = new BitSet();
   private final Set<Set<Integer>> brokenLinks = new HashSet<>();
+  private boolean membersMayChange;
   private Liars liars = Liars.NONE;
   private boolean mostLieNow;
   private boolean anySuspended;
@@ -133,5 +134,14 @@ public final class Excuses {
     if (many.compareTo(liars) > 0) {
       liars = many;
     }
+  }
+
+  /** Whether an operator has asked for a change to the members. */
+  public boolean membersMayChange() {
+    return membersMayChange;
+  }
+
+  public void changeAskedFor() {
+    membersMayChange = true;
   }
 }

@@ -1,6 +1,8 @@
 package io.tidemark.simulator.check;
 
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipts;
@@ -59,6 +61,7 @@ public final class Fleet {
 
     clockWatch = new ClockWatch(world, excuses, this::knowsTheTime);
     world.onHalt(this::requireCause);
+    world.onAdoption(this::requireOneHistory);
   }
 
   /** Short segments and absences let a short run come to what would take a long one. */
@@ -126,9 +129,9 @@ public final class Fleet {
 
   /** Asks each owner over a connection of its own, from far away, as the Java client does. */
   private Asker askerIn(int region) {
-    Cluster cluster = world.layout().cluster();
     Loop loop = world.loop();
     return (owner, query, wait, reply) -> {
+      Cluster cluster = world.layout().cluster();
       long oneWay = cluster.regions().roundTrip(region, cluster.region(owner)) / 2;
       Cancellable[] step = new Cancellable[1];
       Consumer<Answer> back = answer -> step[0] = loop.schedule(oneWay, () -> reply.accept(answer));
@@ -157,7 +160,9 @@ public final class Fleet {
           service -> asked[0] = service.asker().ask(owner, query, wait, record.andThen(relay)));
       return () -> {
         withdrawn[0] = true;
-        host.loop().execute(() -> asked[0].cancel());
+        if (host != null) {
+          host.loop().execute(() -> asked[0].cancel());
+        }
       };
     };
   }
@@ -313,6 +318,17 @@ public final class Fleet {
 
   private boolean knowsTheTime(int node) {
     return world.machine(node).isUp() && nodes.get(node) != null && nodes.get(node).knowsTheTime();
+  }
+
+  private void requireOneHistory(int node, Layout adopted) {
+    List<Proposal> newest = world.layout().history();
+    int shared = Math.min(newest.size(), adopted.version());
+    Promise.MEMBERS_AGREE.require(
+        newest.subList(0, shared).equals(adopted.history().subList(0, shared)),
+        "node %d accepted %s, and another %s",
+        node,
+        adopted.history(),
+        newest);
   }
 
   private <T> Consumer<T> toClient(Consumer<T> client) {

@@ -1,5 +1,7 @@
 package io.tidemark.simulator.check;
 
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
 import io.tidemark.event.Event;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Entry;
@@ -11,6 +13,7 @@ import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -29,13 +32,20 @@ public final class Ledger {
 
   private final World world;
   private final Excuses excuses;
-  private final List<LaneHistory> histories;
+  private final List<LaneHistory> histories = new ArrayList<>();
   private final Map<Long, Long> closedAt = new HashMap<>();
 
   public Ledger(World world, Excuses excuses) {
     this.world = world;
     this.excuses = excuses;
-    histories = IntStream.range(0, world.machines().size()).mapToObj(LaneHistory::new).toList();
+    addLanes(world.layout());
+    world.onNewLayout(this::addLanes);
+  }
+
+  private void addLanes(Layout layout) {
+    while (histories.size() < layout.cluster().size()) {
+      histories.add(new LaneHistory(histories.size()));
+    }
   }
 
   /** Follows what a node that has just started commits from now on. */
@@ -136,7 +146,8 @@ public final class Ledger {
 
   private void requireSynced(int lane, Predicate<SimulatedDisk> hasIt, Object what) {
     int[] holders = everHolders(lane);
-    int missing = world.layout().holders(lane).length / 2 + 1;
+    // A cluster that was founded with too few nodes gains its further copies only by and by.
+    int missing = world.layout().founding().replicas() / 2 + 1;
     for (int i = 0; i < holders.length && missing > 0; i++) {
       if (excuses.isDamaged(holders[i]) || hasIt.test(world.machine(holders[i]).disk())) {
         missing--;
@@ -160,13 +171,31 @@ public final class Ledger {
 
   /** The highest committed frontier of any lane. */
   public long highestFrontier() {
-    return histories.stream().mapToLong(LaneHistory::frontier).max().orElseThrow();
+    return histories.stream()
+        .mapToLong(LaneHistory::frontier)
+        .filter(time -> time < Micros.NEVER)
+        .max()
+        .orElseThrow();
   }
 
-  /** When the last lane committed a frontier of at least {@code time}. For the end of a run. */
+  /**
+   * When the last lane that is counted by then committed a frontier of at least {@code time}. For
+   * the end of a run.
+   */
   long closedAt(long time) {
     return closedAt.computeIfAbsent(
-        time, unused -> histories.stream().mapToLong(h -> h.passedAt(time)).max().orElseThrow());
+        time,
+        unused ->
+            IntStream.range(0, histories.size())
+                .filter(lane -> world.layout().countedFrom(lane) < time)
+                .mapToLong(lane -> histories.get(lane).passedAt(time))
+                .max()
+                .orElse(Micros.BEGINNING));
+  }
+
+  /** For a report: when each lane committed a frontier of at least {@code time}, from the start. */
+  List<Long> passedAt(long time) {
+    return histories.stream().map(history -> history.passedAt(time) - World.EPOCH).toList();
   }
 
   /** When a copy was first committed in any lane. For the end of a run. */
@@ -213,6 +242,10 @@ public final class Ledger {
   }
 
   private void requireTimely(int lane, Entry entry) {
+    if (entry.frontier() == Micros.NEVER
+        && world.layout().state(lane).compareTo(MemberState.LEAVING) >= 0) {
+      return;
+    }
     long ahead = entry.frontier() - world.now();
     Promise.NOT_EARLY.require(
         ahead <= clockErrorMicros(),

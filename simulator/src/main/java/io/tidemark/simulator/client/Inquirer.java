@@ -1,6 +1,5 @@
 package io.tidemark.simulator.client;
 
-import io.tidemark.cluster.Layout;
 import io.tidemark.event.Event;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Interest;
@@ -18,13 +17,13 @@ import java.util.function.Consumer;
 /** Puts every kind of query to any owner, through any node, about windows open and closed. */
 public final class Inquirer {
   private final Fleet fleet;
-  private final Layout layout;
+
   private final Merchants merchants;
   private final Dice dice;
 
   public Inquirer(Fleet fleet, Merchants merchants, Dice dice) {
     this.fleet = fleet;
-    this.layout = fleet.world().layout();
+
     this.merchants = merchants;
     this.dice = dice;
   }
@@ -37,8 +36,8 @@ public final class Inquirer {
   public void askAnything() {
     Event event = merchants.earlier();
     String key = event.key();
-    int partition = layout.partitionOf(key);
-    long window = layout.settings().windowOf(event.sent());
+    int partition = fleet.world().layout().partitionOf(key);
+    long window = fleet.world().layout().settings().windowOf(event.sent());
     Query query =
         switch (dice.below(9)) {
           case 0 -> new Query.Finals(partition, window, interest().stage(), merchants.filter());
@@ -60,7 +59,7 @@ public final class Inquirer {
   /** Looks for a saved event whose neighbourhood is final on every owner. It must be found. */
   public void findSettled(Event event, Runnable done) {
     Query.FindEvent query = find(event, event.stamp().earliest());
-    search(dice.pick(layout.owners(query.partition())), query, done);
+    search(dice.pick(fleet.world().layout().owners(query.partition())), query, done);
   }
 
   /** An owner may decline only while it replaces corrupt finals, and must then answer. */
@@ -80,12 +79,16 @@ public final class Inquirer {
 
   private Query.FindEvent find(Event event, Long sent) {
     return new Query.FindEvent(
-        layout.partitionOf(event.key()), event.key(), event.kind(), event.id(), sent);
+        fleet.world().layout().partitionOf(event.key()),
+        event.key(),
+        event.kind(),
+        event.id(),
+        sent);
   }
 
   private Query.Pairs firstPage(Event event, long window) {
     return new Query.Pairs(
-        layout.partitionOf(event.key()),
+        fleet.world().layout().partitionOf(event.key()),
         event.key(),
         window,
         dice.pick(List.of(Grade.values())),
@@ -127,7 +130,7 @@ public final class Inquirer {
   }
 
   private void ask(int owner, Query query, Consumer<Answer> reply) {
-    int any = dice.below(fleet.size());
+    int any = dice.pick(fleet.world().layout().members());
     int via = dice.oneIn(2) || fleet.excuses().isBroken(any, owner) ? owner : any;
     fleet.asker(via).ask(owner, query, dice.pick(0, 2) * Micros.SECOND, reply);
   }

@@ -30,7 +30,8 @@ final class ChangingPartners {
 
   /** Returns what stops the story. */
   Runnable start(int node, long longAbsence) {
-    int[] holders = world.layout().holders(dice.pick(world.layout().lanesHeldBy(node)));
+    int[] held = world.layout().lanesHeldBy(node);
+    int[] holders = held.length == 0 ? held : world.layout().holders(dice.pick(held));
     int[] others = Arrays.stream(holders).filter(holder -> holder != node).toArray();
     if (others.length < 2) {
       return () -> {};

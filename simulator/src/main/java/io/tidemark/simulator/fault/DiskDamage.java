@@ -95,7 +95,7 @@ final class DiskDamage {
 
   private boolean mayDamage(int node) {
     Layout layout = world.layout();
-    return layout.cluster().replicas() > 1
+    return layout.founding().replicas() > 1
         && IntStream.range(0, layout.cluster().size())
             .mapToObj(ledger::everHolders)
             .filter(holders -> Arrays.stream(holders).anyMatch(holder -> holder == node))

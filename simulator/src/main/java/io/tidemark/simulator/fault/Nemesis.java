@@ -113,6 +113,8 @@ public final class Nemesis {
       case CORRUPT_DISK -> damage.corrupt(node);
       case ROTTING_DISK -> apply(() -> damage.rot(node), () -> {});
 
+      case ADD_NODES -> operators.add();
+      case REMOVE_NODES -> operators.remove(node);
       case NODE_CLOCK -> lies.tell(node);
       case REGION_CLOCKS -> lies.tell(region);
       case ALL_CLOCKS -> lies.tell(world.layout().members());

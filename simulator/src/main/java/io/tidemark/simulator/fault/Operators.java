@@ -60,6 +60,7 @@ public final class Operators {
 
   private Runnable insist(Change change) {
     LOG.info("An operator asks for {}", change);
+    fleet.excuses().changeAskedFor();
     boolean[] decided = {false};
     Runnable ask =
         () -> {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -42,6 +43,7 @@ public final class World {
   private final Loop outside = new Outside();
   private HaltListener haltListener = this::fail;
   private String clusterId = "simulated";
+  private BiConsumer<Integer, Layout> adoptionListener = (node, adopted) -> {};
   private long trace;
   private int running = -1;
 
@@ -65,6 +67,11 @@ public final class World {
     return layout;
   }
 
+  /** Calls the listener whenever any node adopts a layout, before {@link #layout} shows it. */
+  public void onAdoption(BiConsumer<Integer, Layout> listener) {
+    adoptionListener = listener;
+  }
+
   /** Calls the listener whenever {@link #layout} changes, by which time its machines exist. */
   public void onNewLayout(Consumer<Layout> listener) {
     layoutListeners.add(listener);
@@ -74,12 +81,7 @@ public final class World {
    * Notes that a node has adopted a layout. New members get machines like the first, not started.
    */
   void adopted(int node, Layout newer) {
-    int shared = Math.min(layout.version(), newer.version());
-    if (!layout.history().subList(0, shared).equals(newer.history().subList(0, shared))) {
-      throw new AssertionError(
-          "MEMBERS_AGREE: node %d accepted %s, and another %s"
-              .formatted(node, newer.history(), layout.history()));
-    }
+    adoptionListener.accept(node, newer);
     if (newer.version() > layout.version()) {
       layout = newer;
       network.grow(layout.cluster());

@@ -1,0 +1,181 @@
+package io.tidemark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Change;
+import io.tidemark.cluster.ChangeOutcome;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.cluster.Settings;
+import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.query.Interest;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Stage;
+import io.tidemark.simulator.check.Fleet;
+import io.tidemark.simulator.client.Inquirer;
+import io.tidemark.simulator.client.Merchants;
+import io.tidemark.simulator.client.Producer;
+import io.tidemark.simulator.client.Subscriber;
+import io.tidemark.simulator.fault.Dice;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Nodes join and leave under load. Each story ends by holding every answer against the logs. */
+class ChangingMembersTest {
+  private static final long SECOND = Micros.SECOND;
+
+  private World world;
+  private Fleet fleet;
+  private Merchants merchants;
+  private Producer producer;
+  private Subscriber subscriber;
+  private long start;
+
+  @Test
+  void noWindowWaitsWhileNodesJoinAndLeaveAndThePastOutlivesTheRemovedDisks() {
+    boot(6);
+    int first = addAndAwait(0);
+    addAndAwait(4);
+    assertThat(world.layout().partitionsOf(first)).isNotEmpty();
+    world.runFor(5 * SECOND);
+
+    assertThat(decide(2, new Change.Leave(List.of(0, 4))))
+        .isInstanceOf(ChangeOutcome.Accepted.class);
+    for (int node : List.of(0, 4)) {
+      await(node, MemberState.REMOVED);
+      world.machine(node).crash();
+      world.machine(node).disk().wipe();
+    }
+    world.runFor(3 * SECOND);
+
+    for (long end = start + SECOND; end < world.now() - SECOND; end += SECOND) {
+      assertThat(subscriber.lag(end)).as("the window ending at %d", end - start).isLessThan(SECOND);
+    }
+    reckon();
+  }
+
+  @Test
+  void ofTwoOperatorsWhoTogetherWouldRemoveTooManyExactlyOneSucceeds() {
+    boot(4);
+    List<ChangeOutcome> outcomes = new ArrayList<>();
+    fleet.call(0, node -> node.propose(new Change.Leave(List.of(2)), outcomes::add));
+    fleet.call(1, node -> node.propose(new Change.Leave(List.of(3)), outcomes::add));
+    world.runUntil(() -> outcomes.size() == 2, 5 * SECOND);
+
+    assertThat(outcomes.stream().map(outcome -> outcome.getClass().getSimpleName()))
+        .containsExactlyInAnyOrder("Accepted", "Rejected");
+    assertThat(world.layout().nodes(MemberState.ACTIVE)).hasSize(3);
+    reckon();
+  }
+
+  @Test
+  void aChangeThatWasSavedButNotYetJudgedOutlivesAPowerCutOfAll() {
+    boot(3);
+    fleet.call(1, node -> node.hold("slow", node.promised(), "token"));
+    world.runFor(SECOND / 4);
+    fleet.call(0, node -> node.propose(join(3), outcome -> {}));
+    world.runFor(SECOND);
+    assertThat(world.layout().version()).isZero();
+
+    world.machines().forEach(Machine::crash);
+    world.machines().forEach(Machine::start);
+    assertThat(world.runUntil(() -> world.layout().version() == 1, 10 * SECOND)).isTrue();
+    world.machine(3).start();
+    await(3, MemberState.ACTIVE);
+    reckon();
+  }
+
+  /**
+   * The owners' finals are ahead of what their disks know of the members, so the lanes must say.
+   */
+  @Test
+  void nodesWhoseRecordOfTheMembersIsLostFindTheChangesInTheLanes() throws Exception {
+    boot(3);
+    int joiner = addAndAwait(3);
+    world.runFor(15 * SECOND);
+    world.machines().forEach(Machine::crash);
+    for (int founder = 0; founder < joiner; founder++) {
+      world.machine(founder).disk().delete("members/layout");
+    }
+    world.machine(joiner).disk().delete("members/layout");
+    world.machines().forEach(Machine::start);
+    world.runFor(5 * SECOND);
+    reckon();
+  }
+
+  @Test
+  void aRowThatHasGainedALaneStillWaitsForItsOldOnes() {
+    boot(3);
+    addAndAwait(0);
+    fleet.call(0, node -> node.hold("slow", node.promised(), "token"));
+    world.runFor(3 * SECOND);
+    reckon();
+  }
+
+  @Test
+  void anOwnerThatWasCutOffDuringAJoinCountsTheNewLane() {
+    boot(6);
+    Cancellable cut = world.network().isolate(5);
+    world.runFor(8 * SECOND);
+    addAndAwait(0);
+    world.runFor(8 * SECOND);
+    cut.cancel();
+    reckon();
+  }
+
+  private void boot(int nodes) {
+    world = new World(7, Cluster.standard(nodes, Settings.of(Map.of("horizon", "2s"))));
+    Dice dice = new Dice(world.random());
+    fleet = new Fleet(world);
+    fleet.excuses().changeAskedFor();
+    fleet.boot(Scenario.AMPLE, FencedLanes.LONG_ABSENCE);
+    new Recovery(fleet).awaitReady();
+    world.runFor(SECOND);
+    merchants = new Merchants(world, 40, dice.split());
+    producer = new Producer(fleet, merchants, dice.split());
+    producer.start(50 * Micros.MILLI, Micros.NEVER);
+    start = world.layout().settings().windowOf(world.now());
+    Interest totals = new Interest(Stage.TOTALS_FINAL, KeyFilter.ALL, false);
+    subscriber = new Subscriber(fleet, totals, start, fleet.reads(1, true));
+    world.runFor(3 * SECOND);
+  }
+
+  private Change join(int region) {
+    String name = "new-" + world.layout().cluster().size();
+    return new Change.Join(List.of(new Change.Joiner(name, region, Map.of())));
+  }
+
+  private int addAndAwait(int region) {
+    int node = world.layout().cluster().size();
+    assertThat(decide(1, join(region))).isInstanceOf(ChangeOutcome.Accepted.class);
+    world.machine(node).start();
+    await(node, MemberState.ACTIVE);
+    return node;
+  }
+
+  private ChangeOutcome decide(int via, Change change) {
+    List<ChangeOutcome> outcome = new ArrayList<>();
+    fleet.call(via, node -> node.propose(change, outcome::add));
+    world.runUntil(() -> !outcome.isEmpty(), 15 * SECOND);
+    return outcome.get(0);
+  }
+
+  private void await(int node, MemberState state) {
+    world.runUntil(() -> world.layout().state(node) == state, 30 * SECOND);
+    assertThat(world.layout().state(node)).isEqualTo(state);
+  }
+
+  private void reckon() {
+    producer.stop();
+    Inquirer inquirer = new Inquirer(fleet, merchants, new Dice(world.random()));
+    new Recovery(fleet).require(merchants, inquirer, List.of(subscriber));
+    subscriber.close();
+    fleet.reckon();
+  }
+}
