@@ -18,6 +18,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [changing-holders.md](changing-holders.md) | How does a lane replace a holder, and silence a process that was replaced? What does its model show? |
 | [changing-members.md](changing-members.md) | How do all nodes agree on who is a member, without a vote? |
 | [journal-format.md](journal-format.md) | How do lanes lie on disk, and how is a torn tail told from damage? |
+| [copying-history.md](copying-history.md) | How does a new holder vote at once, and get a lane's past afterwards? |
 | [disks-in-trouble.md](disks-in-trouble.md) | What does a node do when its disk fails a call, hangs or stays full? |
 | [owner-storage.md](owner-storage.md) | What does an owner store, and what if memory is short? |
 | [archive-age.md](archive-age.md) | Why does a read take no longer after months of history? |

@@ -70,3 +70,9 @@
 | A node that gossip reached only by hearsay never got its lanes back | the simulation, 1 of 500 seeds, with a broken link and `away_after = 1s` | the leader also asks for itself |
 | A stand-in's archive that a power cut had torn kept its torn end when it later went on after a gap | the simulation's check that damage is real | the end is verified first |
 | A copy that had skipped ahead, and then had to replace its very next entry, dropped the whole gap and stored that entry as number 1 | the simulation, with nodes that join | the entry that was skipped to stays; and an append checks its own number |
+| A damaged entry was never repaired if the links to both other holders were broken | the simulation, seed 2974964009 with 8 nodes | [one way of fetching entries](copying-history.md), which takes detours |
+| A copy that skipped ahead dropped entries that it had acknowledged but did not know to be committed, which could leave one copy | thinking through the audit | the leader says where terms end, and the copy keeps what matches |
+| `keep` cut a former holder's uncommitted entries, and when it rejoined in the same term it appended at the wrong numbers | the simulation (`LOGS_AGREE`) | a follower never counts more as matched than its log has |
+| After a node was added, no node could have restarted: `lanes/cluster` held the old number of nodes | reading | that file lists only the founders, and the nodes up to its own |
+| Under heavy overload a lane elected the same leader for ever, since each election was forgotten before the next (15 of 60 seeds of the overload story) | that story, once its random draws shifted | stepping down counts as an election, and none is forgotten while links are slow (2 of 60) |
+| An emptied holder fetched one segment's worth for each round trip, and was not whole when the next disk was wiped | the story of two holders wiped in turn | an answer is filled from several files |

@@ -16,6 +16,8 @@ One row of segment files for all of a node's lanes. One batch is on its way to t
 | `synced` | how far the journal has synced, so that an audit notices a log that was cut short |
 | `N.first` | nothing; its name says that `keep` removed the segments before it |
 
+Entries that a copy skipped and fetched later lie [in files of their own](copying-history.md), in `history/`.
+
 A start replays the same records as the running node applies. Of old segments it reads, and keeps in
 memory, only the first and last entry of each lane and term.
 
