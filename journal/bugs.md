@@ -76,3 +76,4 @@
 | After a node was added, no node could have restarted: `lanes/cluster` held the old number of nodes | reading | that file lists only the founders, and the nodes up to its own |
 | Under heavy overload a lane elected the same leader for ever, since each election was forgotten before the next (15 of 60 seeds of the overload story) | that story, once its random draws shifted | stepping down counts as an election, and none is forgotten while links are slow (2 of 60) |
 | An emptied holder fetched one segment's worth for each round trip, and was not whole when the next disk was wiped | the story of two holders wiped in turn | an answer is filled from several files |
+| On a full disk an idle seal was written after a gap that could not be listed, and a restart took the gap for damage | the simulation, 1 of 4,000 seeds | the list goes first |

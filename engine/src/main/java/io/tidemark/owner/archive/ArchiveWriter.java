@@ -41,6 +41,12 @@ public final class ArchiveWriter implements Closeable {
   private long syncedBefore = Micros.BEGINNING;
   private long unsyncedBytes;
 
+  /** Whether {@link #skipTo} has left a gap that no saved list has yet. */
+  private boolean skipped;
+
+  /** The list that the disk last refused, or null if it has taken one since. */
+  private Gaps refusedGaps;
+
   /** The newest seal if it is one of the {@link IdleSeals}, and not yet in the index; else null. */
   private Seal openIdle;
 
@@ -103,14 +109,18 @@ public final class ArchiveWriter implements Closeable {
   public void skipTo(long time) {
     until = time;
     syncedBefore = time;
+    skipped = true;
   }
 
   /** Returns false if the disk would not take the list. */
   public boolean saveGaps(Gaps gaps) throws IOException {
     try {
       GapsFile.write(segments, gaps);
+      skipped = false;
+      refusedGaps = null;
       return true;
     } catch (DiskUnavailableException full) {
+      refusedGaps = gaps;
       return false;
     }
   }
@@ -229,6 +239,10 @@ public final class ArchiveWriter implements Closeable {
    */
   public Written seal(ResultBlock finals, List<PageView> pages, long oldest, long exactFrom)
       throws IOException {
+    // After a restart, a gap that is not listed would be taken for damage.
+    if (skipped && refusedGaps != null && !saveGaps(refusedGaps)) {
+      return null;
+    }
     this.oldest = oldest;
     long segment = segments.holding(finals.window());
     boolean rolls = until == Micros.BEGINNING || segment != segments.holding(until - 1);

@@ -8,6 +8,7 @@ import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.ArchiveFolder;
 import io.tidemark.owner.archive.ArchiveReader;
 import io.tidemark.owner.archive.ArchiveWriter;
+import io.tidemark.owner.archive.Gaps;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.simulator.world.SimulatedDisk;
@@ -68,6 +69,30 @@ class ArchiveAgeTest {
       assertThat(reader.damage()).isEmpty();
       assertThat(reader.until()).isEqualTo(World.EPOCH + 4 * HOUR + Micros.SECOND);
       assertThat(reader.nextWindow(World.EPOCH + 1)).isEqualTo(World.EPOCH + HOUR + Micros.SECOND);
+    }
+  }
+
+  @Test
+  void nothingIsSealedAfterAGapThatAFullDiskCouldNotList() throws IOException {
+    seal(0, IDLE);
+    seal(HOUR, IDLE);
+    restart();
+    disk.fill(0);
+    writer.skipTo(World.EPOCH + 2 * HOUR);
+    writer.saveGaps(Gaps.NONE.with(World.EPOCH + HOUR + Micros.SECOND, World.EPOCH + 2 * HOUR));
+    writer.seal(
+        new ResultBlock(0, World.EPOCH + 3 * HOUR, Stage.FINAL, true, IDLE),
+        List.of(),
+        Micros.BEGINNING,
+        Micros.BEGINNING);
+    try (ArchiveReader reader = new ArchiveReader(disk, Settings.DEFAULTS, 0)) {
+      assertThat(reader.damage()).isEmpty();
+    }
+
+    disk.mend();
+    seal(3 * HOUR, IDLE);
+    try (ArchiveReader reader = new ArchiveReader(disk, Settings.DEFAULTS, 0)) {
+      assertThat(reader.damage()).isEmpty();
     }
   }
 
