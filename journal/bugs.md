@@ -77,3 +77,5 @@
 | Under heavy overload a lane elected the same leader for ever, since each election was forgotten before the next (15 of 60 seeds of the overload story) | that story, once its random draws shifted | stepping down counts as an election, and none is forgotten while links are slow (2 of 60) |
 | An emptied holder fetched one segment's worth for each round trip, and was not whole when the next disk was wiped | the story of two holders wiped in turn | an answer is filled from several files |
 | On a full disk an idle seal was written after a gap that could not be listed, and a restart took the gap for damage | the simulation, 1 of 4,000 seeds | the list goes first |
+| When the last of a partition's three owners died, a client got its next final 2.0 s late, though two stand-ins had it after 0.8 s: it searched only after all three owners had had their turn, and waited half a second after asking a dead node | `StandInOwnersTest`, in simulated time | the search starts as soon as an answer is late, and goes straight on to another node |
+| Damage to an archive's first seal left a gap narrower than a window, and the copy that was to fill it was dropped as malformed | the simulation, 3 of 600 seeds | a gap at the first window starts at the beginning of time |

@@ -29,3 +29,6 @@ their backlog waits on their own disks, and a `Preview`, a second set of shards 
 gives provisional results. We planned to give it a made-up frontier and a scratch archive. It is simpler with
 neither: without a frontier nothing in it can be final, and it just forgets its oldest windows. The price:
 in a long stall under load, provisional results for the windows between the two are too low until it ends.
+
+**Later.** Damage older than two horizons no longer cuts the archive. It is a gap, and only that gap is
+replaced. [stand-in-owners.md](stand-in-owners.md) says how.

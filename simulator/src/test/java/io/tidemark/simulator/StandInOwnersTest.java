@@ -167,6 +167,36 @@ class StandInOwnersTest {
     reckon();
   }
 
+  @Test
+  @Tag("slow")
+  void aCatchUpIsPacedOnlyWhileAnotherOwnerGivesTheFinals() {
+    boot(4, Map.of("horizon", "30s"));
+    world
+        .machines()
+        .forEach(
+            machine ->
+                machine.setTuning(size -> size == Size.LANE_READ_BYTES ? 1_000 : size.usual()));
+    world.runFor(80 * SECOND);
+    assertThat(microsToCatchUpWithoutArchives(owners[0])).isBetween(4 * SECOND, 12 * SECOND);
+    assertThat(microsToCatchUpWithoutArchives(owners)).isLessThan(4 * SECOND);
+  }
+
+  private long microsToCatchUpWithoutArchives(int... nodes) {
+    long start = world.now();
+    int starts = fleet.starts() + nodes.length;
+    for (int node : nodes) {
+      world.machine(node).crash();
+      world.machine(node).disk().lose("finals/");
+      world.machine(node).start();
+    }
+    assertThat(
+            world.runUntil(
+                () -> fleet.starts() == starts && fleet.status(nodes[0]).ownerCaughtUp(),
+                30 * SECOND))
+        .isTrue();
+    return world.now() - start;
+  }
+
   private void boot(int nodes, Map<String, String> overrides) {
     Map<String, String> settings = new HashMap<>(Map.of("horizon", "1s", "away_after", "2s"));
     settings.putAll(overrides);

@@ -226,6 +226,27 @@ class OwnerStorageTest {
   }
 
   @Test
+  void windowsThatWereReadOnlyForTheirIdsAreNotServedThoughTheListOfGapsIsLost() {
+    OwnerRig rig = new OwnerRig(steady(300, 4));
+    rig.machine.kill();
+    rig.progress.columnStored(0, ms(200_000));
+    rig.machine.start();
+    assertThat(rig.feed().from).isEqualTo(ms(131_000));
+    rig.settle(ms(301_000));
+    rig.machine.kill();
+    rig.machine.disk().lose("finals/" + rig.partitionOf(KEY) + "/gaps");
+    rig.machine.start();
+    rig.settle(ms(301_000));
+
+    Answer.Missing missing =
+        rig.ask(new Query.KeyResult(rig.partitionOf(KEY), KEY, ms(150_000)), Answer.Missing.class);
+    assertThat(missing.until()).isEqualTo(ms(193_000));
+    assertThat(rig.result(KEY, ms(193_000)).totals()).isEqualTo(FOUR);
+    rig.fillGaps(ms(301_000));
+    assertThat(rig.finals(ms(300_000))).extracting(Result::totals).hasSize(300).containsOnly(FOUR);
+  }
+
+  @Test
   void aFullDiskDelaysOnlyTheArchive() {
     OwnerRig rig = new OwnerRig(steady(20, 4));
     rig.settle(ms(0));

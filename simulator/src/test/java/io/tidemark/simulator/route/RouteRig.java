@@ -133,6 +133,7 @@ final class RouteRig {
     long frontier = Micros.BEGINNING;
     long backlog;
     long stuckAt = Micros.NEVER;
+    boolean standsIn;
 
     Sink(int node) {
       this.node = node;
@@ -179,6 +180,11 @@ final class RouteRig {
     @Override
     public long backlogBytes() {
       return backlog;
+    }
+
+    @Override
+    public boolean maySlowIngest() {
+      return !standsIn;
     }
 
     @Override

@@ -159,6 +159,21 @@ class RoutesTest {
     assertThat(rig.routesOf).noneMatch(Routes::ownersStrained);
   }
 
+  @Test
+  void ownersThatAreCatchingUpBesideAnotherSlowNobody() {
+    start(8, 12);
+    for (int owner : Arrays.copyOf(rig.world.layout().owners(0), 2)) {
+      rig.sinks[owner].stuckAt = rig.world.now();
+      rig.sinks[owner].standsIn = true;
+    }
+    rig.world.runFor(3 * SECOND);
+    assertThat(rig.routesOf).noneMatch(Routes::ownersStrained);
+
+    Arrays.stream(rig.sinks).forEach(sink -> sink.standsIn = false);
+    rig.world.runFor(SECOND);
+    assertThat(rig.routesOf).allMatch(Routes::ownersStrained);
+  }
+
   private long detours() {
     return rig.world.machines().stream()
         .mapToLong(machine -> machine.host().counters().get(Counter.FEED_DETOURS))
