@@ -79,3 +79,4 @@
 | On a full disk an idle seal was written after a gap that could not be listed, and a restart took the gap for damage | the simulation, 1 of 4,000 seeds | the list goes first |
 | When the last of a partition's three owners died, a client got its next final 2.0 s late, though two stand-ins had it after 0.8 s: it searched only after all three owners had had their turn, and waited half a second after asking a dead node | `StandInOwnersTest`, in simulated time | the search starts as soon as an answer is late, and goes straight on to another node |
 | Damage to an archive's first seal left a gap narrower than a window, and the copy that was to fill it was dropped as malformed | the simulation, 3 of 600 seeds | a gap at the first window starts at the beginning of time |
+| A gap was struck off the archive's list as soon as `keep` passed it, before a seal said so. An audit took it for damage | reading the code, for ways to count damage where there is none | a gap stays listed until the next start |

@@ -238,6 +238,8 @@ public final class Desk {
                 question.answer(new Answer.Removed(ledger.oldest()));
               } else if (gaps.contains(damage.window())) {
                 question.answer(missing(gaps, damage.window()));
+              } else if (ledger.gaps().contains(damage.window())) {
+                question.answer(missing(ledger.gaps(), damage.window()));
               } else {
                 question.answer(
                     new Answer.Unavailable(damage.getMessage() + " Ask another owner."));

@@ -53,7 +53,10 @@ public final class Ledger {
    */
   long exactFrom = Micros.BEGINNING;
 
-  /** The windows that neither the archive nor this ledger can answer for. */
+  /**
+   * The windows that neither the archive nor this ledger can answer for. A gap stays listed when
+   * {@code keep} passes it, since the archive learns of that only with its next seal.
+   */
   Gaps gaps = Gaps.NONE;
 
   /** Rises with every delivery of events. */
@@ -105,9 +108,6 @@ public final class Ledger {
 
   public void removeBefore(long window) {
     oldest = Math.max(oldest, window);
-    if (!gaps.isEmpty() && gaps.ranges().get(0).until() <= neededFrom()) {
-      gaps = gaps.within(neededFrom(), Micros.NEVER);
-    }
   }
 
   /** No query needs the pages of earlier windows. */

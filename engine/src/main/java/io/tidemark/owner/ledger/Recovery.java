@@ -51,11 +51,14 @@ public final class Recovery {
           startAt(ledger, start);
           ledger.exactFrom = neededFrom;
           writer.skipTo(start);
+
         } else if (last != null) {
           read(ledger, archive, last);
         }
-        ledger.gaps = archive.gaps().within(Micros.BEGINNING, until).with(until, ledger.exactFrom);
         ledger.removeBefore(oldest);
+        ledger.gaps =
+            archive.gaps().within(ledger.neededFrom(), until).with(until, ledger.exactFrom);
+
         return ledger;
       } catch (DamagedException e) {
         LOG.warn("{} It will be computed again from the lanes.", e.getMessage());

@@ -227,10 +227,7 @@ class OwnerStorageTest {
 
   @Test
   void windowsThatWereReadOnlyForTheirIdsAreNotServedThoughTheListOfGapsIsLost() {
-    OwnerRig rig = new OwnerRig(steady(300, 4));
-    rig.machine.kill();
-    rig.progress.columnStored(0, ms(200_000));
-    rig.machine.start();
+    OwnerRig rig = skippedAhead();
     assertThat(rig.feed().from).isEqualTo(ms(131_000));
     rig.settle(ms(301_000));
     rig.machine.kill();
@@ -244,6 +241,48 @@ class OwnerStorageTest {
     assertThat(rig.result(KEY, ms(193_000)).totals()).isEqualTo(FOUR);
     rig.fillGaps(ms(301_000));
     assertThat(rig.finals(ms(300_000))).extracting(Result::totals).hasSize(300).containsOnly(FOUR);
+  }
+
+  @Test
+  void aGapThatKeepHasPassedIsNoDamageBeforeASealSaysSo() throws IOException {
+    OwnerRig rig = skippedAhead();
+    rig.settle(ms(301_000));
+    rig.owner.removeBefore(ms(250_000));
+    rig.settle(ms(301_000));
+    try (ArchiveReader reader = reader(rig)) {
+      assertThat(reader.damage()).isEmpty();
+    }
+  }
+
+  @Test
+  void nothingIsSealedBeyondAGapUntilTheGapIsListed() throws IOException {
+    for (long seed = 1; seed <= 30; seed++) {
+      OwnerRig rig = new OwnerRig(seed, Settings.DEFAULTS, 64 << 20, List.of());
+      rig.machine.kill();
+      rig.progress.columnStored(0, ms(200_000));
+      rig.machine.disk().failReads(0.05);
+      rig.machine.start();
+      assertThat(rig.world.runUntil(() -> !rig.feeds.isEmpty(), 60 * Micros.SECOND)).isTrue();
+      rig.feed().deliver(ms(301_000), ms(301_000), 1);
+      rig.world.runFor(200 * Micros.MILLI);
+      rig.machine.kill();
+      rig.machine.disk().failReads(0);
+      for (int partition = 0; partition < rig.partitions(); partition++) {
+        try (ArchiveReader reader =
+            new ArchiveReader(rig.machine.disk(), rig.settings, partition)) {
+          assertThat(reader.damage()).isEmpty();
+        }
+      }
+    }
+  }
+
+  /** An owner that starts when others have stored 200 s of history. */
+  private static OwnerRig skippedAhead() {
+    OwnerRig rig = new OwnerRig(steady(300, 4));
+    rig.machine.kill();
+    rig.progress.columnStored(0, ms(200_000));
+    rig.machine.start();
+    return rig;
   }
 
   @Test
