@@ -32,6 +32,9 @@ public interface Lane {
   /** Calls the listener when {@link #leads} turns true, so that it need not wait to look. */
   void onLead(Runnable listener);
 
+  /** Calls the listener soon after {@link #holders} has changed. */
+  void onHoldersChange(Runnable listener);
+
   /** Whether this copy has caught up since the node started, and votes. */
   boolean caughtUp();
 

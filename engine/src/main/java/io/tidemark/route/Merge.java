@@ -273,8 +273,12 @@ final class Merge {
 
     private void noteHolders(Mark mark) {
       if (!mark.stale() && IntStream.of(mark.holders()).allMatch(host.layout()::isMember)) {
+        int[] before = holders;
         holders = mark.holders().length == 0 ? host.layout().holders(lane) : mark.holders();
         holdersAt = host.loop().now();
+        if (!Arrays.equals(holders, before)) {
+          host.loop().execute(follower::serversChanged);
+        }
       }
     }
 

@@ -42,6 +42,7 @@ final class Taps {
     this.tick = Pace.tick(host.layout());
     this.alarm = new Alarm(host.loop(), this::pump);
     lane.onCommit(this::committed);
+    lane.onHoldersChange(this::announceHolders);
   }
 
   Tap open(Follow request, Outlet outlet) {
@@ -50,6 +51,11 @@ final class Taps {
     tap.pump();
     alarm.ringBy(host.loop().now() + Lane.IDLE_PERIOD);
     return tap;
+  }
+
+  /** A holder that is being dropped may get no further entry to carry the news. */
+  private void announceHolders() {
+    List.copyOf(taps).forEach(tap -> tap.beat(Micros.NEVER));
   }
 
   private void committed() {

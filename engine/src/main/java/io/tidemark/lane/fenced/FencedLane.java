@@ -65,6 +65,7 @@ final class FencedLane implements Lane {
   private final Steering steering;
   private final Unconfirmed unconfirmed;
   private final List<Runnable> leadListeners = new ArrayList<>();
+  private final List<Runnable> holdersListeners = new ArrayList<>();
   private Role role = Role.Starting.STARTING;
   private HandOver handOver = new HandOver(-1, Micros.BEGINNING);
 
@@ -134,6 +135,11 @@ final class FencedLane implements Lane {
   @Override
   public void onLead(Runnable listener) {
     leadListeners.add(listener);
+  }
+
+  @Override
+  public void onHoldersChange(Runnable listener) {
+    holdersListeners.add(listener);
   }
 
   @Override
@@ -627,6 +633,7 @@ final class FencedLane implements Lane {
     }
     if (holders.configuration().exists() && !nodes.equals(storeWasTold)) {
       storeWasTold = nodes;
+      holdersListeners.forEach(host.loop()::execute);
       log.heldBy(nodes.stream().mapToInt(node -> node).toArray());
     }
   }

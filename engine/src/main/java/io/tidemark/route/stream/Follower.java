@@ -63,6 +63,7 @@ public final class Follower {
   private long rankedAt;
   private Inlet favourite;
   private long favouriteSince;
+  private boolean closed;
 
   /** {@code preferred} gives the servers as of now, in order of preference. */
   Follower(
@@ -140,6 +141,18 @@ public final class Follower {
     return false;
   }
 
+  /**
+   * The servers are changing, and the one in use may be about to hear nothing more. Waiting to see
+   * would hold finals up, so the others are asked at once.
+   */
+  public void serversChanged() {
+    if (!closed) {
+      rankServers(host.loop().now());
+      favourite = null;
+      widen();
+    }
+  }
+
   public void grant() {
     for (Inlet inlet : inlets) {
       if (inlet != null) {
@@ -149,6 +162,7 @@ public final class Follower {
   }
 
   public void close() {
+    closed = true;
     closeFrom(0);
     streams.forget(this);
   }

@@ -7,23 +7,57 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.query.Interest;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Stage;
 import io.tidemark.simulator.check.Fleet;
+import io.tidemark.simulator.client.Subscriber;
 import io.tidemark.simulator.world.World;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A stand-in's frontier follows an exact clock, and the home's own clock trails it by 200 ms. */
+/** What a node that comes back costs. Its own clock trails the others' exact ones by 200 ms. */
 class LaneReturnTest {
   /** It is in London, so its stand-in is only 20 ms away. */
   private static final int HOME = 2;
 
-  @Test
-  void aNodeThatGetsItsLaneBackTakesEventsAtOnce() {
-    World world = new World(1, Cluster.standard(24, Settings.DEFAULTS));
+  private World world;
+  private Fleet fleet;
+
+  private void boot(Map<String, String> settings) {
+    world = new World(1, Cluster.standard(24, Settings.of(settings)));
     world.machines().forEach(machine -> machine.setClock(0, 0, 0));
     world.machine(HOME).setClock(-100 * MILLI, 100 * MILLI, 0);
-    Fleet fleet = new Fleet(world);
+    fleet = new Fleet(world);
     fleet.boot(64 << 20, FencedLanes.LONG_ABSENCE);
     world.runFor(2 * SECOND);
+  }
+
+  @Test
+  void aNodeThatReplacesItsStandInsHoldsNoWindowUp() {
+    long window = 100 * MILLI;
+    boot(Map.of("window", "100ms", "away_after", "2s"));
+    Interest totals = new Interest(Stage.TOTALS_FINAL, KeyFilter.ALL, false);
+    Subscriber subscriber = new Subscriber(fleet, totals, world.now(), fleet.reads(0, true));
+    world.runFor(SECOND);
+    long usual = subscriber.lag(world.now() - 6 * window);
+    world.machine(HOME).kill();
+    world.runFor(5 * SECOND);
+    world.machine(HOME).start();
+    long start = world.now();
+    world.runFor(4 * SECOND);
+
+    assertThat(fleet.notReady(HOME)).isEmpty();
+    for (long end = start; end < start + 3 * SECOND; end += window) {
+      assertThat(subscriber.lag(end))
+          .as("%d us after the start", end - start)
+          .isLessThan(usual + 100 * MILLI);
+    }
+  }
+
+  @Test
+  void aNodeThatGetsItsLaneBackTakesEventsAtOnce() {
+    boot(Map.of());
     world.machine(HOME).kill();
     world.runFor(2 * SECOND);
     world.machine(HOME).start();
