@@ -10,6 +10,8 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [late-events-and-the-horizon.md](late-events-and-the-horizon.md) | Who decides that an event is too late? |
 | [counting-once.md](counting-once.md) | How are repeats dropped exactly, in any order? |
 | [trusting-a-clock.md](trusting-a-clock.md) | How does a node find out that its own clock is wrong? |
+| [clock-jumps.md](clock-jumps.md) | What if most clocks jump together, and how is `keep` counted? |
+| [narrowing-clocks.md](narrowing-clocks.md) | How do peers narrow a node's interval, and what does that gain? |
 | [gossip-shape.md](gossip-shape.md) | How do frontiers reach every owner without n x n messages? |
 | [distance.md](distance.md) | How is the way from a window's end to a subscriber kept short, also when packets are lost? |
 | [replication-library.md](replication-library.md) | Which consensus library, and what did it take to use it? |

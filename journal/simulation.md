@@ -67,8 +67,9 @@ took 336 CPU seconds and 6 GB.
 
 - Sockets, TLS, HTTP, real threads and their races, or overload. Credit runs out only where it is drawn tiny.
 - More than one damaged disk of a lane at a time, or salvage.
-- Recovery after most clocks have jumped far ahead. Their frontiers are then in the future, and only
-  the answers' rightness is checked.
+- Recovery after a cluster was started with clocks that are far ahead. Its frontiers are then in the future, and
+  only the answers' rightness is checked.
+- Days of running. Days [are skipped](clock-jumps.md#faults-that-last-for-days), with nothing running.
 
 ## Wrong guesses
 

@@ -12,19 +12,18 @@ every reading. A jump is caught before it stamps anything, and a mended clock se
 - **One seat for each region**, so that a large region with a bad time source is still one vote.
 - **A majority of all seats, not of those that answer.** Otherwise a region that is cut off and
   wrong would agree with itself, and promise an hour ahead the moment that it is reconnected. Without
-  a majority the last agreement is carried forward, widening by 200 ppm.
-- **A seat whose samples disagree abstains, and so does a clock that is too wide.** The first idea
+  a majority the last agreement is carried forward, widening by 500 ppm.
+- **A seat whose samples have no majority abstains, and so does a clock that is too wide.** The first idea
   was to let a seat vote for the span of its samples. Then two liars in two of three regions stretch
   the agreed span over their lie.
 - **A node that distrusts its clock keeps its lane**, and moves the frontier by the lower edge of the
   agreed span. The starting design handed the lane to a replica. This way needs no hand-over.
 
-**Not taken: narrowing our own interval with our peers'.** The slowest clock accounts for 200 ms of
+**Not taken at first: narrowing our own interval with our peers'.** The slowest clock accounts for 200 ms of
 every time to final, and intersecting it with tighter ones would win most of that back. But the
 contract says that a stamp holds the true time if *that node's* clock keeps its bound. A stamp would
-come to depend on other nodes' honesty.
+come to depend on other nodes' honesty. We [later accepted that](narrowing-clocks.md).
 
 **Limits.** An error smaller than the two intervals plus a round trip, a few hundred milliseconds,
-can't be seen. It can misfile an event by that much, but all nodes misfile it alike. If a majority
-of regions jump ahead together, they are believed; finals still agree, and when the clocks come back
-nodes refuse events until time has caught up with what they promised.
+can't be seen. It can misfile an event by that much, but all nodes misfile it alike. A majority of regions
+that jumps together is believed [up to a horizon](clock-jumps.md).

@@ -60,6 +60,8 @@ class PageTest {
     browser.get(url);
     awaitText("#frontier", "UTC");
     Clusters.await(() -> count(".clock.good") == Clusters.NODES);
+    Clusters.await(
+        () -> count(".clock rect.own") + count(".clock rect.narrowed") == 2 * Clusters.NODES);
 
     type("key", Story.MARKUP);
     type("window", window + "\n");
