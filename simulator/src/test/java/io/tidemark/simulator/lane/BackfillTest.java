@@ -8,6 +8,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.lane.Entry;
+import io.tidemark.lane.Lane;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LaneLog;
 import io.tidemark.lane.store.TermEnd;
@@ -241,6 +242,44 @@ class BackfillTest {
 
     world.runFor(10 * SECOND);
     assertThat(lacking(third)).isEqualTo(LongStream.rangeClosed(200, LAST).boxed().toList());
+  }
+
+  @Test
+  void entriesThatContradictTheRecordOfTheGapAreNotTaken() {
+    replicate(LAST, first);
+    for (long number = 1; number <= LAST; number++) {
+      log(second).append(term(number), entry(number + LAST));
+      log(second).committed(number);
+    }
+    skip(third, first);
+    world.machine(first).kill();
+
+    world.runFor(5 * SECOND);
+    assertThat(lacking(third)).hasSize(LAST);
+    world.machine(first).start();
+    world.machine(second).kill();
+    world.runFor(20 * SECOND);
+    assertWhole(third);
+  }
+
+  @Test
+  void aFormerHolderRejoinsAfterKeepTookItsUncommittedEntries() {
+    LaneRig rig = new LaneRig(1, 6, Map.of("away_after", "1s"), 30 * SECOND);
+    rig.assertRecovers();
+    int[] usual = rig.world.layout().holders(0);
+    int farthest = usual[2];
+    rig.world.network().isolate(farthest);
+    rig.away.add(farthest);
+    rig.world.runFor(3 * SECOND);
+    rig.world.network().heal();
+    rig.world.runFor(3 * SECOND);
+    Lane copy = rig.lane(farthest, 0);
+    assertThat(copy.has(copy.committed() + 1)).isTrue();
+
+    rig.lanes(farthest).removeBefore(rig.lane(0, 0).promised());
+    assertThat(copy.has(copy.committed() + 1)).isFalse();
+    rig.away.clear();
+    rig.assertRecovers();
   }
 
   private void standInForThird() {

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.cluster.Change;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
+import io.tidemark.host.Host;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.JournalReader;
@@ -177,6 +180,14 @@ class JournalTest {
       restart();
       assertThat(readAll()).as("seed %d, after a power cut", seed).containsExactly(1L);
     }
+  }
+
+  @Test
+  void aFolderStaysUsableWhenNodesAreAdded() {
+    Host host = world.machine(0).host();
+    Change join = new Change.Join(List.of(new Change.Joiner("added", 0, Map.of())));
+    host.adopt(host.layout().after(new Proposal(World.EPOCH, 1, join)));
+    assertThatCode(() -> Journal.open(host)).doesNotThrowAnyException();
   }
 
   @Test
