@@ -31,7 +31,7 @@ public final class ClusterFiles implements Target {
       peer = "127.0.0.1:1"
       client = "127.0.0.1:2"
       data = "a"
-      clock = {offset_us = 1, bound_us = 2, drift_ppm = 0, max_offset_us = 2}
+      clock = {offset_us = 1, bound_us = 2, drift_ppm = 0, max_offset_us = 2, drift_from_us = 1}
       [[node]]
       name = "b"
       region = "y"
@@ -39,7 +39,7 @@ public final class ClusterFiles implements Target {
       client = "localhost:4"
       listen = "0.0.0.0"
       data = "b"
-      clock = {offset_us = 1, bound_us = 2, drift_ppm = 0, max_offset_us = 2}
+      clock = {offset_us = 1, bound_us = 2, drift_ppm = 0, max_offset_us = 2, drift_from_us = 1}
       """
           .formatted("0".repeat(64));
 
