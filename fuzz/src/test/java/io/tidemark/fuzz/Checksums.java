@@ -34,7 +34,7 @@ final class Checksums {
                     8,
                     (int) Math.min(bytes.length - 8, Integer.toUnsignedLong(file.getInt(4)))));
           } else if (path.endsWith(".index")) {
-            mendIndex(file, files.get(path.replace(".index", ".data")));
+            mendIndex(file, files.getOrDefault(path.replace(".index", ".data"), new byte[0]));
           }
         });
   }
