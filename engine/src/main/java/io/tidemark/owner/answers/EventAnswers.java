@@ -58,8 +58,9 @@ final class EventAnswers {
 
   void find(Question question, Query.FindEvent query) {
     Event wanted = new Event(query.id(), query.key(), query.kind(), 0, null, null, null);
-    long identity = Page.identity(Copy.cursorAt(wanted), ledger.hash);
-    List<Candidate> candidates = candidates(ledger, identity);
+    long identity = Page.identity(Copy.cursorAt(wanted));
+    long tableIdentity = Page.tableIdentity(Copy.cursorAt(wanted), ledger.hash);
+    List<Candidate> candidates = candidates(ledger, tableIdentity);
     long frontier = ledger.frontier();
     Long sent = sentOf(query);
     long searchUntil = searchUntil();
@@ -90,16 +91,16 @@ final class EventAnswers {
                   question,
                   () ->
                       ledger.frontier() > frontier
-                          && candidates(ledger, identity).size() > candidates.size())) {
+                          && candidates(ledger, tableIdentity).size() > candidates.size())) {
             question.answer(new Answer.NotFound());
           }
         });
   }
 
   /** The counted copies that may have this identity. */
-  static List<Candidate> candidates(Ledger ledger, long identity) {
+  static List<Candidate> candidates(Ledger ledger, long tableIdentity) {
     List<Candidate> candidates = new ArrayList<>();
-    for (int locator : ledger.ids.find(identity)) {
+    for (int locator : ledger.ids.find(tableIdentity)) {
       PageSlot slot = ledger.pages.find(locator);
       int index = PageSlot.indexOf(locator);
       if (slot.window >= ledger.expiredBefore()

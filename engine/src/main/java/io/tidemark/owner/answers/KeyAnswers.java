@@ -149,7 +149,8 @@ final class KeyAnswers {
   private Scope homesOf(Query.Pairs query, Scope scope) {
     Event wanted = Event.authorization(query.authorization(), query.key(), 0);
     List<PageView> views =
-        EventAnswers.candidates(ledger, Page.identity(Copy.cursorAt(wanted), ledger.hash)).stream()
+        EventAnswers.candidates(ledger, Page.tableIdentity(Copy.cursorAt(wanted), ledger.hash))
+            .stream()
             .map(EventAnswers.Candidate::view)
             .filter(view -> view.window() >= scope.archivedUntil())
             .toList();

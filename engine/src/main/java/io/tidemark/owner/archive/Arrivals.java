@@ -13,12 +13,16 @@ public final class Arrivals {
   /** The columns, over the bytes that the events came in. */
   public final Page events;
 
+  public final long[] tableIdentities;
   public final long[] amounts;
+  private final TableHash hash;
   private final int[] ends;
   private int count;
 
   public Arrivals(int capacity, TableHash hash) {
     events = Page.forReading(capacity, hash);
+    this.hash = hash;
+    tableIdentities = new long[capacity];
     amounts = new long[capacity];
     ends = new int[capacity];
   }
@@ -38,6 +42,7 @@ public final class Arrivals {
     while (count < ends.length && event.next()) {
       if (event.earliest() >= from) {
         events.index(event);
+        tableIdentities[count] = Page.tableIdentity(event, hash);
         amounts[count] = event.amount();
         ends[count++] = event.bodyOffset() + event.bodyLength();
       }

@@ -30,9 +30,10 @@ public final class Page {
   public final long[] earliest;
   public final long[] latest;
 
-  /** These two are by the node's {@link TableHash}. */
+  /** The same on every node, so digests are made of them. Producers can make them collide. */
   public final long[] identities;
 
+  /** By the node's {@link TableHash}. */
   public final int[] keyHashes;
 
   /** Each key's row in the totals of the page's window. Not kept in the archive. */
@@ -71,16 +72,24 @@ public final class Page {
   }
 
   /** A hash of the key, kind and id. */
-  public static long identity(EventCursor event, TableHash hash) {
+  public static long identity(EventCursor event) {
     int length = event.idOffset() + event.idLength() - event.bodyOffset();
-    return hash.of(event.array(), event.bodyOffset(), length)
-        + (event.flags() & (Flags.SIGNAL | Flags.ID_FORM)) * FLAG_SALT;
+    return Keys.hash(event.array(), event.bodyOffset(), length) + saltOf(event.flags());
   }
 
-  /** Like {@link #identity}, but the same on every node. */
-  public long identityForDigest(int i) {
-    return Keys.hash(bytes, bodies[i], idOffset(i) + idLength(i) - bodies[i])
-        + (flags[i] & (Flags.SIGNAL | Flags.ID_FORM)) * FLAG_SALT;
+  /** The same by the node's secret hash, for the table of ids. */
+  public static long tableIdentity(EventCursor event, TableHash hash) {
+    int length = event.idOffset() + event.idLength() - event.bodyOffset();
+    return hash.of(event.array(), event.bodyOffset(), length) + saltOf(event.flags());
+  }
+
+  /** Only in a page for reading. */
+  public long tableIdentity(int i) {
+    return hash.of(bytes, bodies[i], idOffset(i) + idLength(i) - bodies[i]) + saltOf(flags[i]);
+  }
+
+  private static long saltOf(int flags) {
+    return (flags & (Flags.SIGNAL | Flags.ID_FORM)) * FLAG_SALT;
   }
 
   /** How many more copies are sure to fit. */
@@ -134,7 +143,7 @@ public final class Page {
     int at = count++;
     earliest[at] = event.earliest();
     latest[at] = event.latest();
-    identities[at] = identity(event, hash);
+    identities[at] = identity(event);
     keyHashes[at] = (int) hash.of(bytes, event.keyOffset(), event.keyLength());
     bodies[at] = event.bodyOffset();
     flags[at] = (byte) (event.flags() & Flags.OF_BODY);

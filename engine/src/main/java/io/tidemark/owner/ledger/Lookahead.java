@@ -21,7 +21,7 @@ final class Lookahead {
   }
 
   void prepare(Arrivals arrivals) {
-    sum += ledger.ids.touch(arrivals.events.identities, arrivals.count());
+    sum += ledger.ids.touch(arrivals.tableIdentities, arrivals.count());
     touch(ledger.recent(), arrivals);
     touch(ledger.lessRecent(), arrivals);
   }

@@ -82,7 +82,7 @@ public final class Once {
     int to = Math.min(end, from + slot.page.room());
     int known =
         ledger.ids.addWhileNew(
-            arrivals.events.identities, from, to, slot.locator(slot.count), matches);
+            arrivals.tableIdentities, from, to, slot.locator(slot.count), matches);
     if (known > from) {
       ledger.add(slot, arrivals, from, known);
     }
@@ -96,7 +96,7 @@ public final class Once {
 
   private void takeKnown(int arrival, PageSlot slot) {
     if (isDeliveredTwice(arrival)) {
-      ledger.ids.remove(arrivals.events.identities[arrival], slot.locator(slot.count));
+      ledger.ids.remove(arrivals.tableIdentities[arrival], slot.locator(slot.count));
       counters.add(Counter.REPEATED_COPIES, 1);
     } else if (isPlainResend(arrival)) {
       slot.marks.set(slot.count, Marks.DROPPED);
@@ -162,7 +162,7 @@ public final class Once {
       }
     }
     others.add(copy);
-    forgetMiddles(others, arrivals.events.identities[arrival]);
+    forgetMiddles(others, arrivals.tableIdentities[arrival]);
   }
 
   private List<Copy> inMemory(Event event, IntArrayList locators) {

@@ -126,7 +126,7 @@ public final class Recovery {
     PageSlot slot = ledger.adopt(view);
     for (int i = 0; i < view.count(); i++) {
       if (!view.marks().has(i, Marks.FORGOTTEN)) {
-        ledger.ids.add(page.identities[i], slot.locator(i), matches);
+        ledger.ids.add(page.tableIdentity(i), slot.locator(i), matches);
         matches.clear();
       }
       if (page.latest[i] >= ledger.finalBefore && view.marks().counts(i)) {

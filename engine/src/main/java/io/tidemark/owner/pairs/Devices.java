@@ -21,7 +21,7 @@ final class Devices {
 
   /** All that matters to a pair, apart from the stamp. */
   long hash(Page page, int i) {
-    return page.identityForDigest(i)
+    return page.identities[i]
         + (matched ? Keys.hash(page.bytes(), page.deviceOffset(i), page.deviceLength(i)) : 0);
   }
 

@@ -76,7 +76,7 @@ class HashFloodTest {
   private static int copiesUnderOneHash(TableHash hash, List<Event> events) {
     return ledgerOf(hash, events)
         .ids
-        .find(Page.identity(Copy.cursorAt(events.get(0)), hash))
+        .find(Page.tableIdentity(Copy.cursorAt(events.get(0)), hash))
         .size();
   }
 
