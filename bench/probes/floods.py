@@ -38,8 +38,8 @@ class Cluster:
                 node.request("POST" if body else "GET", path, body and json.dumps(body), {"Authorization": "Bearer " + self.token("administer")})
                 reply = node.getresponse()
                 return reply.status, reply.read()
-            except (OSError, http.client.HTTPException):
-                return None, b""
+            except (OSError, http.client.HTTPException) as error:
+                return None, repr(error).encode()
 
     def open(self, count, says=None, port=None, tls=True):
         """Opens connections that say something, and then neither say nor read any more."""
@@ -136,7 +136,8 @@ def costly_queries(cluster):
         for _ in range(30):
             cluster.open(1, says)
             time.sleep(1)
-            cluster.sockets.pop().close()
+            while cluster.sockets:
+                cluster.sockets.pop().close()
     return flood
 
 
@@ -154,11 +155,12 @@ def suffer(cluster, flood):
         ended = ended or (None if attack.is_alive() else time.monotonic())
         before = time.monotonic()
         status, receipts = cluster.call("/v1/events", [{"id": f"p{before}", "key": "honest", "kind": "authorization", "amount": 1}])
-        status, result = cluster.call(f"/v1/windows/{json.loads(receipts)[0]['window']}/keys/honest?wait=8s") if status == 200 else (None, b"")
+        status, result = cluster.call(f"/v1/windows/{json.loads(receipts)[0]['window']}/keys/honest?wait=8s") if status == 200 else (status, receipts)
         if status == 200 and json.loads(result)["pairs"]["status"] == "final":
             seconds.append(time.monotonic() - before)
         else:
             failures += 1
+            print(f"    {before - started:.0f} s in: {status} {result[:300].decode()}", flush=True)
             time.sleep(0.5)
         most_files = max(most_files, cluster.files() or 0)
     limits = [line for line in cluster.call("/metrics")[1].decode().splitlines() if line.startswith("tidemark_client_") and "_total" in line and not line.endswith(" 0.0")]

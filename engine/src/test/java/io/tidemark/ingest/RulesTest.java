@@ -12,6 +12,7 @@ import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.time.Stamp;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RulesTest {
@@ -36,6 +37,19 @@ class RulesTest {
       assertThat(judge(Event.signal("s1", bad))).isEqualTo(Refusal.MALFORMED);
       assertThat(judge(EVENT.withDevice(bad))).isEqualTo(Refusal.MALFORMED);
     }
+  }
+
+  @Test
+  void aBatchOfBadEventsGetsOnlySoManyWordedRefusals() {
+    Rules rules = new Rules(Settings.DEFAULTS);
+
+    List<Receipt.Refused> refusals =
+        LongStream.range(0, 5_000)
+            .mapToObj(late -> rules.frontierPassed("earliest", NOW - late, NOW))
+            .toList();
+
+    assertThat(refusals).allMatch(each -> each.refusal() == Refusal.FRONTIER_PASSED);
+    assertThat(refusals.stream().distinct()).hasSize(Rules.MOST_WORDED + 1);
   }
 
   @Test

@@ -315,6 +315,18 @@ class JavaClientTest {
   }
 
   @Test
+  void aFrameWithTooManyEventsIsRefusedWhole() throws Exception {
+    EventWriter run = new EventWriter(1 << 20);
+    for (int i = 0; i <= Frame.MAX_SUBMIT_EVENTS; i++) {
+      run.add(Event.signal("", ""));
+    }
+    try (RawClient client = new RawClient(cluster).greet(token(Right.SEND))) {
+      client.write(Frame.SUBMIT, 1, new Writer().raw(run.toBytes()));
+      assertThat(client.readError(1)).startsWith("MALFORMED").contains("65537 events");
+    }
+  }
+
+  @Test
   void aHoldNeedsItsOwnRightAndAProperName() throws Exception {
     try (TidemarkClient sender = connect(token(Right.SEND));
         TidemarkClient holder = connect(token(Right.HOLD))) {

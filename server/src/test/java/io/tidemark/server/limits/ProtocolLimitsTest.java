@@ -175,6 +175,17 @@ class ProtocolLimitsTest {
   }
 
   @Test
+  void receiptsThatAreLargerThanTheirBodyCount() {
+    // Small enough to be parsed on this thread.
+    String body = "[" + "1,".repeat(4_000) + "1]";
+    http(POST + "Content-Length: 9000000\r\n\r\n" + " ".repeat(2 * MEBIBYTE));
+
+    EmbeddedChannel client = http(POST + "Content-Length: " + body.length() + "\r\n\r\n" + body);
+
+    assertThat(output(client)).startsWith("HTTP/1.1 429").contains("memory for requests");
+  }
+
+  @Test
   void aFrameMustBeFinishedButAnIdleBinaryConnectionStays() {
     EmbeddedChannel idle = binary("t");
     EmbeddedChannel halfway = binary("t");
