@@ -28,7 +28,7 @@ public final class Tls {
   /** For a cluster without credentials. It adds nothing, and believes every name. */
   public static final Tls NONE = new Tls(null, null, null);
 
-  // Any stranger can make a node sign a handshake, so that is kept off the node's loop.
+  // Apart, so that a flood on the client port delays no peer.
   private static final Executor CLIENT_HANDSHAKES = threads("tls-clients");
   private static final Executor PEER_HANDSHAKES = threads("tls-peers");
 
@@ -127,21 +127,11 @@ public final class Tls {
   }
 
   private static void accept(SslContext context, Channel channel, Executor handshakes) {
-    if (context == null) {
-      return;
+    if (context != null) {
+      channel
+          .pipeline()
+          .addLast(new OffLoopSslHandler(context.newEngine(channel.alloc()), handshakes));
     }
-    Executor unlessClosed =
-        step ->
-            handshakes.execute(
-                () -> {
-                  if (channel.isOpen()) {
-                    step.run();
-                  }
-                });
-    SslHandler handler = context.newHandler(channel.alloc(), unlessClosed);
-    // ClientLimits has the deadline, and counts those who miss it.
-    handler.setHandshakeTimeoutMillis(0);
-    channel.pipeline().addLast(handler);
   }
 
   private static Executor threads(String name) {
