@@ -53,6 +53,10 @@ final class Calls {
     this.caller = caller;
   }
 
+  Caller caller() {
+    return caller;
+  }
+
   /** A bad call gets an error of its own, and harms no other. {@code lease} is on the frame. */
   void serve(Frame type, long call, Reader body, Lease lease) {
     try {
@@ -131,6 +135,9 @@ final class Calls {
   }
 
   private void ask(long call, Reader body) {
+    if (!client.isOpen()) {
+      return;
+    }
     int length = body.remaining();
     if (length > Frame.MAX_ASK_BYTES) {
       throw new MalformedException(

@@ -12,6 +12,7 @@ import io.tidemark.server.limits.Wait;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.wire.Writer;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
@@ -36,6 +37,7 @@ final class Peer {
   private final Channel channel;
   private final ClientConnection connection;
   private final AtomicLong unfinishedBytes = new AtomicLong();
+  private final AtomicBoolean flushDue = new AtomicBoolean();
   private boolean midFrame;
   private boolean greeted;
 
@@ -48,6 +50,10 @@ final class Peer {
   void identify(Caller caller) {
     connection.identify(caller);
     greeted = true;
+  }
+
+  boolean isOpen() {
+    return channel.isOpen();
   }
 
   Lease newLease() {
@@ -77,10 +83,24 @@ final class Peer {
   }
 
   private ChannelFuture write(Frame type, long call, Writer body) {
-    return channel.writeAndFlush(
-        Unpooled.wrappedBuffer(
-            Unpooled.wrappedBuffer(type.header(call, body.size())),
-            Unpooled.wrappedBuffer(body.array(), 0, body.size())));
+    ChannelFuture written =
+        channel.write(
+            Unpooled.wrappedBuffer(
+                Unpooled.wrappedBuffer(type.header(call, body.size())),
+                Unpooled.wrappedBuffer(body.array(), 0, body.size())));
+    if (type != Frame.ANSWER || !channel.isWritable()) {
+      channel.flush();
+    } else if (flushDue.compareAndSet(false, true)) {
+      // When a window ends, thousands of long polls may be answered at once. They share system
+      // calls.
+      channel.eventLoop().execute(this::flush);
+    }
+    return written;
+  }
+
+  private void flush() {
+    flushDue.set(false);
+    channel.flush();
   }
 
   void sendError(long call, Frame.Problem problem, String detail) {

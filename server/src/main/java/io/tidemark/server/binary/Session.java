@@ -35,6 +35,7 @@ final class Session extends ByteToMessageDecoder {
 
   private final NodeContext node;
   private final Peer client;
+  private final CallScheduler scheduler;
   private boolean magicRead;
   private boolean dismissed;
   private Calls calls;
@@ -47,7 +48,8 @@ final class Session extends ByteToMessageDecoder {
   private int missingBytes;
   private boolean frameEnded;
 
-  Session(NodeContext node, Peer client) {
+  Session(NodeContext node, Peer client, CallScheduler scheduler) {
+    this.scheduler = scheduler;
     this.node = node;
     this.client = client;
   }
@@ -84,19 +86,23 @@ final class Session extends ByteToMessageDecoder {
     } else if (in.readableBytes() >= Integer.BYTES + headerBytes) {
       in.skipBytes(Integer.BYTES);
       Reader header = new Reader(ByteBufUtil.getBytes(in, in.readerIndex(), headerBytes));
-      Frame type = header.oneOf(Frame.values());
+      header.oneOf(Frame.values());
       long call = header.varint();
       frameBytes = missingBytes = (int) length;
       lease = client.newLease();
       try {
-        // A cancel frees more than it takes, and has no reply that could refuse it.
-        if (calls != null && (type != Frame.CANCEL || length > LONGEST_HEADER_BYTES)) {
+        if (calls != null) {
           lease.take(Resource.REQUEST_BYTES, length + Peer.FRAME_COST);
         }
         frame = new byte[Math.min(missingBytes, FIRST_BYTES)];
       } catch (LimitException full) {
         lease = null;
-        client.sendError(call, Frame.Problem.OVERLOADED, full.getMessage());
+        if (length < Peer.FRAME_COST) {
+          // Refusing thousands of these for each read would cost more than serving them.
+          dismiss(Frame.Problem.OVERLOADED, full.getMessage());
+        } else {
+          client.sendError(call, Frame.Problem.OVERLOADED, full.getMessage());
+        }
       }
     }
   }
@@ -126,7 +132,7 @@ final class Session extends ByteToMessageDecoder {
     long call = whole.varint();
     if (calls != null) {
       client.begin(whole.array());
-      node.host().loop().execute(() -> calls.serve(type, call, whole, held));
+      scheduler.submit(calls.caller(), () -> calls.serve(type, call, whole, held));
     } else if (type == Frame.HELLO) {
       greet(whole);
     } else {
@@ -215,7 +221,7 @@ final class Session extends ByteToMessageDecoder {
       lease.close();
     }
     if (calls != null) {
-      node.host().loop().execute(calls::withdrawAll);
+      scheduler.submit(calls.caller(), calls::withdrawAll);
     }
   }
 

@@ -126,11 +126,14 @@ class BackPressureTest {
             Loop.class,
             Map.of(
                 "execute",
-                    args -> {
-                      ((Runnable) args[0]).run();
-                      return null;
-                    },
-                "schedule", args -> Cancellable.NOTHING));
+                args -> {
+                  ((Runnable) args[0]).run();
+                  return null;
+                },
+                "now",
+                args -> 0L,
+                "schedule",
+                args -> Cancellable.NOTHING));
     Service service =
         fake(
             Service.class,
