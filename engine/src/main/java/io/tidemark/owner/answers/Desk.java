@@ -8,6 +8,7 @@ import io.tidemark.owner.ledger.Jobs;
 import io.tidemark.owner.ledger.Ledger;
 import io.tidemark.owner.ledger.Station;
 import io.tidemark.query.Answer;
+import io.tidemark.query.AnswerCodec;
 import io.tidemark.query.Query;
 import io.tidemark.time.Micros;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ public final class Desk {
       new Answer.Unavailable("This owner is catching up. Ask another, or again soon.");
 
   private static final int MOST_QUESTIONS = 20_000;
+  private static final int SMALL_ANSWER_BYTES = 4 << 10;
 
   private record QueueKey(String token, Jobs.Line line) {}
 
@@ -73,6 +75,7 @@ public final class Desk {
             question.queue.waiting.remove(question);
           }
         };
+    question.afterAnswer = answer -> countUntilTaken(question.queue, answer);
     attempt(question);
     if (!question.hasEnded() && !question.waitIsOver) {
       question.timer =
@@ -100,9 +103,8 @@ public final class Desk {
   private void attempt(Question question) {
     question.ready = null;
     Query query = question.query;
-    Jobs.Line line = lineFor(query);
-    if (line != null && isFull(queueOf(question, line))) {
-      question.queue = queueOf(question, line);
+    question.queue = queueOf(question, lineFor(query));
+    if (isFull(question.queue)) {
       question.queue.waiting.add(question);
       return;
     }
@@ -143,7 +145,32 @@ public final class Desk {
   }
 
   private boolean isFull(JobQueue queue) {
-    return queue.running >= size(Size.QUERY_JOBS_BY_TOKEN);
+    return queue.running >= size(Size.QUERY_JOBS_BY_TOKEN)
+        || queue.untakenBytes >= 2L * size(Size.ANSWER_BYTES);
+  }
+
+  /**
+   * An owner can make answers faster than the node's loop sends them, so it waits for that loop.
+   */
+  private void countUntilTaken(JobQueue queue, Answer answer) {
+    int bytes = AnswerCodec.capacityFor(answer);
+    if (bytes > SMALL_ANSWER_BYTES) {
+      queue.untakenBytes += bytes;
+      Runnable taken =
+          () -> {
+            queue.untakenBytes -= bytes;
+            beginWaiting(queue);
+          };
+      station.host.loop().execute(() -> station.loop.execute(taken));
+    }
+  }
+
+  private void beginWaiting(JobQueue queue) {
+    while (!isFull(queue) && !queue.waiting.isEmpty()) {
+      Question next = queue.waiting.iterator().next();
+      queue.waiting.remove(next);
+      attempt(next);
+    }
   }
 
   /** Counts a job as over once its outcome has been dealt with, and gives others their turn. */
@@ -151,11 +178,7 @@ public final class Desk {
     return value -> {
       outcome.accept(value);
       queue.running--;
-      while (!isFull(queue) && !queue.waiting.isEmpty()) {
-        Question next = queue.waiting.iterator().next();
-        queue.waiting.remove(next);
-        attempt(next);
-      }
+      beginWaiting(queue);
     };
   }
 

@@ -4,11 +4,14 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * One token's use of one worker. Only a few of its jobs are with the worker at a time, and its
- * other questions wait here, not yet begun. So another token's question waits behind those few
- * alone, and only those few hold snapshots.
+ * One token's use of one worker, or of the shard's own loop. Only a few of its jobs are with the
+ * worker at a time, and its other questions wait here, not yet begun. So another token's question
+ * waits behind those few alone, and only those few hold snapshots.
  */
 final class JobQueue {
   final Set<Question> waiting = new LinkedHashSet<>();
   int running;
+
+  /** Of answers that the node's loop has not taken yet. */
+  long untakenBytes;
 }

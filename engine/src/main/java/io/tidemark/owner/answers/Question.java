@@ -23,11 +23,12 @@ public final class Question {
   /** While it waits: whether it is worth trying again. */
   BooleanSupplier ready;
 
-  /** Where it waits for its turn to be computed, or null. */
+  /** Where it last took its turn, or waits for it. */
   JobQueue queue;
 
   Cancellable timer = Cancellable.NOTHING;
   Runnable onEnd = () -> {};
+  Consumer<Answer> afterAnswer = answer -> {};
 
   private final Consumer<Answer> reply;
   private boolean ended;
@@ -46,6 +47,7 @@ public final class Question {
     if (!ended) {
       end();
       reply.accept(answer);
+      afterAnswer.accept(answer);
     }
   }
 

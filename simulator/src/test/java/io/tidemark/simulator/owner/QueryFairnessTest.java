@@ -10,6 +10,7 @@ import io.tidemark.host.Network;
 import io.tidemark.host.Size;
 import io.tidemark.node.Queries;
 import io.tidemark.query.Answer;
+import io.tidemark.query.AnswerCodec;
 import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
@@ -22,6 +23,7 @@ import io.tidemark.wire.Reader;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** One token floods an owner with queries, and another asks once. */
@@ -54,6 +56,39 @@ class QueryFairnessTest {
     assertThat(answered.get(0))
         .as("a live stream waits for no job")
         .isEqualTo("flood Finals Blocks");
+  }
+
+  @Test
+  void anOwnerMakesOnlyAFewLargeAnswersAheadOfTheLoopThatSendsThem() {
+    Stamp stamp = new Stamp(WINDOW, WINDOW);
+    OwnerRig busy =
+        new OwnerRig(
+            IntStream.range(0, 20_000)
+                .mapToObj(n -> Event.signal("s", "%064d".formatted(n)).withStamp(stamp))
+                .toList());
+    busy.feed().deliver(WINDOW + Micros.SECOND, WINDOW + Micros.SECOND, 1);
+    busy.world.runFor(Micros.SECOND);
+    Query finals = new Query.Finals(0, WINDOW, Stage.TOTALS_FINAL, KeyFilter.ALL);
+    long[] bytes = {0};
+    long[] bytesAtFirstTurn = {0};
+
+    for (int i = 0; i < 200; i++) {
+      busy.owner.ask(
+          finals,
+          "flood",
+          0,
+          answer -> {
+            if (bytes[0] == 0) {
+              // This runs after all answers that are already on their way.
+              busy.machine.host().loop().execute(() -> bytesAtFirstTurn[0] = bytes[0]);
+            }
+            bytes[0] += AnswerCodec.capacityFor(answer);
+          });
+    }
+    busy.world.runFor(10 * Micros.SECOND);
+
+    assertThat(bytes[0]).isGreaterThan(20 << 20);
+    assertThat(bytesAtFirstTurn[0]).isBetween(1L, 6L << 20);
   }
 
   @Test
