@@ -9,9 +9,10 @@ import java.util.Map;
 import java.util.Queue;
 
 /**
- * Runs clients' calls on the node's loop, in slices and taking turns between tokens. One read can
- * bring thousands of calls; served in one go, they would keep the node from its peers until it lost
- * its lane. A token's calls keep their order. Any thread may call it.
+ * Runs clients' calls, and the sending of large answers, on the node's loop, in slices and taking
+ * turns between tokens. One read can bring thousands of calls; served in one go, they would keep
+ * the node from its peers until it lost its lane. A token's calls keep their order. Any thread may
+ * call it.
  */
 final class CallScheduler {
   static final long SLICE_MICROS = 2 * Micros.MILLI;

@@ -27,6 +27,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 
 /** Serves one greeted client's calls, on the node's loop. */
@@ -45,9 +46,11 @@ final class Calls {
   private final NodeContext node;
   private final Peer client;
   private final Caller caller;
+  private final Executor inTurn;
   private final Map<Long, Cancellable> asks = new HashMap<>();
 
-  Calls(NodeContext node, Peer client, Caller caller) {
+  Calls(NodeContext node, Peer client, Caller caller, CallScheduler scheduler) {
+    this.inTurn = task -> scheduler.submit(caller, task);
     this.node = node;
     this.client = client;
     this.caller = caller;
@@ -211,7 +214,7 @@ final class Calls {
     int bytes = AnswerCodec.capacityFor(sent);
     try {
       client.sendIfRoom(
-          Frame.ANSWER, call, bytes, () -> AnswerCodec.write(new Writer(bytes), sent));
+          Frame.ANSWER, call, bytes, () -> AnswerCodec.write(new Writer(bytes), sent), inTurn);
     } catch (LimitException full) {
       Answer why = new Answer.Unavailable(full.getMessage());
       client.send(Frame.ANSWER, call, AnswerCodec.write(new Writer(), why));

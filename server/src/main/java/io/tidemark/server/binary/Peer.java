@@ -11,6 +11,7 @@ import io.tidemark.server.limits.Resource;
 import io.tidemark.server.limits.Wait;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.wire.Writer;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,6 +38,7 @@ final class Peer {
   private final Channel channel;
   private final ClientConnection connection;
   private final AtomicLong unfinishedBytes = new AtomicLong();
+  private final AtomicLong unmadeBytes = new AtomicLong();
   private final AtomicBoolean flushDue = new AtomicBoolean();
   private boolean midFrame;
   private boolean greeted;
@@ -63,23 +65,35 @@ final class Peer {
   /** If there is no room even for a reply that must be given, the connection is closed. */
   void send(Frame type, long call, Writer body) {
     try {
-      sendIfRoom(type, call, body.size(), () -> body);
+      sendIfRoom(type, call, body.size(), () -> body, Runnable::run);
     } catch (LimitException full) {
       channel.close();
     }
   }
 
-  /** Throws a {@link LimitException}, before the body is made, if it has no room to wait in. */
-  void sendIfRoom(Frame type, long call, int expectedBytes, Supplier<Writer> body) {
+  /**
+   * Throws a {@link LimitException}, before the body is made, if it has no room to wait in. A large
+   * body is made and sent by {@code later}.
+   */
+  void sendIfRoom(Frame type, long call, int expectedBytes, Supplier<Writer> body, Executor later) {
     if (expectedBytes <= FREE_REPLY_BYTES && channel.isWritable()) {
       write(type, call, body.get());
       return;
     }
     Lease lease = newLease();
     lease.take(Resource.REPLY_BYTES, expectedBytes + REPLY_COST);
-    Writer made = body.get();
-    lease.charge(Resource.REPLY_BYTES, made.size() - expectedBytes);
-    write(type, call, made).addListener(sent -> lease.close());
+    unmadeBytes.addAndGet(expectedBytes);
+    later.execute(
+        () -> {
+          unmadeBytes.addAndGet(-expectedBytes);
+          if (channel.isOpen()) {
+            Writer made = body.get();
+            lease.charge(Resource.REPLY_BYTES, made.size() - expectedBytes);
+            write(type, call, made).addListener(sent -> lease.close());
+          } else {
+            lease.close();
+          }
+        });
   }
 
   private ChannelFuture write(Frame type, long call, Writer body) {
@@ -114,7 +128,7 @@ final class Peer {
   }
 
   boolean isFarBehind() {
-    return channel.bytesBeforeWritable() > MAX_UNSENT_BYTES;
+    return channel.bytesBeforeWritable() + unmadeBytes.get() > MAX_UNSENT_BYTES;
   }
 
   void begin(byte[] frame) {

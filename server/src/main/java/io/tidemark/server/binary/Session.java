@@ -161,7 +161,7 @@ final class Session extends ByteToMessageDecoder {
       dismiss(Frame.Problem.OVERLOADED, full.getMessage());
       return;
     }
-    calls = new Calls(node, client, caller);
+    calls = new Calls(node, client, caller, scheduler);
     long cluster = Directory.fingerprint(node.host().layout().founding());
     var welcome =
         new Welcome(

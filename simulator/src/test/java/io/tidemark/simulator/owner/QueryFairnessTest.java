@@ -66,7 +66,7 @@ class QueryFairnessTest {
             IntStream.range(0, 20_000)
                 .mapToObj(n -> Event.signal("s", "%064d".formatted(n)).withStamp(stamp))
                 .toList());
-    busy.feed().deliver(WINDOW + Micros.SECOND, WINDOW + Micros.SECOND, 1);
+    busy.feed().deliver(WINDOW, WINDOW + Micros.SECOND, 1);
     busy.world.runFor(Micros.SECOND);
     Query finals = new Query.Finals(0, WINDOW, Stage.TOTALS_FINAL, KeyFilter.ALL);
     long[] bytes = {0};
@@ -76,7 +76,7 @@ class QueryFairnessTest {
       busy.owner.ask(
           finals,
           "flood",
-          0,
+          60 * Micros.SECOND,
           answer -> {
             if (bytes[0] == 0) {
               // This runs after all answers that are already on their way.
@@ -85,6 +85,8 @@ class QueryFairnessTest {
             bytes[0] += AnswerCodec.capacityFor(answer);
           });
     }
+    busy.world.runFor(Micros.SECOND);
+    busy.feed().deliver(WINDOW + Micros.SECOND, WINDOW + Micros.SECOND, 1);
     busy.world.runFor(10 * Micros.SECOND);
 
     assertThat(bytes[0]).isGreaterThan(20 << 20);
