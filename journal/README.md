@@ -18,6 +18,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [replication.md](replication.md) | Why did a log for one writer replace that library? |
 | [broken-links.md](broken-links.md) | How does a lane start across a broken link, or while a holder is away? |
 | [changing-holders.md](changing-holders.md) | How does a lane replace a holder, and silence a process that was replaced? What does its model show? |
+| [shorter-takeovers.md](shorter-takeovers.md) | How can a failure be acted on sooner, without more false alarms? |
 | [changing-members.md](changing-members.md) | How do all nodes agree on who is a member, without a vote? |
 | [journal-format.md](journal-format.md) | How do lanes lie on disk, and how is a torn tail told from damage? |
 | [copying-history.md](copying-history.md) | How does a new holder vote at once, and get a lane's past afterwards? |

@@ -85,3 +85,4 @@
 | A restarted node took a peer's steady time for fresh after days of drift, and both refused good clocks | the simulation, 1 of 1,000 seeds, with days skipped | it is told as an interval |
 | With one wrong clock in every region, a starting node could stay untrusted for ever | thinking through a story about the worst liars | it draws new peers, and most of a seat outvotes the rest |
 | A node that came back held finals up by 300 ms, because relays went on following the stand-in that it replaced | timing each window of a restart in the simulation | holders announce a change at once |
+| With a broken link and uneven paths, a lane never got home: the news of its term still overtook the last entries | the simulation, 1 of 1,200 seeds | nobody else is told until the successor has answered, instead of for half a round trip |

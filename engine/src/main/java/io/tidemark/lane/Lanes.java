@@ -35,6 +35,9 @@ public interface Lanes {
   /** Takes a message of topic {@code LANE} or {@code LANE_REPAIR}. */
   void receive(Topic topic, int from, Reader message);
 
+  /** Takes the hint that a node has probably died, so that its lanes are taken over at once. */
+  void connectionLost(int peer);
+
   /** True while there is too little room to take in events. Frontiers go on in what is left. */
   boolean diskFull();
 

@@ -184,6 +184,14 @@ public final class Node implements Service {
     return queries.forToken(token);
   }
 
+  /**
+   * Takes the hint that a peer's process has probably ended, so that nobody waits for a timeout.
+   */
+  public void connectionLost(int peer) {
+    lanes.connectionLost(peer);
+    routes.connectionLost(peer);
+  }
+
   @Override
   public Asker asker() {
     return queries;

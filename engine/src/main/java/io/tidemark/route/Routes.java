@@ -108,6 +108,11 @@ public final class Routes implements Feeds.Opener {
     }
   }
 
+  /** Takes the hint that a node has probably died, so that other servers are asked at once. */
+  public void connectionLost(int peer) {
+    streams.connectionLost(peer);
+  }
+
   /** Tells all that follow a stream of this node to find another server. */
   public void announceShutdown() {
     streams.announceShutdown();

@@ -16,6 +16,8 @@ import io.tidemark.simulator.check.Fleet;
 import io.tidemark.simulator.client.Merchants;
 import io.tidemark.simulator.client.Subscriber;
 import io.tidemark.simulator.fault.Dice;
+import io.tidemark.simulator.fault.Fault;
+import io.tidemark.simulator.fault.Nemesis;
 import io.tidemark.simulator.log.SimulatedLog;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.Traffic;
@@ -76,16 +78,17 @@ final class CalmRun {
     machine.setClock(side == 0 ? dice.between(-limit, limit) : side * limit, bound, 0);
   }
 
-  static Outcome run(long seed, int nodes, Settings settings, Clocks clocks) {
+  static Outcome run(long seed, int nodes, Settings settings, Clocks clocks, Fault fault) {
     World world = new World(seed, Cluster.standard(nodes, settings));
     if (clocks != Clocks.WIDE) {
       world.machines().forEach(machine -> fit(machine, clocks, new Dice(world.random())));
     }
     SimulatedLog.follow(world);
-    return Outcome.of(seed, world, new CalmRun(world)::play);
+    return Outcome.of(seed, world, () -> new CalmRun(world).play(fault));
   }
 
-  private Map<String, Double> play() {
+  /** {@code fault} may be null. */
+  private Map<String, Double> play(Fault fault) {
     fleet.boot(Scenario.AMPLE, FencedLanes.LONG_ABSENCE);
     new Recovery(fleet).awaitReady();
     Settings settings = world.layout().settings();
@@ -100,6 +103,15 @@ final class CalmRun {
     int peersAtStart = peers().getMax();
     world.network().resetTraffic();
     measuring = true;
+    if (fault != null) {
+      Dice dice = new Dice(world.random());
+      Nemesis nemesis = new Nemesis(fleet, dice, FencedLanes.LONG_ABSENCE);
+      world
+          .loop()
+          .schedule(
+              dice.between(0, window),
+              () -> nemesis.strike(fault, dice.below(size), WINDOWS * window));
+    }
     world.runFor(WINDOWS * window);
     measuring = false;
     Map<String, Double> figures = traffic();
@@ -125,6 +137,7 @@ final class CalmRun {
         i -> subscribers.stream().mapToLong(s -> s.lag(start + i * window)).max().orElseThrow());
     figures.put(name + "_mean", Arrays.stream(lags).average().orElseThrow() / 1e3);
     figures.put(name + "_max", Arrays.stream(lags).max().orElseThrow() / 1e3);
+    figures.put(name + "_worst", figures.get(name + "_max"));
     subscribers.forEach(Subscriber::close);
   }
 

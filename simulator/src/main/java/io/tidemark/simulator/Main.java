@@ -3,6 +3,7 @@ package io.tidemark.simulator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cluster.Settings;
+import io.tidemark.simulator.fault.Fault;
 import io.tidemark.simulator.log.SimulatedLog;
 import io.tidemark.simulator.log.SimulatedLogProvider;
 import java.io.PrintWriter;
@@ -18,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -75,6 +77,13 @@ public final class Main implements Callable<Integer> {
       description = "With --calm: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
   private CalmRun.Clocks clocks = CalmRun.Clocks.WIDE;
 
+  @Option(
+      names = "--fault",
+      paramLabel = "KIND",
+      description =
+          "With --calm: one fault, such as KILL, PAUSE or REGION_CUT, at a node and a moment that the seed chooses.")
+  private Fault fault;
+
   @Option(names = "--threads", paramLabel = "N", description = "By default, one for each core.")
   private int threads = Runtime.getRuntime().availableProcessors();
 
@@ -121,7 +130,7 @@ public final class Main implements Callable<Integer> {
 
   private Outcome run(long seed) {
     return calm
-        ? CalmRun.run(seed, nodes == 0 ? CALM_NODES : nodes, Settings.of(settings), clocks)
+        ? CalmRun.run(seed, nodes == 0 ? CALM_NODES : nodes, Settings.of(settings), clocks, fault)
         : Trial.run(seed, nodes);
   }
 
@@ -158,7 +167,7 @@ public final class Main implements Callable<Integer> {
         outcome.seed(), nodes == 0 ? "" : " --nodes " + nodes, calm ? " --calm" : "");
   }
 
-  /** Each figure is the mean over the seeds that kept their promises. */
+  /** Each figure is the mean over the seeds that kept their promises, or else the worst. */
   private static ObjectNode report(List<Outcome> outcomes) {
     long trace = 0;
     Map<String, List<Double>> figures =
@@ -176,8 +185,9 @@ public final class Main implements Callable<Integer> {
     report.put("trace", "%016x".formatted(trace));
     figures.forEach(
         (name, values) -> {
-          double mean = values.stream().mapToDouble(value -> value).average().orElse(0);
-          report.put(name, Math.round(mean * 10) / 10.0);
+          DoubleStream all = values.stream().mapToDouble(value -> value);
+          double figure = (name.endsWith("_worst") ? all.max() : all.average()).orElse(0);
+          report.put(name, Math.round(figure * 10) / 10.0);
         });
     return report;
   }

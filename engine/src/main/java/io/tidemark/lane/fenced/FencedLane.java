@@ -1,6 +1,7 @@
 package io.tidemark.lane.fenced;
 
 import io.tidemark.cluster.MemberState;
+import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.ReplacedException;
@@ -48,7 +49,10 @@ final class FencedLane implements Lane {
       IntPredicate available,
       long longAbsenceMicros) {}
 
-  /** For a moment only the successor is told, or the news could overtake the last entries. */
+  /**
+   * Until the successor has its term, no other is told, or the news could overtake the last
+   * entries.
+   */
   private record HandOver(int successor, long quietUntil) {}
 
   final ForcedChange forcedChange;
@@ -74,6 +78,7 @@ final class FencedLane implements Lane {
 
   private long invitedUntil = Micros.BEGINNING;
   private long leaderSeenAt;
+  private long windowEndDueAt = Micros.BEGINNING;
   private Report announced;
   private long announcedMembershipAt;
   private List<Integer> storeWasTold = List.of();
@@ -239,6 +244,16 @@ final class FencedLane implements Lane {
                     && peer.inTouch(patience.contact()));
   }
 
+  /**
+   * If the hint is wrong, the leader's next message undoes this, unless a quorum has had it too.
+   */
+  void connectionLost(int peer) {
+    if (holders.ownerOf(log.term()) == peer) {
+      waitForLeaderUntil(clock.now());
+      settle();
+    }
+  }
+
   /** From now on this node leads only while no other can. */
   void prepareToStop() {
     stopping = true;
@@ -315,7 +330,8 @@ final class FencedLane implements Lane {
   private boolean handOverIfDue(Leader leader) {
     int successor = leader.successor(stopping);
     if (successor >= 0) {
-      handOver = new HandOver(successor, clock.now() + holders.peer(successor).roundTrip() / 2);
+      long limit = holders.peer(successor).roundTrip() + patience.silence();
+      handOver = new HandOver(successor, clock.now() + limit);
       invitedUntil = clock.now() + INVITED_FOR_MICROS;
       fence(Terms.next(log.term(), successor, id));
     }
@@ -456,6 +472,9 @@ final class FencedLane implements Lane {
     if (!from.take(report)) {
       return;
     }
+    if (from.node == handOver.successor() && report.term() >= log.term()) {
+      handOver = new HandOver(from.node, Micros.BEGINNING);
+    }
     if (report.term() > log.term()) {
       fence(report.term());
     } else if (role instanceof Leader leader) {
@@ -475,12 +494,25 @@ final class FencedLane implements Lane {
       fence(append.term());
     }
     leaderSeenAt = clock.now();
-    waitForLeaderUntil(clock.now() + patience.silence());
+    long frontier = log.frontierAt(log.last());
     replica.accept(append);
+    noteFrontier(frontier, log.frontierAt(log.last()));
+    waitForLeaderUntil(patience.leaderDeadline(windowEndDueAt));
     replica.commitWithLeader();
     admission.review();
     if (replica.hasGap()) {
       send(from, report());
+    }
+  }
+
+  /**
+   * A frontier that moves keeps pace with real time, and the leader appends as it ends a window.
+   */
+  private void noteFrontier(long before, long now) {
+    Settings settings = host.layout().settings();
+    if (now > before && now < Micros.NEVER) {
+      windowEndDueAt =
+          clock.now() + (settings.windowOf(now) + settings.window() - now) / settings.pace();
     }
   }
 

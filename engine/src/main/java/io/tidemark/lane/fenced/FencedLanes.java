@@ -106,6 +106,11 @@ public final class FencedLanes implements Lanes {
     }
   }
 
+  @Override
+  public void connectionLost(int peer) {
+    byNumber.values().forEach(lane -> lane.connectionLost(peer));
+  }
+
   /** A replica's disk counts too: this node's events would use up its reserve. */
   @Override
   public boolean diskFull() {

@@ -36,6 +36,18 @@ final class Patience {
     return stretched(400);
   }
 
+  /**
+   * When to give up on a leader that has just been heard. Silence holds nothing up until the entry
+   * that ends a window is due, so only then is a shorter one enough.
+   */
+  long leaderDeadline(long windowEndDueAt) {
+    long now = clock.now();
+    long overdueAt = windowEndDueAt + stretched(100);
+    return overdueAt < now
+        ? now + silence()
+        : Math.min(now + silence(), Math.max(overdueAt, now + stretched(200)));
+  }
+
   /** How much longer than their round trip a message and its answer may take between holders. */
   long contact() {
     return stretched(600);

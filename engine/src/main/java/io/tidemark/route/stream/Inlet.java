@@ -139,6 +139,12 @@ final class Inlet {
     follower.review(host.loop().now());
   }
 
+  /** The server has probably died. The stream counts as late until its next message. */
+  void suspect() {
+    freshAt = Micros.BEGINNING;
+    follower.review(host.loop().now());
+  }
+
   boolean isGone() {
     return gone;
   }

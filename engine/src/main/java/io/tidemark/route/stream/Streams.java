@@ -95,6 +95,13 @@ public final class Streams {
     outlets.values().forEach(Outlet::announceClosing);
   }
 
+  public void connectionLost(int peer) {
+    inlets.values().stream()
+        .filter(inlet -> inlet.server() == peer)
+        .toList()
+        .forEach(Inlet::suspect);
+  }
+
   /** Whether no other node has been heard on any stream for a while. */
   public boolean isDeaf() {
     return host.layout().cluster().size() > 1 && host.loop().now() - heardAt > Follower.PATIENCE;

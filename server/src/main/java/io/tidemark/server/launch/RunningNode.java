@@ -240,6 +240,7 @@ final class RunningNode implements NodeContext {
     try {
       Node node = Node.open(host);
       network.deliverTo(node::receive);
+      network.reportLostConnectionsTo(node::connectionLost);
       network.showLayoutsTo(node::learn);
       engine = node;
     } catch (IOException | DiskUnavailableException | UnusableFolderException e) {

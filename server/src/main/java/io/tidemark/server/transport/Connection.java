@@ -68,6 +68,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return secondsUnheard <= 2;
   }
 
+  boolean heardJustNow() {
+    return secondsUnheard <= 1;
+  }
+
   void write(ByteBuf bytes) {
     quietSeconds = 0;
     channel.write(bytes, channel.voidPromise());

@@ -118,6 +118,10 @@ final class Link {
   void lost(Connection connection) {
     if (connection == current) {
       current = null;
+      // One that is closed for being idle has been quiet for longer.
+      if (connection.heardJustNow()) {
+        network.lost(peer);
+      }
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +48,7 @@ public final class PeerNetwork implements Network {
   private final Dialer dialer;
   private final Handshake handshake;
   private Receiver receiver = (from, message) -> {};
+  private IntConsumer onConnectionLost = peer -> {};
   private Consumer<Layout> learner;
   private Channel listener;
   private long nextComplaint = Long.MIN_VALUE;
@@ -83,6 +85,13 @@ public final class PeerNetwork implements Network {
     receiver = node;
   }
 
+  /**
+   * Who is told when a connection that was in use ends, as it does when the peer's process dies.
+   */
+  public void reportLostConnectionsTo(IntConsumer listener) {
+    onConnectionLost = listener;
+  }
+
   /** Who takes a newer layout that a peer shows. Until this is called, it is adopted directly. */
   public void showLayoutsTo(Consumer<Layout> engine) {
     learner = engine;
@@ -91,6 +100,7 @@ public final class PeerNetwork implements Network {
   /** Closes the port and every connection, for a node that stops while its process goes on. */
   public void close() {
     receiver = (from, message) -> {};
+    onConnectionLost = peer -> {};
     if (listener != null) {
       listener.close();
     }
@@ -208,6 +218,13 @@ public final class PeerNetwork implements Network {
       complain("Can't read a message from " + setup.cluster().name(from) + ". " + e.getMessage());
     } catch (Throwable bug) {
       setup.halt().halt("A message from " + setup.cluster().name(from) + " broke the node.", bug);
+    }
+  }
+
+  /** A reset takes as long on the way as a message, and crosses no cut. */
+  void lost(int peer) {
+    if (talksTo(peer)) {
+      loop.schedule(impairments.delayTo(peer), () -> onConnectionLost.accept(peer));
     }
   }
 

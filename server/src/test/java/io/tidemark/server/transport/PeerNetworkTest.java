@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -100,6 +101,20 @@ class PeerNetworkTest {
 
     a.send(1, "again");
     assertThat(b.next()).isEqualTo("0:again");
+  }
+
+  @Test
+  void theEndOfAPeersProcessIsReported() throws Exception {
+    Peer a = rig.start(file, 0);
+    Peer b = rig.start(file, 1);
+    Set<Integer> lost = ConcurrentHashMap.newKeySet();
+    a.network.reportLostConnectionsTo(lost::add);
+    connect(b, 0, a);
+    // A connection that has gone quiet ends without a report, so this one is kept in use.
+    b.loop.execute(() -> b.loop.every(10 * Micros.MILLI, () -> b.network.send(0, new byte[1], 0)));
+
+    b.stop();
+    until(() -> lost.contains(1));
   }
 
   @Test

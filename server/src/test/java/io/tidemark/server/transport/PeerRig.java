@@ -49,7 +49,7 @@ final class PeerRig implements AutoCloseable {
     final PeerNetwork network;
     final CompletableFuture<Void> started;
     private final Threads threads = new Threads(1);
-    private final Loop loop;
+    final Loop loop;
 
     private Peer(ClusterFile file, Layout known, int self, Tls tls) throws IOException {
       Halt halt = (reason, cause) -> halted.complete(reason);

@@ -313,7 +313,18 @@ public final class Fleet {
     if (excuses.isDamaged(self)) {
       whenWhole(self, excuses.mending(self));
     }
-    return nodes.get(self)::receive;
+    Node node = nodes.get(self);
+    return new Program.Receiver() {
+      @Override
+      public void receive(int from, byte[] message) {
+        node.receive(from, message);
+      }
+
+      @Override
+      public void connectionLost(int peer) {
+        node.connectionLost(peer);
+      }
+    };
   }
 
   private boolean knowsTheTime(int node) {

@@ -16,6 +16,7 @@ public enum Fault {
   ONE_WAY_CUT,
   SLOW_NODE,
   STORM,
+  CONNECTION_RESETS,
   SLOW_DISK,
   FULL_DISK,
   ALL_DISKS_FULL,

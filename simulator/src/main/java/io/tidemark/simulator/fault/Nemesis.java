@@ -102,6 +102,13 @@ public final class Nemesis {
       case ONE_WAY_CUT -> cutOneWay(node);
       case SLOW_NODE -> vary(delay -> world.network().slow(node, delay), 2 * Micros.SECOND, 0);
       case STORM -> storm();
+      case CONNECTION_RESETS ->
+          world
+                  .loop()
+                  .every(
+                      dice.roughly(50 * Micros.MILLI, 2 * Micros.SECOND),
+                      () -> world.network().resetConnections(node))
+              ::cancel;
       case SLOW_DISK -> vary(disk::setDelay, 2 * Micros.SECOND, SimulatedDisk.USUAL_DELAY);
       case FULL_DISK -> apply(() -> disk.fill(dice.roughly(1, 1 << 26)), disk::mend);
       case ALL_DISKS_FULL -> trouble.fillAll();

@@ -124,6 +124,10 @@ final class Incarnation implements Host {
     receiver.receive(from, message);
   }
 
+  void connectionLost(int peer) {
+    receiver.connectionLost(peer);
+  }
+
   long monotonicTime() {
     return machine.monotonic().read() + monotonicShift;
   }

@@ -102,8 +102,18 @@ public final class Machine {
     }
   }
 
-  /** Ends the process. Unsynced writes stay in the machine's cache, and stay unsynced. */
+  /**
+   * Ends the process. Unsynced writes stay in the machine's cache, and stay unsynced. Its peers see
+   * their connections reset.
+   */
   public void kill() {
+    if (isUp()) {
+      world.network().resetConnections(node);
+    }
+    halt();
+  }
+
+  private void halt() {
     if (isUp()) {
       world.record(~node);
       monotonic.setStopped(false);
@@ -113,7 +123,7 @@ public final class Machine {
 
   /** Cuts the power: each unsynced write is dropped, torn or kept. */
   public void crash() {
-    kill();
+    halt();
     disk.losePower();
   }
 

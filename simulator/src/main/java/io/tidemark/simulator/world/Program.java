@@ -8,6 +8,9 @@ public interface Program {
   /** Takes the messages that arrive, each with its topic's byte first. */
   interface Receiver {
     void receive(int from, byte[] message);
+
+    /** The connection to that node was reset, as when its process has ended. */
+    default void connectionLost(int peer) {}
   }
 
   /** Called on the host's loop. If it throws, the node has halted. */

@@ -4,6 +4,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Keys;
 import io.tidemark.host.Network;
 import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +19,9 @@ public final class SimulatedNetwork {
   public interface Filter {
     boolean matches(int from, int to, byte[] message);
   }
+
+  /** What filters are shown of a reset: a message of no topic. */
+  private static final byte[] RESET = {-1, -1, -1, -1, -1, -1, -1, -1};
 
   private final World world;
   private final SplittableRandom random;
@@ -132,6 +136,23 @@ public final class SimulatedNetwork {
       do {
         world.timeline.at(drawArrival(from, to), new Delivery(from, to, message));
       } while (happens(weather.repeats()));
+    }
+  }
+
+  /** Tells the nodes that this one has written to lately that their connections are lost. */
+  public void resetConnections(int from) {
+    for (int to = 0; to < traffic.length; to++) {
+      int peer = to;
+      if (lastArrivals[from].get(to) > world.now() - Micros.SECOND) {
+        world.loop().schedule(drawArrival(from, to) - world.now(), () -> reset(from, peer));
+      }
+    }
+  }
+
+  private void reset(int from, int to) {
+    Incarnation receiver = world.machine(to).processFor(from);
+    if (receiver != null && cuts.stream().noneMatch(cut -> cut.matches(from, to, RESET))) {
+      receiver.perform(() -> receiver.connectionLost(from));
     }
   }
 

@@ -104,6 +104,25 @@ class BrokenLinksTest {
   }
 
   @Test
+  void aLaneGoesHomeByALongWayRoundWhenPathsAreAsymmetric() {
+    for (int seed = 0; seed < 12; seed++) {
+      rig = new LaneRig(seed, 5, 3, FencedLanes.LONG_ABSENCE);
+      world = rig.world;
+      world.network().makePathsAsymmetric();
+      world.network().cutOneWay(3, 2);
+      world
+          .network()
+          .drop((from, to, message) -> from == 3 && to == 0 && LaneRig.receiverOf(message) == 2);
+      assertThat(world.runUntil(rig.lane(2, 2)::leads, 5 * SECOND)).isTrue();
+      world.machine(2).pause();
+      world.runFor(1500 * MILLI);
+      world.machine(2).resume();
+      world.runFor(200 * MILLI);
+      assertThat(world.runUntil(rig.lane(2, 2)::leads, 4 * SECOND)).as("seed %d", seed).isTrue();
+    }
+  }
+
+  @Test
   void aMendedLinkIsUsedAgain() {
     start(3, 3);
     cut(0, 1);

@@ -56,6 +56,19 @@ class FencedLanesTest {
   }
 
   @Test
+  void aLeaderWhoseProcessEndsIsReplacedWithoutWaitingForItsSilence() {
+    world.machine(0).kill();
+    assertThat(world.runUntil(() -> rig.lane(1, 0).leads() || rig.lane(2, 0).leads(), 300 * MILLI))
+        .isTrue();
+  }
+
+  @Test
+  void oneFollowersLostConnectionDoesNotDisturbTheLeader() {
+    world.machine(1).host().loop().every(30 * MILLI, () -> rig.lanes(1).connectionLost(0));
+    assertThat(world.runUntil(() -> !rig.lane(0, 0).leads(), 2 * SECOND)).isFalse();
+  }
+
+  @Test
   void aFollowerThatWasCutOffDoesNotDisturbTheLeader() {
     world.network().cutOneWay(0, 2);
     world.runFor(5 * SECOND);

@@ -91,6 +91,10 @@ final class LaneRig {
     return message[0] == Topic.LANE.ordinal() && message[4] == 4;
   }
 
+  static int receiverOf(byte[] message) {
+    return message[3];
+  }
+
   static int senderOf(byte[] message) {
     return message[2];
   }
@@ -179,9 +183,17 @@ final class LaneRig {
           host.loop().every(APPEND_PERIOD, () -> append(host, lane));
           host.loop().every(Lane.IDLE_PERIOD, () -> check(host.self(), checkedHere, lane));
         });
-    return (from, message) -> {
-      Reader in = new Reader(message);
-      opened.receive(Topic.values()[in.int8()], from, in);
+    return new Program.Receiver() {
+      @Override
+      public void receive(int from, byte[] message) {
+        Reader in = new Reader(message);
+        opened.receive(Topic.values()[in.int8()], from, in);
+      }
+
+      @Override
+      public void connectionLost(int peer) {
+        opened.connectionLost(peer);
+      }
     };
   }
 

@@ -1,0 +1,65 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Counter;
+import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.simulator.check.Fleet;
+import io.tidemark.simulator.world.World;
+import java.util.function.ToLongFunction;
+import org.junit.jupiter.api.Test;
+
+/** How soon whole nodes act on a failure. All times are simulated, and all clocks are exact. */
+class TakeoverTest {
+  private final World world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
+  private final Fleet fleet = new Fleet(world);
+
+  TakeoverTest() {
+    world.machines().forEach(machine -> machine.setClock(0, MILLI, 0));
+    fleet.boot(Scenario.AMPLE, FencedLanes.LONG_ABSENCE);
+    new Recovery(fleet).awaitReady();
+    world.runFor(4 * SECOND - world.now() % SECOND);
+  }
+
+  @Test
+  void aShortSilenceIsBorneInTheMiddleOfAWindow() {
+    world.runFor(310 * MILLI);
+    assertThat(takeoversAfterAPause()).isZero();
+  }
+
+  @Test
+  void theSameSilenceIsNotBorneWhileAWindowWaitsForIt() {
+    world.runFor(910 * MILLI);
+    assertThat(takeoversAfterAPause()).isPositive();
+  }
+
+  @Test
+  void streamsOfAProcessThatHasEndedAreReplacedAtOnce() {
+    long before = sum(node -> count(node, Counter.FEED_DETOURS));
+    world.machine(0).kill();
+    world.runFor(100 * MILLI);
+    assertThat(sum(node -> count(node, Counter.FEED_DETOURS))).isGreaterThan(before);
+  }
+
+  private long takeoversAfterAPause() {
+    long before = sum(node -> count(node, Counter.LANE_TAKEOVERS));
+    world.machine(0).pause();
+    world.runFor(340 * MILLI);
+    world.machine(0).resume();
+    world.runFor(500 * MILLI);
+    return sum(node -> count(node, Counter.LANE_TAKEOVERS)) - before;
+  }
+
+  /** Over the nodes that nothing happens to. */
+  private static long sum(ToLongFunction<Integer> value) {
+    return value.applyAsLong(1) + value.applyAsLong(2);
+  }
+
+  private long count(int node, Counter counter) {
+    return world.machine(node).host().counters().get(counter);
+  }
+}
