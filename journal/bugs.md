@@ -79,7 +79,7 @@
 | On a full disk an idle seal was written after a gap that could not be listed, and a restart took the gap for damage | the simulation, 1 of 4,000 seeds | the list goes first |
 | When the last of a partition's three owners died, a client got its next final 2.0 s late, though two stand-ins had it after 0.8 s: it searched only after all three owners had had their turn, and waited half a second after asking a dead node | `StandInOwnersTest`, in simulated time | the search starts as soon as an answer is late, and goes straight on to another node |
 | Damage to an archive's first seal left a gap narrower than a window, and the copy that was to fill it was dropped as malformed | the simulation, 3 of 600 seeds | a gap at the first window starts at the beginning of time |
-| A gap was struck off the archive's list as soon as `keep` passed it, before a seal said so. An audit took it for damage | reading the code, for ways to count damage where there is none | a gap stays listed until the next start |
+| A gap was struck off the archive's list as soon as `keep` passed it, before a seal said so. An audit took it for damage | reading the code, and the simulation, 2 of 2,400 seeds | a gap stays listed until the next start |
 | Most clocks ran a year ahead for 30 s, and every node deleted its history | a test from outside, on real processes | [large jumps are not believed, and `keep` needs running time](clock-jumps.md) |
 | Finals that were made after a stall longer than `keep` were removed at once | a review | their age counts from when they were stored |
 | A restarted node took a peer's steady time for fresh after days of drift, and both refused good clocks | the simulation, 1 of 1,000 seeds, with days skipped | it is told as an interval |

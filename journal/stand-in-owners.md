@@ -53,6 +53,17 @@ started at once, and again when twelve nodes came back, and the slowest window t
 catch-up was the cause. It is a likely one, since every holder of every lane works for each catch-up, on the loop that takes events.
 So a replay is now held to ten times real time while another owner has caught up.
 
+All of these runs had 50,000 events/s and `--wan`, on the same crowded machine, and every answer was right. One run each:
+
+| run | machine's load | slowest window | refused as `overloaded` |
+|---|---|---|---|
+| `attrition.json`, 24 nodes, paced | 60 to 145 | 13.0 s, after twelve processes started at once. Until then the progress lines showed no stall | 229,280 |
+| Two regions of 18 nodes die and return together, paced | 74 to 105 | 1,139 ms | 6,235 |
+| The same, with the returning owners' replay put off by 25 s | 66 to 93 | 1,138 ms | 0 |
+
+In the first, lanes kept losing their leaders during the stall; its cause was not found, and it needs a quiet machine. The last two suggest that
+the replay still costs a few refusals when processors are short. A pace that follows the cluster's health was not built.
+
 In simulated time, with default settings, light load and lanes read 1 KB at a time:
 
 | | |
