@@ -284,6 +284,7 @@ public final class Fleet {
 
   /** Holds all the receipts and answers against the logs. */
   public void reckon() {
+    world.runUntil(ledger::isUpToDate, Micros.SECOND);
     Oracle oracle = new Oracle(world.layout().settings(), ledger.events());
     receipts.compareWithLogs(oracle);
     answers.compareWith(oracle);

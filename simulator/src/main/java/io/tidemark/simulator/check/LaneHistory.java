@@ -38,6 +38,10 @@ final class LaneHistory {
     return entries.size();
   }
 
+  boolean isReadToItsEnd() {
+    return entries.size() >= committedAt.size();
+  }
+
   List<Event> events() {
     return events;
   }

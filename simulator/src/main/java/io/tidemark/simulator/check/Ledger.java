@@ -169,6 +169,11 @@ public final class Ledger {
     return excuses;
   }
 
+  /** Whether every committed entry has been read, which takes a while if it comes from a disk. */
+  boolean isUpToDate() {
+    return histories.stream().allMatch(LaneHistory::isReadToItsEnd);
+  }
+
   /** The highest committed frontier of any lane. */
   public long highestFrontier() {
     return histories.stream()
