@@ -34,18 +34,35 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Measures a busy cluster with nothing wrong: real distances, clocks within 100 ms, and a
  * subscriber to each region's share of the keys. Its answers are checked like any other run's.
  */
 final class CalmRun {
+  private static final Logger LOG = LoggerFactory.getLogger(CalmRun.class);
   private static final long BATCH_PERIOD = 10 * Micros.MILLI;
 
   /** Long enough for the stand-ins that were asked during the start to be let go. */
   private static final long WARM_UP = 2_500 * Micros.MILLI;
 
   private static final int WINDOWS = 3;
+
+  /**
+   * A restarted node is down for as long as in {@code maintenance.json}: long enough to be
+   * replaced.
+   */
+  private static final long DOWN_MICROS = 6 * Micros.SECOND;
+
+  private static final int WINDOWS_AFTER_RESTART = 14;
+
+  /**
+   * The clocks' intervals change for some seconds after a start, which is not the restart's doing.
+   */
+  private static final long SETTLING_MICROS = 8 * Micros.SECOND;
 
   /** How the clocks are drawn. The last two are those of the workloads of the same names. */
   enum Clocks {
@@ -78,17 +95,22 @@ final class CalmRun {
     machine.setClock(side == 0 ? dice.between(-limit, limit) : side * limit, bound, 0);
   }
 
-  static Outcome run(long seed, int nodes, Settings settings, Clocks clocks, Fault fault) {
+  static Outcome run(
+      long seed, int nodes, Settings settings, Clocks clocks, Fault fault, boolean restart) {
     World world = new World(seed, Cluster.standard(nodes, settings));
     if (clocks != Clocks.WIDE) {
       world.machines().forEach(machine -> fit(machine, clocks, new Dice(world.random())));
     }
     SimulatedLog.follow(world);
-    return Outcome.of(seed, world, () -> new CalmRun(world).play(fault));
+    int restarted = restart ? Math.floorMod(seed, nodes) : -1;
+    return Outcome.of(seed, world, () -> new CalmRun(world).play(fault, restarted));
   }
 
-  /** {@code fault} may be null. */
-  private Map<String, Double> play(Fault fault) {
+  /**
+   * {@code fault} may be null. {@code restarted} is a node to restart as planned once the rest is
+   * measured, or -1.
+   */
+  private Map<String, Double> play(Fault fault, int restarted) {
     fleet.boot(Scenario.AMPLE, FencedLanes.LONG_ABSENCE);
     new Recovery(fleet).awaitReady();
     Settings settings = world.layout().settings();
@@ -118,6 +140,11 @@ final class CalmRun {
     figures.put("peers_per_node_max_at_start", (double) peersAtStart);
 
     world.runFor(Micros.SECOND);
+    if (restarted >= 0) {
+      long firstEnd = restart(world.machine(restarted));
+      putAdded(figures, "restart_totals_added_ms", subscribers, firstEnd);
+      putAdded(figures, "restart_pairs_added_ms", pairSubscribers, firstEnd);
+    }
     putLags(figures, "totals_final_ms", subscribers, start);
     putLags(figures, "pairs_final_ms", pairSubscribers, start);
     figures.put("stamp_width_ms_mean", stampWidths.getAverage() / 1e3);
@@ -128,13 +155,46 @@ final class CalmRun {
     return figures;
   }
 
+  /** Stops the node at a random moment of a window, and returns the end of the window before. */
+  private long restart(Machine machine) {
+    Settings settings = world.layout().settings();
+    world.runFor(SETTLING_MICROS + world.random().nextLong(settings.window()));
+    long firstEnd = settings.windowOf(world.now());
+    fleet.shutDown(machine);
+    world.loop().schedule(DOWN_MICROS, machine::start);
+    world.runFor((WINDOWS_AFTER_RESTART + 2) * settings.window());
+    return firstEnd;
+  }
+
+  /** By how much the slowest window around the restart was slower than the slowest just before. */
+  private void putAdded(
+      Map<String, Double> figures, String name, List<Subscriber> subscribers, long firstEnd) {
+    long[] lags = lags(subscribers, firstEnd, WINDOWS_AFTER_RESTART);
+    long calmEnd = firstEnd - WINDOWS * world.layout().settings().window();
+    long calm = LongStream.of(lags(subscribers, calmEnd, WINDOWS)).max().orElseThrow();
+    LOG.info(
+        "{}, for each window: {}",
+        name,
+        LongStream.of(lags).map(lag -> (lag - calm) / Micros.MILLI).boxed().toList());
+    figures.put(name, (LongStream.of(lags).max().orElseThrow() - calm) / 1e3);
+  }
+
+  /** For each of some windows, how long after its end the last subscriber had all its finals. */
+  private long[] lags(List<Subscriber> subscribers, long firstEnd, int windows) {
+    long window = world.layout().settings().window();
+    return LongStream.range(0, windows)
+        .map(
+            i ->
+                subscribers.stream()
+                    .mapToLong(s -> s.lag(firstEnd + i * window))
+                    .max()
+                    .orElseThrow())
+        .toArray();
+  }
+
   private void putLags(
       Map<String, Double> figures, String name, List<Subscriber> subscribers, long start) {
-    long window = world.layout().settings().window();
-    long[] lags = new long[WINDOWS];
-    Arrays.setAll(
-        lags,
-        i -> subscribers.stream().mapToLong(s -> s.lag(start + i * window)).max().orElseThrow());
+    long[] lags = lags(subscribers, start, WINDOWS);
     figures.put(name + "_mean", Arrays.stream(lags).average().orElseThrow() / 1e3);
     figures.put(name + "_max", Arrays.stream(lags).max().orElseThrow() / 1e3);
     figures.put(name + "_worst", figures.get(name + "_max"));

@@ -66,6 +66,12 @@ public final class Main implements Callable<Integer> {
   private boolean calm;
 
   @Option(
+      names = "--restart",
+      description =
+          "With --calm: then sends SIGTERM to the node that the seed picks, and starts it again 6 s later.")
+  private boolean restart;
+
+  @Option(
       names = "--set",
       paramLabel = "NAME=VALUE",
       description = "With --calm: overrides a setting.")
@@ -110,6 +116,7 @@ public final class Main implements Callable<Integer> {
   public Integer call() throws InterruptedException, ExecutionException {
     long[] range = parseSeeds();
     require(nodes >= 0 && threads > 0, "--nodes and --threads must be 1 or more.");
+    require(calm || !restart, "--restart needs --calm: other runs draw their faults.");
     require(calm || settings.isEmpty(), "--set needs --calm: other runs draw their settings.");
     try {
       Settings.of(settings);
@@ -130,7 +137,8 @@ public final class Main implements Callable<Integer> {
 
   private Outcome run(long seed) {
     return calm
-        ? CalmRun.run(seed, nodes == 0 ? CALM_NODES : nodes, Settings.of(settings), clocks, fault)
+        ? CalmRun.run(
+            seed, nodes == 0 ? CALM_NODES : nodes, Settings.of(settings), clocks, fault, restart)
         : Trial.run(seed, nodes);
   }
 
