@@ -58,6 +58,14 @@ public final class Gossip {
     return liveness;
   }
 
+  /** Spreads the word that this node is about to stop, starting with a peer in every seat. */
+  public void announceShutdown() {
+    liveness.announceShutdown();
+    for (int pings = seats.count(); pings > 0; pings--) {
+      host.network().send(view.next(), message(PING, run, host.loop().now()));
+    }
+  }
+
   public ClusterStart clusterStart() {
     return start;
   }

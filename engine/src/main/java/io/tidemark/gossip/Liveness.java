@@ -39,6 +39,7 @@ public final class Liveness {
   private static final class Peer {
     final long knownSince;
     long workingAt = Micros.BEGINNING;
+    long stoppingAt = Micros.BEGINNING;
     boolean away;
     int absences;
 
@@ -48,6 +49,11 @@ public final class Liveness {
     Peer(long knownSince) {
       this.knownSince = knownSince;
     }
+
+    /** Whether the latest news of it is that it is shutting down. */
+    boolean isStopping() {
+      return stoppingAt > workingAt;
+    }
   }
 
   private final Host host;
@@ -56,6 +62,7 @@ public final class Liveness {
   private long inTouchSince = Micros.NEVER;
   private long reviewedAt;
   private int version;
+  private boolean stopping;
   private BooleanSupplier unfit = () -> false;
 
   public Liveness(Host host) {
@@ -66,7 +73,8 @@ public final class Liveness {
 
   /**
    * Whether others should do a node's work: it has been silent for the {@code away_after} setting,
-   * or has come back only lately. This node is never away in its own eyes.
+   * has said that it is shutting down, or has come back only lately. This node is never away in its
+   * own eyes.
    */
   public boolean isAway(int node) {
     return node < peers.size() && peers.get(node).away;
@@ -100,6 +108,13 @@ public final class Liveness {
     unfit = cannotWork;
   }
 
+  /**
+   * From now on this node tells its peers that it is away, so that they need not wait to find out.
+   */
+  void announceShutdown() {
+    stopping = true;
+  }
+
   /** Notes that a peer has answered this node, which shows that it can both send and receive. */
   void answered(int peer) {
     if (peer != host.self()) {
@@ -109,15 +124,27 @@ public final class Liveness {
 
   void writeTo(Writer out) {
     long now = host.loop().now();
-    if (!unfit.getAsBoolean()
+    if (stopping) {
+      peer(host.self()).stoppingAt = now;
+    } else if (!unfit.getAsBoolean()
         && now - answeredAt < host.layout().settings().paced(ANSWERED_WITHIN_MICROS)) {
       peer(host.self()).workingAt = now;
     }
     out.varint(peers.size());
     for (Peer peer : peers) {
-      // Rounded up, or news that goes round and round would never grow old.
-      out.int8((int) Math.min(NO_NEWS, (now - peer.workingAt) / AGE_UNIT_MICROS + 1));
+      out.int8(age(now, peer.workingAt));
     }
+    out.list(
+        IntStream.range(0, peers.size())
+            .filter(node -> peer(node).isStopping() && age(now, peer(node).stoppingAt) < NO_NEWS)
+            .boxed()
+            .toList(),
+        (to, node) -> to.varint(node).int8(age(now, peer(node).stoppingAt)));
+  }
+
+  /** Rounded up, or news that goes round and round would never grow old. */
+  private static int age(long now, long time) {
+    return (int) Math.min(NO_NEWS, (now - time) / AGE_UNIT_MICROS + 1);
   }
 
   void merge(int from, Reader in) {
@@ -127,6 +154,13 @@ public final class Liveness {
       int age = in.int8();
       if (age != NO_NEWS && node < known && node != host.self()) {
         peer(node).workingAt = Math.max(peer(node).workingAt, sentAt - age * AGE_UNIT_MICROS);
+      }
+    }
+    for (int left = in.count(); left > 0; left--) {
+      int node = in.natural();
+      long stoppingAt = sentAt - in.int8() * AGE_UNIT_MICROS;
+      if (node < known && node != host.self()) {
+        peer(node).stoppingAt = Math.max(peer(node).stoppingAt, stoppingAt);
       }
     }
   }
@@ -145,10 +179,11 @@ public final class Liveness {
     for (int node : host.layout().members()) {
       Peer peer = peer(node);
       long silence = silenceMicros(node);
-      if (!peer.away && mayJudge && silence > awayAfter) {
+      boolean stops = node != host.self() && peer.isStopping();
+      if (!peer.away && (stops || mayJudge && silence > awayAfter)) {
         peer.absences = Math.min(peer.absences + 1, MOST_DOUBLINGS + 1);
         setAway(node, true);
-      } else if (peer.away && silence > awayAfter * 3 / 4) {
+      } else if (peer.away && (stops || silence > awayAfter * 3 / 4)) {
         peer.steadySince = now;
       } else if (peer.away && now - peer.steadySince > awayAfter / 4 << peer.absences - 1) {
         setAway(node, false);

@@ -287,6 +287,7 @@ public final class Node implements Service {
 
   /** Passes this node's work on, and calls back when the process may end. */
   public void shutDown(Runnable done) {
+    gossip.announceShutdown();
     Shutdown.run(host.loop(), ingest, lanes, routes, queries, done);
   }
 

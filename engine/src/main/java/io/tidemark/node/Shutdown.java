@@ -11,18 +11,20 @@ import io.tidemark.time.Micros;
  * to wait for a timeout. Safety needs none of this: a node may crash at any point, here too.
  *
  * <ol>
- *   <li>It refuses new events and questions, and tells its followers to open other streams.
+ *   <li>It refuses new events and questions, tells its followers to open other streams, and tells
+ *       all by gossip that it is as good as away.
  *   <li>It waits for the receipts that it owes.
  *   <li>It hands over the lanes that it leads.
- *   <li>It goes on voting and feeding its streams for a moment, while others take them up.
+ *   <li>It goes on voting and feeding its streams for a moment, while stand-ins take its place in
+ *       its lanes and as a relay.
  * </ol>
  */
 public final class Shutdown {
   private static final long RECEIPTS_LIMIT_MICROS = Micros.SECOND;
   private static final long HAND_OVER_LIMIT_MICROS = 2 * Micros.SECOND;
 
-  /** A new relay is feeding its owners within three of the longest round trips. */
-  private static final long LINGER_MICROS = Micros.SECOND;
+  /** Long enough for its lanes to take on other holders, and for stand-in relays to be feeding. */
+  private static final long LINGER_MICROS = 2 * Micros.SECOND;
 
   private static final long POLL_MICROS = 2 * Micros.MILLI;
 

@@ -56,7 +56,8 @@ final class Steering {
     if (configuration.isJoint() || !holders.isVoter()) {
       return;
     }
-    if (configuration.holders().equals(usual) && usual.stream().noneMatch(this::isAbsent)) {
+    if (configuration.holders().equals(usual)
+        && usual.stream().noneMatch(node -> isAbsent(node) || isStopping(node))) {
       leader.teach(List.of());
       return;
     }
@@ -109,7 +110,11 @@ final class Steering {
   /** The leader's own contact with a holder is better evidence than the failure detector's. */
   private List<Integer> place(IntPredicate eligible) {
     return holders.placed(
-        node -> holders.configuration().hasVoter(node) ? !isAbsent(node) : eligible.test(node));
+        node ->
+            !isStopping(node)
+                && (holders.configuration().hasVoter(node)
+                    ? !isAbsent(node)
+                    : eligible.test(node)));
   }
 
   /** Gossip takes no detours, so the leader also finds out for itself whether a node is back. */
@@ -120,6 +125,19 @@ final class Steering {
         holders.peer(node).sendHello(Address.Kind.HELLO);
       }
     }
+  }
+
+  /**
+   * A node that is shutting down is replaced while it still votes, so that no commit waits longer.
+   */
+  private boolean isStopping(int node) {
+    if (node == holders.self) {
+      return false;
+    }
+    Peer peer = holders.peer(node);
+    return peer.current() != null
+        && peer.current().is(Report.STOPPING)
+        && peer.sinceHeard() < host.layout().settings().awayAfter();
   }
 
   private boolean isSteady(int node) {
