@@ -20,6 +20,8 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [changing-holders.md](changing-holders.md) | How does a lane replace a holder, and silence a process that was replaced? What does its model show? |
 | [shorter-takeovers.md](shorter-takeovers.md) | How can a failure be acted on sooner, without more false alarms? |
 | [changing-members.md](changing-members.md) | How do all nodes agree on who is a member, without a vote? |
+| [finding-the-members.md](finding-the-members.md) | How does a process, a command or a client find its place in a cluster that changes? |
+| [planned-restarts.md](planned-restarts.md) | What does SIGTERM cost, and why? |
 | [journal-format.md](journal-format.md) | How do lanes lie on disk, and how is a torn tail told from damage? |
 | [copying-history.md](copying-history.md) | How does a new holder vote at once, and get a lane's past afterwards? |
 | [disks-in-trouble.md](disks-in-trouble.md) | What does a node do when its disk fails a call, hangs or stays full? |

@@ -86,3 +86,4 @@
 | With one wrong clock in every region, a starting node could stay untrusted for ever | thinking through a story about the worst liars | it draws new peers, and most of a seat outvotes the rest |
 | A node that came back held finals up by 300 ms, because relays went on following the stand-in that it replaced | timing each window of a restart in the simulation | holders announce a change at once |
 | With a broken link and uneven paths, a lane never got home: the news of its term still overtook the last entries | the simulation, 1 of 1,200 seeds | nobody else is told until the successor has answered, instead of for half a round trip |
+| After a restart of all nodes, the leader of a removed node's lane never became ready: it saved that it had caught up only with its next entry, and a closed lane has none | `MembersTest`, on real processes | it saves that at once |

@@ -1,0 +1,25 @@
+package io.tidemark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Settings;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The delays are in simulated time, so they do not depend on the machine. */
+@Tag("slow")
+class PlannedRestartTest {
+  /**
+   * The seed picks the node: Virginia's is the nearest follower of most, and Tokyo's the farthest
+   * from others.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void aPlannedRestartAddsUnder50MsToAnyWindowsTotals(int seed) {
+    Outcome outcome = CalmRun.run(seed, 12, Settings.DEFAULTS, CalmRun.Clocks.EVERYDAY, null, true);
+
+    assertThat(outcome.violation()).isNull();
+    assertThat(outcome.figures().get("restart_totals_added_ms")).isLessThan(50);
+  }
+}
