@@ -1,16 +1,30 @@
 """A client that writes down all that it sends and gets: one JSON line for each call."""
 import json
 import threading
+import time
 
 import web
+from cluster import read_urls
 
 
 class Client:
     """One for each process; its threads share it."""
 
-    def __init__(self, urls, file):
-        self.urls, self.names = urls, list(urls)
+    def __init__(self, cluster_folder, file):
+        self.cluster_folder, self.urls = cluster_folder, {}
         self.file, self.lock = open(file, "a", buffering=1), threading.Lock()
+        self.refresh()
+
+    def refresh(self):
+        """`names` are the present members. `urls` also keeps those that have left, for calls that are under way."""
+        members = read_urls(self.cluster_folder)
+        self.urls.update(members)
+        self.names = list(members)
+
+    def follow_members(self, stop):
+        while not stop.is_set():
+            time.sleep(0.2)
+            self.refresh()
 
     def note(self, kind, **fields):
         line = json.dumps({"type": kind, "at": web.now(), **fields}, separators=(",", ":"))

@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -18,14 +19,18 @@ class Trouble(Exception):
     """The cluster did something that leaves no way to go on."""
 
 
-def tidemark(*arguments, timeout=600):
+def tidemark(*arguments, timeout=600, variables=None):
     command = [ROOT / "tidemark", *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True, timeout=timeout, stdin=subprocess.DEVNULL)
+    return subprocess.run(command, capture_output=True, text=True, timeout=timeout, stdin=subprocess.DEVNULL, env={**os.environ, **(variables or {})})
 
 
 def read_ndjson(file):
     with open(file) as lines:
         return [json.loads(line) for line in lines]
+
+
+def read_urls(folder):
+    return {node["name"]: node["http"] for node in json.loads((folder / "nodes.json").read_text())}
 
 
 @contextlib.contextmanager
@@ -38,8 +43,8 @@ def sieve(file, unwanted):
 
 
 class Cluster:
-    def __init__(self, folder, nodes, port=None, settings=(), flags=()):
-        self.folder = Path(folder)
+    def __init__(self, folder, nodes, port=None, settings=(), flags=(), variables=None):
+        self.folder, self.port, self.variables = Path(folder), port, variables
         self.settings = dict(setting.split("=") for setting in settings)
         self.arguments = ["--nodes", nodes, *flags, *(["--port", port] if port else [])]
         self.arguments += [word for setting in settings for word in ("--set", setting)]
@@ -50,15 +55,55 @@ class Cluster:
         except BaseException:
             self.command("down")
             raise
-        self.urls = {node["name"]: node["http"] for node in self.nodes()}
-        self.names = list(self.urls)
+        self.arguments = []  # from now on the folder says what the cluster is
         return self
 
     def __exit__(self, *_):
         self.command("down")
 
+    @property
+    def urls(self):
+        return read_urls(self.folder)
+
+    @property
+    def names(self):
+        return list(self.urls)
+
+    def regions(self):
+        """{region: its nodes}"""
+        nodes = self.nodes()
+        return {region: [node["name"] for node in nodes if node["region"] == region] for region in sorted({node["region"] for node in nodes})}
+
     def command(self, name, *arguments, **options):
-        return tidemark(*name.split(), "--dir", self.folder, *arguments, **options)
+        return tidemark(*name.split(), "--dir", self.folder, *arguments, variables=self.variables, **options)
+
+    def begin(self, name, *arguments):
+        """Starts a command, and returns its process."""
+        command = [ROOT / "tidemark", *name.split(), "--dir", self.folder, *map(str, arguments)]
+        return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+    @contextlib.contextmanager
+    def by_hand(self, name, config=None):
+        """Runs a stopped node as our own child, so that its exit code can be seen."""
+        command = [ROOT / "tidemark", "node", "--config", config or self.folder / "cluster.toml", "--name", name]
+        with open(self.folder / f"logs/{name}.by-hand.log", "a") as log, subprocess.Popen(command, stdin=subprocess.DEVNULL, stderr=log) as process:
+            try:
+                yield process
+            finally:
+                process.kill()
+
+    def elsewhere(self, name, data):
+        """(a cluster file that puts the node on another machine, with this data folder; its URL there)"""
+        with socket.socket() as first, socket.socket() as second:
+            for each in (first, second):
+                each.bind(("127.0.0.1", 0))
+            client, peer = (self.port + 90, self.port + 91) if self.port else (first.getsockname()[1], second.getsockname()[1])
+        moved = f'\\1peer = "127.0.0.1:{peer}"\nclient = "127.0.0.1:{client}"\ndata = "{data}"'
+        text, count = re.subn(rf'(name = "{name}"\nregion = .*\n)peer = .*\nclient = .*\ndata = .*', moved, (self.folder / "cluster.toml").read_text())
+        if count != 1:
+            raise Trouble(f"The cluster file has {count} entries for {name}.")
+        (config := self.folder / "elsewhere.toml").write_text(text)
+        return config, f"http://127.0.0.1:{client}"
 
     def must(self, name, *arguments):
         done = self.command(name, *arguments)
@@ -90,14 +135,33 @@ class Cluster:
     def await_ready(self):
         return web.eventually(lambda: not self.unready(), 90)
 
+    def unwhole(self):
+        return [name for name in self.names if not self.status(name).get("whole")]
+
+    def await_whole(self):
+        return web.eventually(lambda: not self.unwhole(), 90)
+
+    def members(self, name):
+        reply = self.call(name, "/v1/members", timeout=10)
+        return reply.body if reply.status == 200 else {}
+
+    def holders(self, nodes=None):
+        """{a lane's home: the nodes that vote in it}, as its leader among `nodes` says."""
+        lanes = [lane for node in nodes or self.names for lane in self.status(node).get("lanes", [])]
+        return {lane["lane"]: sorted(lane["holders"]) for lane in lanes if lane["leads"]}
+
     def metric(self, name, pattern):
         """The sum of this node's samples whose name and labels match."""
         lines = self.call(name, "/metrics").body.splitlines()
         return sum(float(line.split()[-1]) for line in lines if line[0] != "#" and re.search(pattern, line))
 
     def alive(self, name):
+        return self.running(self.node(name)["pid"])
+
+    @staticmethod
+    def running(pid):
         """A process that nobody has reaped counts as dead once its last thread has gone."""
-        state = subprocess.run(["ps", "-o", "stat=", "-p", str(self.node(name)["pid"])], capture_output=True, text=True)
+        state = subprocess.run(["ps", "-o", "stat=", "-p", str(pid)], capture_output=True, text=True)
         return state.returncode == 0 and not (state.stdout.startswith("Z") and "l" not in state.stdout)
 
     def signal(self, names, number):

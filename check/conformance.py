@@ -3,18 +3,21 @@ import random
 import subprocess
 import traceback
 
+import contract_changes as changes
 import contract_cli as cli
 import contract_http as http
+import contract_limits as limits
 import contract_settings as settings
 import deployment
 import operations
 import spellings
+import web
 from cluster import Cluster, Trouble
 from visitor import Visitor
 
 SIX = 6, (), ("--per-process", 6)  # one process starts fastest
 
-# (number, title, its function, the cluster that it needs: nodes, settings and flags)
+# (number, title, its function, the cluster that it needs: nodes, settings, flags and environment variables)
 CLAUSES = [
     (30, "Events: each field's limits, and a batch's", http.events, SIX),
     (31, "Refusals: each time rule at its bound, and the counters", http.refusals, SIX),
@@ -46,13 +49,18 @@ LONG = [
     (53, "Ids that differ only in case, length or dashes", spellings.ids, (3,)),
     (54, "A crowded key's pairs, page by page", spellings.pages, (3,)),
     (54, "The same with match_device=true", spellings.pages, (3, ("match_device=true",))),
+    (55, "Small jumps add up; clock accept deletes nothing", changes.accepted_jump, (3, ("horizon=3s", "keep=90d"))),
+    (56, "members list, and the changes that are refused", changes.listing, (3,)),
+    (57, "Limits on strangers and on each token", limits.floods, (3, (), ("--secure",), limits.OPTIONS)),
+    (58, "Two holders of a lane are gone for good", changes.two_gone, (6,)),
+    (59, "Data folders: private, of one cluster, and audited with their finals", changes.folders, (3,)),
 ]
 
 
 def attempt(check, visitor):
     try:
         yield from check(visitor)
-    except (Trouble, LookupError, TypeError, ValueError, AttributeError, subprocess.TimeoutExpired):
+    except (Trouble, LookupError, TypeError, ValueError, AttributeError, *web.BROKEN, subprocess.TimeoutExpired):
         yield False, traceback.format_exc()[-900:]  # an answer so unexpected that the clause can't go on
 
 

@@ -166,8 +166,8 @@ def calls(v):
     oldest = v.finals(1, from_=0)[0][1]["window"]
     for window in (oldest - 5 * SECOND, soon):
         yield same("an empty window", ((reply := v.get("windows", window)).status, reply.body), (200, []))
-    for window in (2**63 - 1, -(2**63) + SECOND):
-        yield same("a window at the end of time", v.get("windows", v.rules.start(window), "keys", "k").status in (200, 400, 404), True)
+    for window, allowed in ((2**63 - 1, (200, 400)), (-(2**63) + SECOND, (400, 404))):
+        yield same("a window at the end of time", v.get("windows", v.rules.start(window), "keys", "k").status in allowed, True)
     began = now()
     yield same("a wait that runs out", (v.result("k", soon, wait="1s")["totals"]["status"], now() - began >= 990 * MS), ("provisional", True))
     yield same("parameters left empty", v.cluster.call(v.node, f"{result}/pairs?grade=&limit=&cursor=").status, 200)

@@ -15,7 +15,8 @@ from web import MS, SECOND, now
 # (method, target, body, the right that it needs)
 CALLS = [("POST", "/v1/events", [], "send"), ("DELETE", "/v1/holds/h", None, "hold"), ("GET", "/v1/status", None, "read"),
          ("GET", "/metrics", None, "read"), ("GET", "/v1/windows/4000000000000000/keys/k", None, "read"),
-         ("POST", "/v1/faults/clock", {"reset": True}, "administer")]
+         ("POST", "/v1/faults/clock", {"reset": True}, "administer"), ("POST", "/v1/clock/accept", None, "administer"),
+         ("GET", "/v1/members", None, "read"), ("POST", "/v1/members/gone", {"nodes": ["london-0"], "dry_run": True}, "administer")]
 CHANGES = {'grace = "0"': 'grace = "200ms"', 'keep = "0"': 'keep = "1h"', 'memory_mb = "0"': 'memory_mb = "64"', 'pace = "1"': 'pace = "2"'}
 
 
@@ -37,7 +38,7 @@ def copies(v):
 def secure(v):
     folder, url = v.cluster.folder, v.cluster.urls[v.node]
     trusting = ssl.create_default_context(cafile=folder / "tls/ca.pem")
-    tokens = {right: (folder / f"tokens/{right}.token").read_text().strip() for right in ("send", "read", "administer")}
+    tokens = {right: (folder / f"tokens/{right}.token").read_text().strip() for right in ("send", "hold", "read", "administer")}
 
     def status(method, target, body=None, token=None, context=trusting):
         headers = {"Content-Type": "application/json", **({"Authorization": f"Bearer {token}"} if token else {})}
@@ -54,7 +55,7 @@ def secure(v):
         yield same(f"{call} with no token, and a wrong one", [status(*call), status(*call, "0" * 64)], [401, 401])
         for right, token in tokens.items():
             got = status(*call, token)
-            yield got in ((200, 204) if right in (needed, "administer") else (403,)), f"{call} with the token to {right}: {got}"
+            yield got in ((200, 204) if right in (needed, "administer") or (right, needed) == ("hold", "send") else (403,)), f"{call} with the token to {right}: {got}"
     yield same("probes need no token", [status("GET", "/healthz"), status("GET", "/readyz")], [200, 200])
     yield same("without TLS", web.call(url, "/healthz").status == 200, False)
     yield same("secrets in the cluster file", [token for token in tokens.values() if token in (folder / "cluster.toml").read_text()], [])

@@ -1,6 +1,8 @@
 """Shows that the check can fail: each forgery alters one line of a good history, and one promise must notice."""
+import itertools
 import json
 
+import catalogue
 from flood import is_flood
 from history import History
 from load import HOT
@@ -56,6 +58,37 @@ def remove(line):
     line["type"] = "removed"
 
 
+def ruins(kind, **fields):
+    return kind, bool, lambda line: line.update(fields)
+
+
+def keeps_absent_holder(faults):
+    return "holders", lambda line: line["fault"] in faults, lambda line: next(iter(line["lanes"].values())).__setitem__(0, line["away"][0])
+
+
+def splits_members(faults):
+    return "members", lambda line: line["fault"] in faults, lambda line: next(iter(line["views"].values())).pop()
+
+
+def saves_after_all(line):
+    event = line["events"][0]
+    line.update(status=200, body=[{"id": event["id"], "status": "saved", "earliest": line["at"], "latest": line["at"], "window": 0}])
+
+
+def narrowed(line):
+    return saved(line) and "narrowed" in line["body"]["clock"]
+
+
+def shift_clock(line):
+    """Both intervals, so that one still lies inside the other."""
+    for interval, edge in itertools.product((line["body"]["clock"], line["body"]["clock"]["narrowed"]), ("earliest", "latest")):
+        interval[edge] += 1_000_000
+
+
+def deny(line):
+    line.update(status=404, body={"status": 404, "detail": "Forged."})
+
+
 # (promise, what the forged cluster did, the type of line, which one, the change; None repeats the line)
 FORGERIES = [
     (1, "lost a saved event", "audit", bool, lambda line: line.update(records=line["records"][::2])),
@@ -87,25 +120,53 @@ FORGERIES = [
     (17, "ignored a hold", "post", lambda line: line.get("held_since") and saved(line), lambda line: refuse(line, "frontier-passed")),
     (18, "stopped for one node", *fails("goes on")),
     (19, "saved alone", *fails("needs a majority")),
+    (20, "gave nothing during a stall", *fails("provisional goes on")),
     (20, "closed a window without a lane", *fails("finals wait")),
     (21, "trusted a bad clock", *fails("clock-untrusted")),
     (22, "lost a node", *fails("survived")),
     (23, "failed without saying why", "result", lambda line: line["status"] == 421, lambda line: line.update(body="")),
     (24, "replayed another sum", "audit", bool, lambda line: add(("totals", "sum"), 1)(next(r for r in line["results"] if not is_flood(r["key"])))),
-]
-# For the promises that not every run checks.
-LONG_FORGERIES = [
     (27, "lost a batch", "poured", lambda line: line["saved"], None),
     (27, "doubled a batch", "poured", lambda line: line["saved"], remove),
     (27, "missed a pair in the flood", "streamed", lambda line: about_flood(line) and final(line), add(("body", "pairs", "likely"), 1)),
     (27, "skipped a final in the flood", "streamed", lambda line: about_flood(line) and final(line), remove),
     (28, "stopped for a link", *fails("goes round")),
     (29, "waited for a region", *fails("does without")),
+    (29, "still counted on a region", *keeps_absent_holder(catalogue.ABSENCES)),
+    (60, "denied a saved event", "event", lambda line: line.get("settled"), deny),
+    (60, "found an event that was never sent", "event", lambda line: line.get("never_sent"), lambda line: line.update(status=200)),
+    (61, "left a subscriber waiting", *ruins("cut stream", body=None)),
+    (61, "denied an event behind a cut", "event", lambda line: line.get("cut_off"), deny),
+    (62, "still counted on a dead node", *keeps_absent_holder(catalogue.ATTRITION)),
+    (62, "was worn down", *fails("outlives")),
+    (63, "kept a stand-in for ever", *fails("work returns")),
+    (64, "never became whole", *fails("whole")),
+    (64, "deleted a window", "window", lambda line: line.get("settled"), lambda line: line.update(status=410)),
+    (65, "let a replaced process run on", *ruins("woke", code=None)),
+    (65, "let a replaced process save", "post", lambda line: line.get("replaced"), saves_after_all),
+    (66, "crashed on SIGTERM", *ruins("terminated", code=143)),
+    (66, "was slow to stop", *ruins("terminated", took=5_000_001)),
+    (66, "dropped a stream without a word", *ruins("terminated", stream_ended_with=None)),
+    (66, "kept a receipt to itself", "post", lambda line: line.get("handover") and saved(line), lambda line: line.update(status=None, body="")),
+    (67, "moved every key", "moved", bool, lambda line: line.update(moved=line["copies"] + 1, added=1)),
+    (67, "hid a new node from another", *splits_members(catalogue.ADDS)),
+    (68, "left a removed node running", *fails("removed")),
+    (68, "let a removed node save", "post", lambda line: line.get("replaced"), saves_after_all),
+    (69, "obeyed both operators", *fails("one outcome")),
+    (69, "had two lists of members", *splits_members(catalogue.RACES)),
+    (70, "waited in spite of the operator's word", *fails("gone")),
+    (71, "believed a jump", *ruins("jump shown", micros=0)),
+    (71, "stopped for a jump", *fails("finals outlive a jump")),
+    (72, "narrowed beyond its own interval", "status", narrowed, add(("body", "clock", "narrowed", "latest"), 1_000_000)),
+    (72, "narrowed the true time away", "status", narrowed, shift_clock),
+    (73, "followed the liars", "status", lambda line: line.get("among_liars") == "few" and narrowed(line), shift_clock),
+    (74, "followed the liars too far", "status", lambda line: line.get("among_liars") == "many" and narrowed(line), shift_clock),
+    (75, "was whole without an old final", "result", lambda line: line.get("whole") and saved(line), lambda line: line.update(status=503)),
 ]
 
 
 def forgeries_are_caught(lines, honest, checked):
-    for number, crime, kind, chosen, alter in FORGERIES + [forgery for forgery in LONG_FORGERIES if forgery[0] in checked]:
+    for number, crime, kind, chosen, alter in (forgery for forgery in FORGERIES if forgery[0] in checked):
         at = next((at for at, line in enumerate(lines) if line["type"] == kind and chosen(line) and (number == 27 or not about_flood(line))), None)
         if at is None:
             yield False, f"No line could be altered to show a cluster that {crime}."

@@ -5,25 +5,29 @@ import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import web
 from cluster import Trouble
+from load import KEYS
 from rules import Rules, is_final
 from web import SECOND, now
 
 PATIENCE = 30  # seconds; what has not happened by then counts as never
-LONG_ABSENCE = 30 + 5  # seconds: the guarantee's, and time to notice
-HOUR_MS = 3_600_000
+UNTIL_REPLACED = 10 + 5  # seconds until an absent holder has a stand-in: the guide's, and time to notice
+UNTIL_DROPPED = 30 + 5  # the same, until a lane without a spare node goes on with two holders
+DISKS = ["its own", "an empty", "an old"]
 
 
 class Faults:
     def __init__(self, cluster, client, random, linger):
         self.cluster, self.client, self.random, self.linger = cluster, client, random, linger
         self.rules, self.probes = Rules(cluster.settings), itertools.count()
+        self.born = now()
+        self.note_placement()
 
-    def run(self, name):
-        """Injects one fault, mends it, and waits for every node to be ready again."""
-        method, *arguments = ALL[name]
+    def run(self, name, method, *arguments):
+        """Injects one fault, mends it, and waits for every node to be ready and whole again."""
         self.name, self.began = name, now()
         method(self, *arguments)
         dead = [node for node in self.cluster.names if not self.cluster.alive(node)]
@@ -33,7 +37,36 @@ class Faults:
         self.saw("recovered", ready, [self.cluster.status(node) for node in self.cluster.unready()] if not ready else None)
         if not ready:
             raise Trouble(f"The cluster was not ready again after {name}.")
+        self.all_whole()
+        if self.linger:
+            self.settle()
         self.client.note("fault", name=name, began=self.began)
+
+    def all_whole(self):
+        whole = self.cluster.await_whole()
+        self.saw("whole", whole, None if whole else {node: self.cluster.status(node).get("missing") for node in self.cluster.unwhole()})
+        if not whole:
+            raise Trouble(f"The cluster was not whole again after {self.name}, so no further disk may be lost.")
+
+    def placement(self):
+        """Who holds each member's lane, and for how many partitions each node gives finals."""
+        names, holders = self.cluster.names, self.cluster.holders()
+        return {node["name"]: [holders.get(node["name"]), node.get("partitions")] for node in self.cluster.members(names[0]).get("nodes", [])}
+
+    def note_placement(self):
+        """Notes where work lies when all is well: once each lane and partition has as many copies as it should."""
+        def usual():
+            self.usual, copies = self.placement(), min(self.rules.replicas, len(self.cluster.names))
+            partitions = int(self.cluster.status(self.cluster.names[0]).get("settings", {}).get("partitions", 0))
+            return self.usual and sum(count or 0 for _, count in self.usual.values()) == copies * partitions and all(
+                holders and len(holders) == copies and home in holders for home, (holders, _) in self.usual.items())
+        if not web.eventually(usual, 3 * PATIENCE):
+            raise Trouble(f"Lanes and partitions do not have their number of copies: {self.usual}")
+
+    def settle(self):
+        """Nodes that have returned must get their work back, and their stand-ins must give it up."""
+        back = web.eventually(lambda: self.placement() == self.usual, 3 * PATIENCE)
+        self.saw("work returns", back, None if back else [self.usual, self.placement()])
 
     def saw(self, what, ok, detail=None):
         self.client.note("saw", fault=self.name, what=what, ok=bool(ok), detail=detail)
@@ -151,6 +184,23 @@ class Faults:
         self.goes_on(victims)
         self.control(self.cluster.names, "cut", nodes=[])
 
+    def cut_for_long(self):
+        """A node that is cut off must not deny what others have saved, nor keep its subscribers waiting."""
+        (victim,) = victims = self.one()
+        stream = web.stream(self.cluster.urls[victim], web.path("results", key="idle"), timeout=PATIENCE)
+        with ThreadPoolExecutor() as pool:
+            deadline = now() + PATIENCE * SECOND
+            ending = pool.submit(lambda: next((data for _, data in stream if data or now() > deadline), None))
+            time.sleep(1)
+            self.control(self.cluster.names, "cut", nodes=victims)
+            while not ending.done():
+                for key, _ in filter(None, (self.save(self.others(victims)) for _ in range(8))):
+                    pool.submit(self.client.event, victim, {"id": key, "key": key, "kind": "authorization"}, cut_off=True)
+                time.sleep(1)
+        self.client.note("cut stream", node=victim, body=ending.result())
+        self.goes_on(victims)
+        self.control(self.cluster.names, "cut", nodes=[])
+
     def slow(self):
         victims = self.one()
         self.control(victims, "slow", ms=700)
@@ -172,12 +222,9 @@ class Faults:
         self.client.note("bad clock", nodes=victims, began=began)
 
     def holders(self):
-        """{a lane's home: the nodes that hold it}"""
-        holders = {node: [] for node in self.cluster.names}
-        for node in self.cluster.names:
-            for lane in self.cluster.status(node)["lanes"]:
-                holders[lane["lane"]].append(node)
-        return holders
+        """{a member: the nodes that hold its lane}, once no stand-in is left."""
+        self.settle()
+        return {home: holders for home, (holders, _) in self.usual.items()}
 
     def serves(self, what, node, detail):
         """The node must become ready, save a new event, and have its final."""
@@ -213,8 +260,9 @@ class Faults:
             self.cluster.must("fault", "cut", ",".join(away))
         else:
             self.cluster.kill(away)
+        began = now()
         self.goes_on(away)
-        time.sleep(LONG_ABSENCE)
+        self.done_without(away, began)
         for node, disk in zip(pair * 2, self.random.sample(DISKS, 3)):
             self.restart(node, disk)
             self.serves("does without", node, [away, disk])
@@ -224,6 +272,61 @@ class Faults:
             self.cluster.start(away)
         time.sleep(self.random.uniform(0, 1))
         self.restart(pair[1], "its own")
+
+    def done_without(self, away, began):
+        """Waits as long as the guide says that it takes, and then no lane may count on the nodes that are away."""
+        rest = self.others(away)
+        spare = len(rest) >= self.rules.replicas
+        web.sleep_until(began + (UNTIL_REPLACED if spare else UNTIL_DROPPED) * SECOND)
+        holders = self.cluster.holders(rest)
+        self.client.note("holders", fault=self.name, away=away, copies=min(len(rest), self.rules.replicas),
+                         lanes={home: holders.get(home, []) for home in self.cluster.names})
+
+    def lose_in_turn(self):
+        """A region dies, and then one node after another: each time the one that shares the most lanes with the dead."""
+        usual, regions = self.holders(), self.cluster.regions()
+        away, victims = [], self.region()
+        while victims:
+            began, away = now(), away + victims
+            self.cluster.kill(victims)
+            self.goes_on(away)
+            self.done_without(away, began)
+            spared = [node for nodes in regions.values() if len(alive := set(nodes) - set(away)) > 1 for node in sorted(alive)]
+            victims = sorted(spared, key=lambda node: -sum(len(set(away) & set(holders)) for holders in usual.values() if node in holders))[:1]
+        for node in self.others(away):
+            self.serves("outlives", node, away)
+        began = now()
+        self.cluster.start(away)
+        self.cluster.await_ready()
+        self.settle()
+        self.client.note("endured", name=f"the return after '{self.name}'", began=began)
+
+    def lose_disks_in_turn(self):
+        """Every holder of one lane loses its disk, each as soon as all nodes say that they are whole."""
+        disks = ["an empty", "an old", "an empty"]
+        for node, disk in zip(self.holders()[self.one()[0]], itertools.cycle(disks)):
+            self.restart(node, disk)
+            web.eventually(lambda: self.cluster.status(node).get("whole"), 3 * PATIENCE)
+            windows = range(self.rules.start(self.born), self.rules.start(now()) - 5 * self.rules.window, self.rules.window)
+            for window, key in itertools.product([windows[0], *self.random.choices(windows, k=3)], KEYS[:16]):
+                self.client.result(node, key, window, local="true", timeout=PATIENCE, whole=True)
+            self.all_whole()
+
+    def start_all_but_one(self):
+        """After a power cut, those that are back must give provisional results for what they save."""
+        holders = self.holders()
+        late = [min(self.cluster.names, key=lambda node: sum(node in each for each in holders.values()))]
+        self.power_cut()
+        self.cluster.start(rest := self.others(late))
+        saved = web.eventually(lambda: self.save([home for home in rest if late[0] not in holders[home]]), 2 * PATIENCE)
+        self.saw("provisional goes on", self.shows(rest, saved, lambda result: result["totals"]["count"] == 1), [late, saved])
+        if saved:
+            self.finals_wait(rest[0], saved)
+        self.cluster.start(late)
+
+    def finals_wait(self, node, saved):
+        reply = self.client.result(node, *saved, wait="2s", timeout=PATIENCE)
+        self.saw("finals wait", reply.status == 200 and reply.body["totals"]["status"] == "provisional", reply.body)
 
     def lose_quorum(self):
         """Kills a majority of one lane's holders, chosen so that some other lane keeps its own."""
@@ -238,8 +341,7 @@ class Faults:
         saved = self.save(whole(victims))
         self.saw("provisional goes on", self.shows(rest, saved, lambda result: result["totals"]["count"] == 1), [victims, saved])
         if saved:
-            reply = self.client.result(rest[0], *saved, wait="2s", timeout=PATIENCE)
-            self.saw("finals wait", reply.status == 200 and reply.body["totals"]["status"] == "provisional", reply.body)
+            self.finals_wait(rest[0], saved)
         for node in rest:
             named = web.eventually(lambda: set(self.cluster.status(node).get("held_back_by", [])) & set(victims), PATIENCE)
             self.saw("names the missing", named, [victims, node, self.cluster.status(node).get("held_back_by")])
@@ -247,9 +349,12 @@ class Faults:
         self.cluster.start(victims)
         self.saw("finals resume", self.shows(rest, saved, is_final), saved)
 
-    def kill_all(self):
-        self.cluster.signal(self.cluster.names, signal.SIGKILL)
+    def power_cut(self):
+        self.cluster.signal(list(filter(self.cluster.alive, self.cluster.names)), signal.SIGKILL)
         self.cluster.kill(self.cluster.names)
+
+    def kill_all(self):
+        self.power_cut()
         self.wipe(self.one()[0])
         self.cluster.up()
 
@@ -285,34 +390,3 @@ def fill(file, size):
     with open(file, "wb", buffering=0) as out, contextlib.suppress(OSError):
         while out.tell() < size:
             out.write(bytes(2**20))
-
-
-CLOCKS = {"an hour ahead": {"jump_ms": HOUR_MS}, "an hour behind": {"jump_ms": -HOUR_MS}, "frozen": {"freeze": True},
-          "at 1.5x": {"drift_ppm": 500_000}, "too wide": {"widen_ms": 400}}
-DISKS = ["its own", "an empty", "an old"]
-LINKS = {"break a link": (Faults.break_links, 1), "break two links": (Faults.break_links, 2)}
-ABSENCES = {"restart beside a dead region": (Faults.long_absence, False), "restart beside a cut region": (Faults.long_absence, True)}
-ALL = {
-    **LINKS,
-    **ABSENCES,
-    "kill a node": (Faults.kill, Faults.one),
-    "kill a region": (Faults.kill, Faults.region),
-    "wipe a disk": (Faults.kill, Faults.one, Faults.wipe),
-    "corrupt a log": (Faults.kill, Faults.one, Faults.corrupt),
-    "corrupt finals": (Faults.kill, Faults.one, Faults.corrupt_finals),
-    "roll a disk back": (Faults.roll_back,),
-    "fill a disk": (Faults.fill_disk,),
-    "pause a region": (Faults.pause, Faults.region),
-    "pause a node for a horizon": (Faults.pause, Faults.one, True),
-    "cut a node": (Faults.cut, Faults.one),
-    "cut a region": (Faults.cut, Faults.region),
-    "kill a node while it catches up": (Faults.flap,),
-    "cut and pause at random": (Faults.churn,),
-    "slow a node": (Faults.slow,),
-    "lose a lane's quorum": (Faults.lose_quorum,),
-    "kill all and lose a disk": (Faults.kill_all,),
-    **{f"a {choose.__name__.replace('one', 'node')}'s clock {how}": (Faults.clock, choose, body)
-       for how, body in CLOCKS.items() for choose in (Faults.one, Faults.region)},
-}
-SHORT = ["pause a region", "cut a region", "a node's clock an hour ahead", "roll a disk back", "lose a lane's quorum",
-         "kill all and lose a disk"]

@@ -40,8 +40,8 @@ class History:
             return {**line, part: [result for result in line[part] if not is_flood(result["key"])]}
         return line
 
-    def endured(self, faults):
-        return any(line["name"] in faults for line in self.of["fault"])
+    def planned(self, faults):
+        return any(name in faults for name in self.cluster["faults"])
 
     def answered(self, kind):
         return [line for line in self.of[kind] if line["status"] in (200, 207)]
@@ -91,6 +91,10 @@ class History:
     def clock_is_good(self, post):
         return not any(post["node"] in bad["nodes"] and post["began"] <= bad["at"] and bad["began"] <= post["at"]
                        for bad in self.of["bad clock"])
+
+    def misled(self, line):
+        """Whether more clocks lied during this call than `clock_faults` allows for."""
+        return any(line["began"] <= lie["at"] and lie["began"] <= line["at"] for lie in self.of["lie"] if lie["too_many"])
 
     def is_calm(self, began, ended):
         return not any(began <= fault["at"] and fault["began"] <= ended for fault in self.of["fault"])

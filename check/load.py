@@ -61,12 +61,19 @@ class Role:
             if self.random.random() < 0.3:
                 self.make_twins(batch[:6])
             looks.append(batch[0])
-            spawn(self.client, self.deliver, node, batch)
+            spawn(self.client, self.deliver, self.usual_node(node), batch)
             if self.random.random() < 0.3:
                 again = [{**e, "device": "other"} if self.random.random() < 0.3 else e for e in batch[: size // 2]]
                 again = [{**e, "amount": e["amount"] // 2} if "amount" in e and self.random.random() < 0.3 else e for e in again]
                 spawn(self.client, self.deliver, self.any_node(), again, after=self.random.choice([0, 0, 0.1, 1, 3]))
             time.sleep(TICK)
+
+    def usual_node(self, founder):
+        """A founder's producer also sends to nodes that have been added, and to any once the founder has been removed."""
+        added = [node for node in self.client.names if node not in self.plan.founders]
+        if founder not in self.client.names:
+            return self.any_node()
+        return self.random.choice(added) if added and self.random.random() < 0.2 else founder
 
     def make_twins(self, events):
         """Gives them one key, and ids that are nearly the same."""
@@ -77,6 +84,15 @@ class Role:
         while not self.plan.stop.wait(0.3):
             if events:
                 self.client.event(self.any_node(), events[self.random.choice([0, -1])], self.random.choice([None, "1s"]))
+
+    def confirm(self):
+        """Asks another node for an event the moment that it has its receipt, and for one that was never sent."""
+        while not self.plan.stop.wait(0.2):
+            event, node = self.event(sent=now()), self.any_node()
+            if self.client.post(node, [event])[0]["status"] == "saved":
+                asked = {name: value for name, value in event.items() if name != "sent" or self.random.random() < 0.5}
+                spawn(self.client, self.client.event, self.any_node(but=node), asked)
+            spawn(self.client, self.client.event, self.any_node(), self.event(sent=now()), never_sent=True)
 
     def misbehave(self):
         """Bad events among good ones. These have no `sent`, so only a node's own checks guard their stamps."""
@@ -91,10 +107,11 @@ class Role:
             batch = [self.event(**fields) for _, fields in cases]
             spawn(self.client, self.client.post, self.any_node(), batch, bad=[code for code, _ in cases])
 
-    def stamp(self, node):
+    def stamp(self, founder):
         """Holds a node back over a window's edge, and sends stamps on and beside the edge and the join's bounds."""
-        pick, within, target = self.random, self.rules.within, web.path("holds", "edge")
+        pick, within, target = self.random, self.rules.within, web.path("holds", self.name)
         while not self.plan.stop.wait(pick.uniform(0, len(self.client.names) / 2)):
+            node = self.usual_node(founder)
             edge = self.rules.start(now() + 400 * MS) + self.rules.window
             web.sleep_until(edge - 400 * MS)
             hold = self.client.call("hold", node, target, "PUT", {"from": edge - 260 * MS}, timeout=60)
@@ -108,7 +125,7 @@ class Role:
                 batch.append(self.event(EDGE, earliest=earliest, latest=earliest + width))
             self.client.post(node, batch, held_since=held_since)
             self.client.post(self.any_node(), batch[:3], timeout=0.2)
-            web.eventually(lambda: self.client.call("hold", node, target, "DELETE", timeout=60).status in (200, 204))
+            web.eventually(lambda: node not in self.client.names or self.client.call("hold", node, target, "DELETE", timeout=60).status in (200, 204))
 
     def dribble(self):
         """A slow client, whose batch may pass the horizon on its way."""
@@ -155,6 +172,9 @@ class Role:
         while not self.plan.give_up.wait(0.02):
             node, leave = self.any_node(), now() + self.random.randint(1, 4) * SECOND
             for event_id, result in web.stream(self.client.urls[node], target, last_id, 2, stall):
+                if result and "code" in result:
+                    self.client.note("ended", name=self.name, node=node, status=result.get("status"), body=result)
+                    break
                 if result:
                     self.client.note("streamed", name=self.name, node=node, id=event_id, body=result)
                 last_id = event_id or last_id
@@ -177,7 +197,8 @@ def spawn(client, work, *arguments, after=0, **options):
 
 def play(plan, process, roles):
     """The body of one client process: it ends when all its threads have."""
-    client = Client(plan.urls, plan.folder / f"{process}.part")
+    client = Client(plan.cluster_folder, plan.folder / f"{process}.part")
+    spawn(client, client.follow_members, plan.stop)
     for number, (work, *arguments) in enumerate(roles):
         spawn(client, work, Role(client, plan, f"{process}{number}"), *arguments)
 
@@ -189,6 +210,6 @@ def processes(names, flood_rate):
         **{f"f{n}-": [(flood.pour, spawn, n, flood_rate // pourers)] for n in range(pourers)},
         "p": [(Role.produce, node) for node in names[::2]] + [(Role.misbehave,), (Role.dribble,), (Role.hang_up,)],
         "q": [(Role.produce, node) for node in names[1::2]] + [(Role.stamp, node) for node in names],
-        "r": [(Role.read,)] * 4,
+        "r": [(Role.read,)] * 4 + [(Role.confirm,)],
         "s": [(Role.subscribe, None, None, False)] * 3 + [(Role.subscribe, WATCHED, "true", False), (Role.subscribe, None, "true", True)],
     }

@@ -20,6 +20,12 @@ def commands(v):
     yield exits("no such event", cluster.command("get", "k", "--event", "none", "--wait", "0s"), 3)
     file.write_text(json.dumps(v.event(amount="x")))
     yield exits("send of a bad event", cluster.command("send", file), 3)
+    rows = cluster.folder / "rows.csv"
+    rows.write_text("id,key,kind,amount,currency\nyen,k,authorization,5,JPY\n")
+    yield exits("send of an unknown column", cluster.command("send", rows), None)
+    yield same("it sent nothing", v.get("keys", "k", "events", "yen").status, 404)
+    yield exits("--ignore", cluster.command("send", rows, "--ignore", "currency"), 0)
+    yield same("it sent the row", v.get("keys", "k", "events", "yen").status, 200)
     yield exits("status", cluster.command("status"), 0)
     cluster.kill([v.node])
     yield exits("status with a node down", cluster.command("status"), 3)
@@ -29,6 +35,7 @@ def commands(v):
 
 
 def keep(v):
+    v.save([v.event("early", id="early", sent=(sent := now()))])
     old = save_everywhere(v)[0]
     asked = "windows", old["window"], "keys", old["key"]
     deadline, removed = now() + 180 * SECOND, set()
@@ -37,10 +44,13 @@ def keep(v):
         for node in v.cluster.names:
             reply = v.get(*asked, node=node, local="true")
             yield reply.status == 410 or reply.status == 200 and reply.body["totals"] == old["totals"], reply
+            yield reply.status != 410 or now() - sent >= 8 * SECOND, f"removed after {now() - sent} us"
             removed |= {node} if reply.status == 410 else set()
+            yield (status := v.get("keys", "early", "events", "early", node=node, sent=sent).status) in (200, 410), f"a look-up gives {status}"
         web.sleep_until(now() + SECOND)
     yield same("removed from", removed, set(v.cluster.names))
     yield same("the whole window", v.get(*asked[:2]).status, 410)
+    yield same("a look-up", v.get("keys", "early", "events", "early", sent=sent).status, 410)
     v.cluster.kill([v.node])
     v.cluster.wipe(v.node)
     v.cluster.start([v.node])

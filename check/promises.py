@@ -6,11 +6,13 @@ import bisect
 import itertools
 from collections import Counter, defaultdict
 
+import catalogue
 import flood
+from clocks import LIE_MS
 from history import frozen
 from load import LAST
 from rules import STATE_CODES, identity, is_final, saved_copy, values
-from web import SECOND
+from web import MS, SECOND
 
 PROMISES = {}
 
@@ -90,7 +92,7 @@ def stamps_are_true(history):
         post, event, stamp = copy
         true = "earliest" in event or stamp["earliest"] <= post["at"] and post["began"] <= stamp["latest"]
         narrow = 0 <= stamp["latest"] - stamp["earliest"] <= history.rules.max_uncertainty
-        yield narrow and (true or not history.clock_is_good(post)), brief(copy)
+        yield narrow and (true or not history.clock_is_good(post) or history.misled(post)), brief(copy)
 
 
 @promise(8, "Bad events are refused with their code, and good ones beside them are not")
@@ -241,7 +243,7 @@ def recovers(history):
 
 @promise(23, "A call that fails is an RFC 9457 problem, and never a 500")
 def failures_are_problems(history):
-    for kind in ("post", "result", "window", "page", "event", "status", "hold"):
+    for kind in ("post", "result", "window", "page", "event", "status", "hold", "ended"):
         for line in history.of[kind]:
             if (line["status"] or 0) >= 400:
                 problem = isinstance(line["body"], dict) and line["body"].get("status") == line["status"] and line["body"].get("detail")
@@ -293,9 +295,173 @@ def goes_round(history):
     return seen(history, "goes round")
 
 
-@promise(29, "Once a region has been away for 30 s, the others may restart in turn, with any disk")
+def holders_are_present(history, faults):
+    for line in history.of["holders"]:
+        if line["fault"] in faults:
+            for lane, holders in line["lanes"].items():
+                yield len(holders) == line["copies"] and not set(holders) & set(line["away"]), (line["at"], line["away"], lane, holders)
+
+
+@promise(29, "A region that is away is replaced or dropped in time, and the others may then restart with any disk")
 def does_without(history):
-    return seen(history, "does without")
+    yield from holders_are_present(history, catalogue.ABSENCES)
+    yield from seen(history, "does without")
+
+
+@promise(60, "A look-up gives 404 only for an event that had not been saved when it began")
+def denials_are_honest(history):
+    receipted = {}
+    for copy in history.saved:
+        receipted.setdefault(identity(copy.event), copy.post["at"])
+    for line in history.of["event"]:
+        saved_at = receipted.get(identity(line["event"]), line["at"])
+        if line["status"] == 404:
+            too_old = "sent" not in line["event"] and line["at"] - saved_at > 2 * history.rules.horizon - SECOND
+            unseen = LIE_MS * MS * any(lie["began"] <= line["at"] and line["began"] <= lie["at"] for lie in history.of["lie"])
+            yield saved_at > line["began"] - unseen or too_old, (line, "saved at", saved_at)
+        elif line["status"] == 503:
+            yield line["body"].get("retry") is True, line
+        elif line["status"] == 200:
+            yield not line.get("never_sent"), line
+    denied = sum(line["status"] == 404 for line in history.of["event"] if line.get("never_sent"))
+    yield denied > 0, "No event that was never sent got a 404."
+
+
+@promise(61, "A node that is cut off ends its streams, and gives 503 for what it can't know")
+def cut_nodes_say_so(history):
+    yield from (((line["body"] or {}).get("code") == "behind", line) for line in history.of["cut stream"])
+    answers = [line["status"] for line in history.of["event"] if line.get("cut_off")]
+    yield 503 in answers and set(answers) <= {200, 503, None}, Counter(answers)
+    for line in history.of["ended"]:
+        yield line["body"]["code"] != "behind" or not history.is_calm(line["at"] - 10 * SECOND, line["at"]), line
+
+
+@promise(62, "A region and then node after node may fail: each is replaced in its lanes, and all others serve")
+def outlives_attrition(history):
+    yield from holders_are_present(history, catalogue.ATTRITION)
+    yield from seen(history, "outlives")
+
+
+@promise(63, "Nodes that return get their lanes and partitions back")
+def work_returns(history):
+    return seen(history, "work returns")
+
+
+@promise(64, "After every fault all nodes become whole, and nothing is removed before `keep` says so")
+def history_stays(history):
+    yield from seen(history, "whole")
+    for kind in ("result", "window", "page", "event", "ended"):
+        yield from ((False, line) for line in history.of[kind] if line["status"] == 410)
+
+
+def never_heard(history):
+    """For the posts to a process that has been replaced or removed: nothing was confirmed, and nothing is in the logs."""
+    logged = set(map(identity, history.logged))
+    return ((identity(copy.event) not in logged, brief(copy)) for copy in history.copies if copy.post.get("replaced"))
+
+
+@promise(65, "A process that has been replaced saves nothing when it wakes, and exits with 78")
+def replaced_processes_stop(history):
+    yield from ((line["code"] == 78, line) for line in history.of["woke"])
+    yield from never_heard(history)
+    yield from seen(history, "takes the name")
+
+
+@promise(66, "On SIGTERM a node leaves no receipt in doubt, ends its streams, and exits with 0 within 5 s")
+def hands_over(history):
+    for line in history.of["terminated"]:
+        yield line["code"] == 0 and line["took"] <= 5 * SECOND and (line["stream_ended_with"] or {}).get("status") == 503, line
+    logged = set(map(identity, history.logged))
+    for copy in history.copies:
+        if copy.post.get("handover") and copy.receipt["status"] != "saved":
+            answered_in_doubt = copy.post["status"] == 207 and copy.receipt["status"] == "unknown"
+            yield identity(copy.event) not in logged and not answered_in_doubt, (*brief(copy), copy.post["body"])
+
+
+def members_agree(history, faults):
+    for line in history.of["members"]:
+        if line["fault"] in faults:
+            active = sorted(f"{node} active" for node in line["listed"])
+            yield line["listed"] in line["allowed"] and all(view == active for view in line["views"].values()), line
+
+
+@promise(67, "Nodes can be added with no restart, are whole and serve, and take at most 2/n of the keys each")
+def grows(history):
+    yield from seen(history, "added")
+    yield from members_agree(history, catalogue.ADDS)
+    yield from ((line["moved"] <= 2 * line["added"] / line["nodes"] * line["copies"], line) for line in history.of["moved"])
+
+
+@promise(68, "Nodes can be removed with no restart; they stop, and are never heard again")
+def shrinks(history):
+    yield from seen(history, "removed")
+    yield from members_agree(history, catalogue.REMOVALS)
+    yield from never_heard(history)
+
+
+@promise(69, "Operators who act at once, or a crash in the middle of a change, leave one outcome")
+def changes_are_ordered(history):
+    yield from seen(history, "one outcome")
+    yield from members_agree(history, catalogue.RACES)
+
+
+@promise(70, "After a power cut the cluster waits for a missing node, and goes on after `members remove --gone`")
+def goes_on_without(history):
+    yield from seen(history, "gone")
+    yield from members_agree(history, catalogue.GONE)
+    yield from never_heard(history)
+
+
+@promise(71, "A jump of most clocks is shown and not believed, and finals go on")
+def jumps_are_disbelieved(history):
+    yield from seen(history, "finals outlive a jump")
+    yield from ((abs((line["micros"] or 0) - line["wanted"]) < SECOND, line) for line in history.of["jump shown"])
+
+
+def readings(history):
+    """(a status from a node whose clock is good, its own interval, its narrowed one)"""
+    return [(line, line["body"]["clock"], line["body"]["clock"]["narrowed"]) for line in history.answered("status")
+            if "narrowed" in line["body"].get("clock", {}) and history.clock_is_good(line)]
+
+
+def miss(line, interval):
+    """By how much, at the least, an interval that was read during a call missed the true time."""
+    return max(0, interval["earliest"] - line["at"], line["began"] - interval["latest"])
+
+
+def width(interval):
+    return interval["latest"] - interval["earliest"]
+
+
+@promise(72, "A narrowed interval lies inside the node's own, and holds the true time")
+def narrowing_is_sound(history):
+    for line, own, narrowed in readings(history):
+        inside = own["earliest"] <= narrowed["earliest"] <= narrowed["latest"] <= own["latest"]
+        yield inside and (not miss(line, narrowed) or history.misled(line)), (line["node"], line["began"], line["at"], own)
+
+
+@promise(73, "With `clock_faults` clocks that lie together, the others still narrow, and stay true")
+def liars_are_outvoted(history):
+    among = [reading for reading in readings(history) if reading[0].get("among_liars") == "few"]
+    yield from ((not miss(line, narrowed), (line["node"], line["began"], line["at"], own)) for line, own, narrowed in among)
+    yield any(width(narrowed) < width(own) for _, own, narrowed in among), "No node narrowed its interval."
+
+
+@promise(74, "More liars do spoil stamps, but by no more than the node's own interval")
+def harm_is_bounded(history):
+    """That they do shows that 7, 72 and 73 can fail on real nodes."""
+    misled = [reading for reading in readings(history) if history.misled(reading[0])]
+    yield from ((miss(line, narrowed) <= width(own), (line["node"], line["began"], line["at"], own)) for line, own, narrowed in misled)
+    yield any(miss(line, narrowed) for line, _, narrowed in misled), "The liars misled nobody, so these lies test nothing."
+
+
+@promise(75, "A node that says that it is whole has its keys' old finals")
+def whole_is_honest(history):
+    asked = [line for line in history.of["result"] if line.get("whole")]
+    yield from ((line["status"] == 421 or line["status"] == 200 and is_final(line["body"]), line) for line in asked)
+    now_owned = {(line["node"], line["key"]) for line in asked if line["status"] == 200}
+    yield from (((line["node"], line["key"]) not in now_owned, line) for line in asked if line["status"] == 421)
+    yield bool(now_owned), "No node that had lost its disk computed any of the keys."
 
 
 def delays(history):

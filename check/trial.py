@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
+import catalogue
 import flood
 import load
 import web
@@ -20,25 +21,26 @@ SWEEPERS = 16  # with --wan, one reader would take longer than the faults did
 
 def record(cluster, folder, seed, rate, flood_rate, faults, linger):
     rules, pick = Rules(cluster.settings), random.Random(seed)
-    plan = SimpleNamespace(urls=cluster.urls, settings=cluster.settings, folder=folder, seed=seed, rate=rate,
+    plan = SimpleNamespace(cluster_folder=cluster.folder, founders=cluster.names, settings=cluster.settings, folder=folder, seed=seed, rate=rate,
                            first_window=rules.start(web.now() - web.SECOND),
                            stop=multiprocessing.Event(), give_up=multiprocessing.Event())
     processes = {name: multiprocessing.Process(target=load.play, args=(plan, name, roles))
                  for name, roles in load.processes(cluster.names, flood_rate).items()}
     for process in processes.values():
         process.start()
-    client = Client(cluster.urls, folder / "main.part")
-    client.note("cluster", names=cluster.names, settings=cluster.settings, seed=seed, first_window=plan.first_window)
+    client = Client(cluster.folder, folder / "main.part")
+    client.note("cluster", names=cluster.names, settings=cluster.settings, seed=seed, first_window=plan.first_window, faults=faults)
     try:
         time.sleep(4 + linger)
         injector = Faults(cluster, client, pick, linger)
         for name in pick.sample(faults, len(faults)):
             print(f"  {time.strftime('%T')} {name}", flush=True)
-            injector.run(name)
+            injector.run(name, *catalogue.FAULTS[name])
             time.sleep(0.5 + linger)
         plan.stop.set()
         for name in processes.keys() - {"s"}:
             processes[name].join()
+        injector.settle()
         sweep(client, rules, pick, plan.first_window, end(client, rules))
         processes["s"].join(60)
     except Trouble as trouble:
