@@ -97,7 +97,7 @@ class Cluster:
         with socket.socket() as first, socket.socket() as second:
             for each in (first, second):
                 each.bind(("127.0.0.1", 0))
-            client, peer = (self.port + 90, self.port + 91) if self.port else (first.getsockname()[1], second.getsockname()[1])
+            client, peer = (self.port + 48, self.port + 49) if self.port else (first.getsockname()[1], second.getsockname()[1])
         moved = f'\\1peer = "127.0.0.1:{peer}"\nclient = "127.0.0.1:{client}"\ndata = "{data}"'
         text, count = re.subn(rf'(name = "{name}"\nregion = .*\n)peer = .*\nclient = .*\ndata = .*', moved, (self.folder / "cluster.toml").read_text())
         if count != 1:

@@ -154,6 +154,7 @@ def interrupt(faults, state, everything):
     victims = cluster.names if everything else [victim]
     cluster.kill(victims)
     cluster.start(victims)
+    web.eventually(lambda: cluster.status(watcher), 3 * PATIENCE)  # the command needs some node that answers
     report = must(faults, "one outcome", *command)
     added = {*changed, *(node["name"] for node in report["nodes"])} if state == "joining" else None
     agree(faults, before, {*names, *added} if added else set(names) - {leaver})
