@@ -71,9 +71,8 @@ def listing(v):
     cluster.start([first, others[0]])
     cluster.await_whole()
     results = save_everywhere(v)
-    yield exits("add", done := cluster.command("members add", "--json"), 0)
-    new = last_line(done)["nodes"][0]
-    leaver = cluster.regions()[new["region"]][0]
+    yield exits("add", done := cluster.command("members add", "--region", cluster.node(first)["region"], "--json"), 0)
+    new, leaver = last_line(done)["nodes"][0], first
     folder = cluster.data(leaver)
     yield exits("remove", cluster.command("members remove", leaver), 0)
     yield same("the file REMOVED", web.eventually((folder / "REMOVED").exists, 10), True)
