@@ -176,5 +176,5 @@ def forgeries_are_caught(lines, honest, checked):
             alter(forged)
         history = History([*lines[:at], forged, *lines[at + bool(alter):]])
         if kind != "post":  # the same was saved, so the slow part need not be done again
-            history.logged, history.truth = honest.logged, honest.truth
+            history.copies, history.saved, history.logged, history.truth = honest.copies, honest.saved, honest.logged, honest.truth
         yield not all(kept for kept, _ in PROMISES[number][1](history)), f"Promise {number} passed a cluster that {crime}."
