@@ -87,3 +87,9 @@
 | A node that came back held finals up by 300 ms, because relays went on following the stand-in that it replaced | timing each window of a restart in the simulation | holders announce a change at once |
 | With a broken link and uneven paths, a lane never got home: the news of its term still overtook the last entries | the simulation, 1 of 1,200 seeds | nobody else is told until the successor has answered, instead of for half a round trip |
 | After a restart of all nodes, the leader of a removed node's lane never became ready: it saved that it had caught up only with its next entry, and a closed lane has none | `MembersTest`, on real processes | it saves that at once |
+| Idle connections, unfinished headers or unread streams stopped a node, for lack of files or memory | a review from outside; `bench/probes/floods.py` found three more such floods | [limits on clients](client-limits.md); `ClientLimitsTest`, `ProtocolLimitsTest` |
+| Any producer could delay all finals with a hold, and nothing said who | a review from outside | the right `hold`; status and the log name the token |
+| 20,000 ids that were chosen to share a hash cost an owner 41 s | reading, then building the ids | tables use a secret seed; `HashFloodTest` |
+| One token's costly queries made every other reader wait for seconds | flooding all owners at once | owners take turns between tokens; `QueryFairnessTest` |
+| Closing a stranger's connection made the node's loop wait for its TLS signature | stack samples in a flood of hellos | `OffLoopSslHandler` |
+| Answers piled up between an owner and the node's loop until the heap was full | repeating a flood on a busy machine | an owner waits for that loop; `QueryFairnessTest` |
