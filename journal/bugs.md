@@ -93,3 +93,4 @@
 | One token's costly queries made every other reader wait for seconds | flooding all owners at once | owners take turns between tokens; `QueryFairnessTest` |
 | Closing a stranger's connection made the node's loop wait for its TLS signature | stack samples in a flood of hellos | `OffLoopSslHandler` |
 | Answers piled up between an owner and the node's loop until the heap was full | repeating a flood on a busy machine | an owner waits for that loop; `QueryFairnessTest` |
+| A replaced process that woke never stopped while its replacement ran: the transport turned it away before any lane could tell it | the outside check | it is given the lanes' newest incarnations as it is turned away |

@@ -29,6 +29,12 @@ public interface Lanes {
   /** What {@link #declareGone} would return. It declares nothing. */
   List<String> atRiskWithout(Set<Integer> nodes);
 
+  /**
+   * Messages that name the newest incarnations of a node that are known here. A process of that
+   * node which gets them stops if it has been replaced, and goes on if it has not.
+   */
+  List<byte[]> incarnationNotices(int node);
+
   /** Passes on every lane that this node leads. Calls back when others lead, or after 3 s. */
   void handOver(Runnable done);
 

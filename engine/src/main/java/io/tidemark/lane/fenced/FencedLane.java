@@ -14,6 +14,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -369,6 +370,13 @@ final class FencedLane implements Lane {
       replica.markWhole();
       learn(LaneMembership.NONE.with(forced));
     }
+  }
+
+  Optional<byte[]> incarnationNotice(int node) {
+    LaneMembership saved = replica.saved().membership();
+    return saved.incarnationOf(node).number() == 0
+        ? Optional.empty()
+        : Optional.of(new Hello(0, saved).toBytes(holders.address(node, Address.Kind.HELLO_REPLY)));
   }
 
   private void onHello(Address address, int hop, Hello hello) {

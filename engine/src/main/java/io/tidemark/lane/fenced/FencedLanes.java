@@ -160,6 +160,13 @@ public final class FencedLanes implements Lanes {
   }
 
   @Override
+  public List<byte[]> incarnationNotices(int node) {
+    return byNumber.values().stream()
+        .flatMap(lane -> lane.incarnationNotice(node).stream())
+        .toList();
+  }
+
+  @Override
   public void handOver(Runnable done) {
     stopping = true;
     List.copyOf(byNumber.values()).forEach(FencedLane::prepareToStop);

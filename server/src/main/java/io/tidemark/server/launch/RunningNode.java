@@ -242,6 +242,7 @@ final class RunningNode implements NodeContext {
       network.deliverTo(node::receive);
       network.reportLostConnectionsTo(node::connectionLost);
       network.showLayoutsTo(node::learn);
+      network.tellRivals(node.lanes()::incarnationNotices);
       engine = node;
     } catch (IOException | DiskUnavailableException | UnusableFolderException e) {
       String reason = e instanceof IOException ? e.toString() : e.getMessage();

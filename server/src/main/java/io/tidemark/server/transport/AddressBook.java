@@ -38,6 +38,9 @@ public final class AddressBook {
   /** By name, since a move may be read from the disk before the layout has that node. */
   private final Map<String, Move> moves = new ConcurrentHashMap<>();
 
+  /** Where a node that has moved more than once was before its last move. */
+  private final Map<Integer, Address> formerPeers = new ConcurrentHashMap<>();
+
   public AddressBook(ClusterFile file, CurrentLayout layout, int self, Executor blocking) {
     this.file = file;
     this.layout = layout;
@@ -58,6 +61,14 @@ public final class AddressBook {
     return place(node).peer();
   }
 
+  /**
+   * Where to try next, after so many failures. A replaced process that woke for a moment may have
+   * drawn this node back to its address, so the address before that gets every other try.
+   */
+  Address peerToDial(int node, int failures) {
+    return failures % 2 == 0 ? peer(node) : formerPeers.getOrDefault(node, peer(node));
+  }
+
   public Address client(int node) {
     return place(node).client();
   }
@@ -69,6 +80,9 @@ public final class AddressBook {
       return false;
     }
     LOG.info("{}: {} has moved from {} to {}.", name(self), name(node), peer(node), peer);
+    if (moves.containsKey(name(node))) {
+      formerPeers.put(node, peer(node));
+    }
     moves.put(name(node), new Move(listed(node).peer(), place));
     blocking.execute(this::save);
     return true;

@@ -36,6 +36,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private Hello theirs;
 
   private boolean hangingUp;
+
+  /** The peer has turned this process away, and only its last messages are to come. */
+  private boolean turnedAway;
+
   private int quietSeconds;
   private int secondsUnheard;
 
@@ -99,7 +103,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     try {
       for (byte[] message;
           !hangingUp && channel.isOpen() && (message = frames.read(bytes)) != null; ) {
-        if (link != null) {
+        if (link != null || turnedAway) {
           network.deliver(peer, message);
         } else if (theirs == null) {
           greet(Hello.decode(message));
@@ -144,6 +148,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
       say(handshake.replyTo(hello));
     }
     if (!handshake.sharesTerms(hello)) {
+      hangUp();
+    } else if (dialed && hello.rivalRuns()) {
+      frames.raiseLimit(Hello.MAX_HISTORY_BYTES);
+      turnedAway = true;
+    } else if (ours.rivalRuns()) {
+      handshake.turnAwayRival(hello).forEach(this::send);
+      hangUp();
+    } else if (dialed && handshake.hasRival(hello)) {
       hangUp();
     } else if (hello.layoutVersion() > ours.layoutVersion() && !handshake.isRemoved(hello)) {
       frames.raiseLimit(Hello.MAX_HISTORY_BYTES);

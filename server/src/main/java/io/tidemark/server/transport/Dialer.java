@@ -30,8 +30,8 @@ final class Dialer {
   }
 
   /** The link hears later that it is established, or that the dial has failed. */
-  void dial(int peer) {
-    Address address = setup.addresses().peer(peer);
+  void dial(int peer, int failures) {
+    Address address = setup.addresses().peerToDial(peer, failures);
     if (NetUtil.isValidIpV4Address(address.host())) {
       connect(peer, address.resolve());
     } else {

@@ -8,6 +8,7 @@ import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -60,22 +61,26 @@ final class Handshake {
   }
 
   Hello hello(int to) {
-    return hello(setup.cluster().name(to), setup.addresses().peer(to));
+    return hello(setup.cluster().name(to), setup.addresses().peer(to), false);
   }
 
   /** The answer to a caller, which may have joined after this node last heard of a change. */
   Hello replyTo(Hello theirs) {
     int sender = setup.cluster().numberOf(theirs.from());
-    return sender < 0 ? hello(theirs.from(), theirs.peer()) : hello(sender);
+    return hello(
+        theirs.from(),
+        sender < 0 ? theirs.peer() : setup.addresses().peer(sender),
+        hasRival(theirs));
   }
 
-  private Hello hello(String to, Address theirAddress) {
+  private Hello hello(String to, Address theirAddress, boolean rivalRuns) {
     return new Hello(
         setup.file().id(),
         setup.name(),
         to,
         terms,
         settled,
+        rivalRuns,
         setup.layout().get().version(),
         setup.addresses().peer(setup.self()),
         setup.addresses().client(setup.self()),
@@ -94,13 +99,24 @@ final class Handshake {
     } else if (!hello.to().equals(setup.name())
         || expected != Connection.UNKNOWN && sender != expected) {
       return turnAway(hello, "an address in a cluster file leads to the wrong node");
-    } else if (sender >= 0
-        && hello.layoutVersion() != Hello.NO_LAYOUT
-        && !hello.peer().equals(setup.addresses().peer(sender))
-        && network.link(sender).heardLately()) {
-      return turnAway(hello, "that node is still running at " + setup.addresses().peer(sender));
     }
     return true;
+  }
+
+  /** Whether another process, at another address, is being heard under the sender's name. */
+  boolean hasRival(Hello hello) {
+    int sender = setup.cluster().numberOf(hello.from());
+    return sender >= 0
+        && hello.layoutVersion() != Hello.NO_LAYOUT
+        && !hello.peer().equals(setup.addresses().peer(sender))
+        && network.link(sender).heardLately();
+  }
+
+  /** Returns what the sender is told as it is turned away. */
+  List<byte[]> turnAwayRival(Hello hello) {
+    int sender = setup.cluster().numberOf(hello.from());
+    turnAway(hello, "that node is still running at " + setup.addresses().peer(sender));
+    return network.noticesForRivalOf(sender);
   }
 
   /** Whether an authenticated sender has the same founders and settings. */

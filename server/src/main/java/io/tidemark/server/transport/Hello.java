@@ -17,6 +17,8 @@ import java.util.Map;
  *
  * @param terms all that nodes must agree on
  * @param settled whether the sender has found that its peers share its terms
+ * @param rivalRuns whether the sender turns the receiver away, since it hears another process of
+ *     that name. Only the engine's notices follow
  * @param layoutVersion that of the sender's layout, or {@link #NO_LAYOUT}. The end with the higher
  *     one sends its history of changes next
  * @param yourAddress where the sender believed the receiver to be
@@ -27,6 +29,7 @@ public record Hello(
     String to,
     Map<String, String> terms,
     boolean settled,
+    boolean rivalRuns,
     int layoutVersion,
     Address peer,
     Address client,
@@ -78,6 +81,7 @@ public record Hello(
         in.string(),
         readTerms(in),
         in.bool(),
+        in.bool(),
         in.int32(),
         address(in),
         address(in),
@@ -89,6 +93,7 @@ public record Hello(
         new Writer().int32(MAGIC).string(clusterId).string(from).string(to).varint(terms.size());
     terms.forEach((name, value) -> out.string(name).string(value));
     return out.bool(settled)
+        .bool(rivalRuns)
         .int32(layoutVersion)
         .string(peer.toString())
         .string(client.toString())

@@ -42,6 +42,7 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
             file.listed().name(peer),
             Hello.termsOf(file.cluster()),
             false,
+            false,
             Hello.NO_LAYOUT,
             theirs,
             theirs,

@@ -17,6 +17,7 @@ final class Link {
   private boolean dialing;
   private boolean unreachable;
   private boolean everReached;
+  private int failedDials;
   private long nextDial = Long.MIN_VALUE;
 
   Link(PeerNetwork network, Loop loop, int peer) {
@@ -91,6 +92,7 @@ final class Link {
     current = connection;
     setUnreachable(false);
     everReached = true;
+    failedDials = 0;
     release(loop.now());
   }
 
@@ -98,6 +100,7 @@ final class Link {
     dialing = false;
     if (current == null) {
       setUnreachable(true);
+      failedDials++;
       outbox.dropDue(loop.now());
       nextDial = loop.now() + network.dialer().pause();
     }
@@ -147,7 +150,7 @@ final class Link {
       dialing = false;
       return;
     }
-    network.dialer().dial(peer);
+    network.dialer().dial(peer, failedDials);
   }
 
   private void setUnreachable(boolean now) {

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,7 @@ public final class PeerNetwork implements Network {
   private IntConsumer onConnectionLost = peer -> {};
   private Consumer<Layout> learner;
   private Channel listener;
+  private IntFunction<List<byte[]>> rivalNotices = node -> List.of();
   private long nextComplaint = Long.MIN_VALUE;
 
   public PeerNetwork(PeerSetup setup) {
@@ -95,6 +97,14 @@ public final class PeerNetwork implements Network {
   /** Who takes a newer layout that a peer shows. Until this is called, it is adopted directly. */
   public void showLayoutsTo(Consumer<Layout> engine) {
     learner = engine;
+  }
+
+  /**
+   * Gives the messages for a process that is turned away because another runs under its name. Only
+   * the engine knows which of the two is the newer.
+   */
+  public void tellRivals(IntFunction<List<byte[]>> notices) {
+    rivalNotices = notices;
   }
 
   /** Closes the port and every connection, for a node that stops while its process goes on. */
@@ -165,6 +175,10 @@ public final class PeerNetwork implements Network {
 
   boolean isMember(int peer) {
     return setup.layout().get().isMember(peer);
+  }
+
+  List<byte[]> noticesForRivalOf(int peer) {
+    return talksTo(peer) ? rivalNotices.apply(peer) : List.of();
   }
 
   byte[] history() {

@@ -192,6 +192,38 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aSecondProcessOfOneNameIsNotHeardButGetsTheEnginesNotice() throws Exception {
+    Peer a = rig.start(file, 0);
+    a.network.tellRivals(node -> List.of(("about " + node).getBytes(StandardCharsets.UTF_8)));
+    Peer running = rig.start(with(2, rig.entry("new-disk")), 2);
+    connect(running, 0, a);
+    Peer woken = rig.start(file, 2);
+
+    until(
+        () -> {
+          running.send(0, "ping");
+          woken.send(0, "hear me");
+          return woken.received.contains("0:about 2");
+        });
+    a.send(0, "nothing came before this");
+    assertThat(a.next()).isEqualTo("0:nothing came before this");
+  }
+
+  @Test
+  void aPeerThatWasDrawnBackToAnOldAddressFindsTheReplacementAgain() throws Exception {
+    Peer a = rig.start(file, 0);
+    NodeEntry elsewhere = rig.entry("new-disk");
+    rig.start(file, 1);
+    Peer replacement = rig.start(with(2, elsewhere), 2);
+    until(() -> a.addresses.peer(2).equals(elsewhere.peer()));
+
+    a.network.moved(2, file.node(2).peer(), file.node(2).client());
+    until(() -> a.network.connections() <= 1);
+
+    connect(a, 2, replacement);
+  }
+
+  @Test
   void aNodeThatMissedAChangeLearnsItFromTheNewNodeAlone() throws Exception {
     Peer old = rig.start(file, 0);
     Peer joined = rig.start(file, withNewNode(), 3);

@@ -129,6 +129,7 @@ class StrangerTest {
             "virginia-0",
             Hello.termsOf(file.cluster()),
             true,
+            false,
             0,
             claimed.peer(),
             claimed.client(),
