@@ -7,6 +7,7 @@ import io.tidemark.event.Refusal;
 import io.tidemark.host.Host;
 import io.tidemark.host.Size;
 import io.tidemark.lane.Entry;
+import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.Lane;
 import io.tidemark.time.Alarm;
 import io.tidemark.time.Micros;
@@ -17,7 +18,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Appends to one lane while this node leads it: the draft's events, and the frontier after them. It
- * appends the moment that the frontier can pass a window's end, so batching never delays a final.
+ * appends the moment that the frontier can reach a step, so batching never delays a final.
  */
 final class LaneWriter {
   static final Receipt.Refused NOT_LEADING =
@@ -57,6 +58,7 @@ final class LaneWriter {
   private long appendedAt = Micros.BEGINNING;
   private long unconfirmedBytes;
   private long eventsAt;
+  private long stepAt = Micros.NEVER;
   private long commitTook;
   private int lastCompany;
   private int unconfirmedSubmissions;
@@ -93,7 +95,10 @@ final class LaneWriter {
     if (draft.bytes() >= host.tuning().get(Size.ENTRY_BYTES)) {
       run();
     } else {
-      alarm.ringBy(appendedAt + waitForCompany());
+      // An entry just before a step would make the step's own entry a nearly empty one.
+      long wait = waitForCompany();
+      long due = Math.max(appendedAt + wait, host.loop().now());
+      alarm.ringBy(stepAt > due && stepAt - due < wait / 2 ? stepAt : due);
     }
   }
 
@@ -128,9 +133,12 @@ final class LaneWriter {
       append(Math.max(lane.promised(), wanted), clock.passed());
     }
     appendedAt = now;
-    long untilWindowEnd = settings.windowOf(wanted) + settings.window() - wanted;
-    alarm.ringBy(
-        now + Math.min(moving ? untilWindowEnd : Micros.NEVER, settings.paced(Lane.IDLE_PERIOD)));
+    long next =
+        now - eventsAt > Micros.SECOND
+            ? settings.windowOf(wanted) + settings.window()
+            : FrontierSteps.after(host.layout(), wanted);
+    stepAt = moving ? now + next - wanted : Micros.NEVER;
+    alarm.ringBy(Math.min(stepAt, now + settings.paced(Lane.IDLE_PERIOD)));
   }
 
   /** Times that are evenly spaced take almost no room once the journal has packed them. */

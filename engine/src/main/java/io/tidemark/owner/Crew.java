@@ -4,6 +4,7 @@ import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
+import io.tidemark.lane.FrontierSteps;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.ledger.Station;
 import io.tidemark.owner.ledger.Usage;
@@ -11,6 +12,7 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.route.FeedSink;
 import io.tidemark.route.Feeds;
+import io.tidemark.time.Alarm;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -26,7 +28,7 @@ import java.util.function.Consumer;
  */
 final class Crew implements FeedSink {
   /** Deliveries are passed on together, since waking a thread costs as much as dozens of events. */
-  private static final long GATHER_MICROS = 20 * Micros.MILLI;
+  private static final long GATHER_MICROS = 30 * Micros.MILLI;
 
   /** What differs between the shards that give finals, a preview and a recomputation. */
   interface Policy {
@@ -74,13 +76,14 @@ final class Crew implements FeedSink {
   private Feeds feeds;
   private long frontier = Micros.BEGINNING;
   private long passedOnAt;
-  private boolean timerSet;
+  private final Alarm alarm;
   private boolean caughtUp;
   private boolean closed;
 
   Crew(Host host, Feeds.Opener opener, Policy policy) {
     this.host = host;
     this.opener = opener;
+    this.alarm = new Alarm(host.loop(), this::passOn);
     this.policy = policy;
     this.passedOnAt = host.loop().now() - GATHER_MICROS;
   }
@@ -170,26 +173,21 @@ final class Crew implements FeedSink {
     if (endsWindow && caughtUp()) {
       host.reached(Milestone.FED, settings.windowOf(fed));
     }
+    boolean stepped = FrontierSteps.passes(host.layout(), frontier, fed);
     frontier = Math.max(frontier, fed);
     long early = passedOnAt + GATHER_MICROS - host.loop().now();
     // What is gathered just before a window ends would be computed while its finals wait.
-    if (endsWindow
-        || settings.endsWindow(fed, fed + 2 * GATHER_MICROS) && shards.size() > 1
+    if (stepped
+        || settings.endsWindow(fed, fed + GATHER_MICROS) && shards.size() > 1
         || early <= 0) {
       passOn();
-    } else if (!timerSet) {
-      timerSet = true;
-      host.loop()
-          .schedule(
-              early,
-              () -> {
-                timerSet = false;
-                passOn();
-              });
+    } else {
+      alarm.ringBy(passedOnAt + GATHER_MICROS);
     }
   }
 
   private void passOn() {
+    alarm.cancel();
     passedOnAt = host.loop().now();
     shards.forEach(this::passOn);
   }

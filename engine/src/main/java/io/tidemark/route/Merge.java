@@ -5,10 +5,10 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Proposal;
-import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.Liveness;
 import io.tidemark.host.Host;
 import io.tidemark.host.Size;
+import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Sections;
 import io.tidemark.route.stream.Credit;
@@ -61,6 +61,7 @@ final class Merge {
   private final long openedAt;
   private int pendingBytes;
   private long flushedAt;
+  private long eventsFlushedAt = Micros.BEGINNING;
   private long flushedFrontier = Micros.BEGINNING;
   private long reach = Micros.BEGINNING;
   private long skippedReach = Micros.BEGINNING;
@@ -177,13 +178,23 @@ final class Merge {
     }
     byte[] proposals = pendingProposals.size() == 0 ? EMPTY : pendingProposals.toBytes();
     pendingProposals.clear();
-    pendingBytes = 0;
     flushedAt = host.loop().now();
+    eventsFlushedAt = pendingBytes > 0 ? flushedAt : eventsFlushedAt;
+    pendingBytes = 0;
     flushedFrontier = frontier();
     Mark mark = mark();
     alarm.cancel();
     alarm.ringBy(flushedAt + Lane.IDLE_PERIOD + mark.rest());
     drain.take(new Round(mark, proposals, partitions.first(), events, reach, flushedAt));
+  }
+
+  /**
+   * Whether the row has reached a step. A row without events sends only those that end a window.
+   */
+  private boolean isAtStep() {
+    return pendingBytes > 0 || host.loop().now() - eventsFlushedAt < Pace.IDLE_AFTER_MICROS
+        ? FrontierSteps.passes(host.layout(), flushedFrontier, frontier())
+        : host.layout().settings().endsWindow(flushedFrontier, frontier());
   }
 
   private void passOn(Proposal proposal) {
@@ -318,8 +329,7 @@ final class Merge {
           pendingBytes += events.length();
         }
       }
-      Settings settings = host.layout().settings();
-      boolean endsWindow = settings.endsWindow(frontier, mark.frontier());
+      boolean stepped = FrontierSteps.passes(host.layout(), frontier, mark.frontier());
       position = mark.position();
       frontier = Math.max(frontier, mark.frontier());
       completeAsOf = Math.max(completeAsOf, mark.completeAsOf());
@@ -330,11 +340,10 @@ final class Merge {
       if (isClosed()) {
         host.loop().execute(follower::close);
       }
-      if (pendingBytes >= host.tuning().get(Size.RELAY_ROUND_BYTES)
-          || endsWindow && settings.endsWindow(flushedFrontier, frontier())) {
+      if (pendingBytes >= host.tuning().get(Size.RELAY_ROUND_BYTES) || stepped && isAtStep()) {
         flush();
       } else if (pendingBytes > 0) {
-        alarm.ringBy(flushedAt + Pace.tick(host.layout()));
+        alarm.ringBy(flushedAt + Pace.longestBatchMicros(host.layout()));
       } else {
         alarm.ringBy(flushedAt + Lane.IDLE_PERIOD + rest);
       }

@@ -3,18 +3,22 @@ package io.tidemark.route;
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
 import io.tidemark.host.Size;
+import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.Lane;
+import io.tidemark.time.Micros;
 
 /** How often feeds are sent, and how much may be on the way. */
 final class Pace {
+  /** A stream that has had no events for this long sends less often. */
+  static final long IDLE_AFTER_MICROS = Micros.SECOND;
+
   private Pace() {}
 
   /**
-   * A tick sends a message to each relay and each owner, so wider grids tick less often. Finals do
-   * not wait for it: a frontier that passes a window's end is sent at once.
+   * How long events wait to be sent if the frontier reaches no step, as under a hold or a stall.
    */
-  static long tick(Layout layout) {
-    return Math.max(20_000, Math.min(60_000, 1_500L * (layout.rows() + layout.columns())));
+  static long longestBatchMicros(Layout layout) {
+    return 2 * FrontierSteps.lengthMicros(layout);
   }
 
   /**
@@ -29,6 +33,6 @@ final class Pace {
 
   /** How much longer than usual a stream without events may be silent. 0 on a small grid. */
   static long rest(Layout layout) {
-    return Math.max(0, 5 * tick(layout) - Lane.IDLE_PERIOD);
+    return Math.max(0, 5 * FrontierSteps.lengthMicros(layout) - Lane.IDLE_PERIOD);
   }
 }

@@ -4,6 +4,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.Size;
 import io.tidemark.lane.Entry;
+import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.Lane;
 import io.tidemark.route.stream.Follow;
 import io.tidemark.route.stream.Mark;
@@ -15,15 +16,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** The taps on one lane copy. They run together: each tick, and when a window's end is promised. */
+/** The taps on one lane copy. They run together: when the lane's frontier reaches a step. */
 final class Taps {
   private static final long BEAT_PERIOD = 80 * Micros.MILLI;
-  private static final long IDLE_AFTER = Micros.SECOND;
 
   private final Host host;
   private final Lane lane;
   private final Relief relief;
-  private final long tick;
+
   private final Alarm alarm;
   private final List<Tap> taps = new ArrayList<>();
   private final Writer scratch = new Writer();
@@ -39,7 +39,7 @@ final class Taps {
     this.relief = relief;
     this.host = host;
     this.lane = lane;
-    this.tick = Pace.tick(host.layout());
+
     this.alarm = new Alarm(host.loop(), this::pump);
     lane.onCommit(this::committed);
     lane.onHoldersChange(this::announceHolders);
@@ -61,7 +61,8 @@ final class Taps {
   private void committed() {
     committedAt = host.loop().now();
     if (!taps.isEmpty()) {
-      alarm.ringBy(pumpedAt + (rest > 0 ? Lane.IDLE_PERIOD + rest : tick));
+      alarm.ringBy(
+          pumpedAt + (rest > 0 ? Lane.IDLE_PERIOD + rest : Pace.longestBatchMicros(host.layout())));
       lane.read(lane.committed() - 1, 1, entries -> entries.forEach(this::promised));
     }
   }
@@ -73,7 +74,10 @@ final class Taps {
     }
     if (entry.reach() > reach || entry.bytes().length > Entry.HEADER_BYTES) {
       eventsAt = host.loop().now();
-      alarm.ringBy(pumpedAt + tick);
+      alarm.ringBy(pumpedAt + Pace.longestBatchMicros(host.layout()));
+    }
+    if (rest == 0 && FrontierSteps.passes(host.layout(), frontier, entry.frontier())) {
+      alarm.ringBy(host.loop().now());
     }
     reach = Math.max(reach, entry.reach());
     frontier = Math.max(frontier, entry.frontier());
@@ -82,7 +86,7 @@ final class Taps {
   private void pump() {
     pumpedAt = host.loop().now();
     pumpedUpTo = lane.committed();
-    rest = pumpedAt - eventsAt > IDLE_AFTER ? Pace.rest(host.layout()) : 0;
+    rest = pumpedAt - eventsAt > Pace.IDLE_AFTER_MICROS ? Pace.rest(host.layout()) : 0;
     for (Tap tap : taps) {
       tap.pump();
       tap.beat(pumpedAt - BEAT_PERIOD);
