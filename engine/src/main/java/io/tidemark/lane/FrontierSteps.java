@@ -25,15 +25,14 @@ public final class FrontierSteps {
   /** The usual distance between two steps, before the {@code pace} setting stretches it. */
   public static long lengthMicros(Layout layout) {
     int multiples = (layout.rows() + layout.columns()) / ROWS_AND_COLUMNS_PER_MULTIPLE;
-    return SHORTEST_MICROS * Math.max(1, Math.min(MOST_MULTIPLES, multiples));
+    return SHORTEST_MICROS * Math.min(MOST_MULTIPLES, 1 + multiples);
   }
 
   /** The first step that is later than a frontier. */
   public static long after(Layout layout, long frontier) {
     Settings settings = layout.settings();
     long window = settings.windowOf(frontier);
-    long first = window + settings.paced(SHORTEST_MICROS);
-    long length = settings.paced(lengthMicros(layout));
+    long length = settings.paced(lengthMicros(layout)); long first = window + Math.min(length, settings.paced(2 * SHORTEST_MICROS));
     long next = frontier < first ? first : first + ((frontier - first) / length + 1) * length;
     return Math.min(next, window + settings.window());
   }
