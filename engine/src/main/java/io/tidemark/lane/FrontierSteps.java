@@ -32,7 +32,8 @@ public final class FrontierSteps {
   public static long after(Layout layout, long frontier) {
     Settings settings = layout.settings();
     long window = settings.windowOf(frontier);
-    long length = settings.paced(lengthMicros(layout)); long first = window + Math.min(length, settings.paced(2 * SHORTEST_MICROS));
+    long length = settings.paced(lengthMicros(layout));
+    long first = window + Math.min(length, settings.paced(2 * SHORTEST_MICROS));
     long next = frontier < first ? first : first + ((frontier - first) / length + 1) * length;
     return Math.min(next, window + settings.window());
   }
