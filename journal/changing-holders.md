@@ -48,6 +48,7 @@ SPIN 6.5.2, three nodes unless it says otherwise, two entries in a log unless it
 | 2 terms, four nodes; a spare takes a place | 2,925,076 |
 | the same with one entry, and an emptied disk | 4,445,212 |
 | 3 terms; any two changes among two or three holders | 3,819,978 |
+| 3 terms, three entries; two changes to a single holder | 14,883,631 |
 | 2 terms; three holders become two and three again; a disk is emptied and its process lives on | 5,868,047 |
 
 `model/run` has the smaller of these, and 14 rules taken out, each of which breaks an invariant. It took 6.5 CPU minutes on
@@ -60,6 +61,13 @@ a busy machine. The model found no fault in the protocol as designed. It did cor
 
 The model's messages are atomic reads whose results are used later, not queues. That keeps it small enough to finish,
 and may hide a fault that needs a message to arrive after its sender has changed its mind.
+
+## The simulation
+
+It has two faults for this. `REPLACED_MACHINE` keeps a hung process alive beside its replacement, and wakes it next to one
+holder. `ATTRITION` fails whichever nodes hold one lane, one after another, and brings some back with old disks. Seeds draw
+`away_after` as short as a second, so that lanes move within a run. Seeds find four of the ten planted bugs. The other six need
+a story: a plant that forgot the saved holders at a restart survived the whole search of 1,000 seeds, because hellos find them again.
 
 ## Measured
 

@@ -48,8 +48,8 @@ blows in one place want thousands of seeds, and the 200 in the tests are only a 
 
 The fourteenth cuts an honest node's stamps off at a fast stand-in's promise. A fault made for it found
 it in 1 of 1,500 seeds, since a clock that leads by more than a hand-over takes is mostly noticed. With
-the honest clocks widened to the limit as well, it is 9 of 1,000. Four more each take a rule out of
-[the pledge](broken-links.md); two of them are caught by a written story instead of a seed. Two let
+the honest clocks widened to the limit as well, it is 9 of 1,000. Ten more each take a rule out of
+[changing holders and silencing replaced processes](changing-holders.md); six of them are caught by a written story instead of a seed. Two let
 a follower commit too soon.
 
 ## Scale
@@ -66,7 +66,7 @@ took 336 CPU seconds and 6 GB.
 ## What it does not show
 
 - Sockets, TLS, HTTP, real threads and their races, or overload. Credit runs out only where it is drawn tiny.
-- More than one damaged disk of a lane at a time, or salvage.
+- More than one damaged disk of a lane at a time. Only written stories declare a disk gone, or accept a loss.
 - Recovery after a cluster was started with clocks that are far ahead. Its frontiers are then in the future, and
   only the answers' rightness is checked.
 - Days of running. Days [are skipped](clock-jumps.md#faults-that-last-for-days), with nothing running.
