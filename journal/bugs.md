@@ -94,3 +94,4 @@
 | Closing a stranger's connection made the node's loop wait for its TLS signature | stack samples in a flood of hellos | `OffLoopSslHandler` |
 | Answers piled up between an owner and the node's loop until the heap was full | repeating a flood on a busy machine | an owner waits for that loop; `QueryFairnessTest` |
 | A replaced process that woke never stopped while its replacement ran: the transport turned it away before any lane could tell it | the outside check | it is given the lanes' newest incarnations as it is turned away |
+| A holder and a node that was just being added were emptied, and the lane stranded itself though its leader had everything | the simulation, seed 30472 | the next holders count only if the leader that could have finished the change is lost too |

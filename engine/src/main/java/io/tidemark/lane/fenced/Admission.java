@@ -102,7 +102,9 @@ final class Admission {
 
   private Phase progress() {
     boolean blank = replica.state().blank();
-    if (blank && holders.configuration().includesMajority(holders::isLost) && holders.hasLived()) {
+    if (blank
+        && holders.configuration().mayHaveLostEntries(holders::isLost, holders.lane)
+        && holders.hasLived()) {
       return Phase.STRANDED;
     }
     if (!replica.end().covers(floor())) {

@@ -104,9 +104,15 @@ record Configuration(
     return isMajority(holders, test) && (!isJoint() || isMajority(next, test));
   }
 
-  /** Whether an entry could be committed with its only copies on those nodes. */
-  boolean includesMajority(IntPredicate test) {
-    return isMajority(holders, test) || isMajority(next, test);
+  /**
+   * Whether an entry could have been committed with its only copies on those nodes. The next
+   * holders are a quorum by themselves only once the change is finished, and the leader that
+   * stamped this configuration would know of that, unless its own disk is among the lost.
+   */
+  boolean mayHaveLostEntries(IntPredicate lost, int lane) {
+    return isMajority(holders, lost)
+        || isMajority(next, lost)
+            && (!hasVoter(Terms.ownerOf(term, lane)) || lost.test(Terms.ownerOf(term, lane)));
   }
 
   /** The highest value that so many voters have reached, or all of them if there are fewer. */

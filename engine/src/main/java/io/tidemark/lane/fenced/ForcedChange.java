@@ -115,7 +115,8 @@ final class ForcedChange {
       return configuration().voters().stream().allMatch(gone::test);
     }
     boolean majorityLost =
-        configuration().includesMajority(node -> gone.test(node) || holders.isLost(node));
+        configuration()
+            .mayHaveLostEntries(node -> gone.test(node) || holders.isLost(node), holders.lane);
     return majorityLost && (holders.hasLived() || !hasQuorum(gone))
         || !hasQuorum(gone) && survivors(gone).size() > UNANIMOUS;
   }

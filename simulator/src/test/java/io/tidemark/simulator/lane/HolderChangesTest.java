@@ -146,6 +146,24 @@ class HolderChangesTest {
     assertThat(world.runUntil(() -> rig.lane(0, 0).laggingHolders().length == 0, SECOND)).isTrue();
   }
 
+  /** The leader has not finished the change, so those two have never been a quorum. */
+  @Test
+  void aHolderAndTheNodeThatIsBeingAddedAreEmptiedAndNothingIsLost() {
+    world.machine(usual[1]).crash();
+    rig.away.add(usual[1]);
+    assertThat(world.runUntil(() -> rig.lane(0, 0).holders().length == 2, 3 * SECOND)).isTrue();
+    assertThat(world.runUntil(() -> rig.lane(0, 0).holders().length == 3, 3 * SECOND)).isTrue();
+    for (int node : rig.lane(0, 0).holders()) {
+      if (node != 0) {
+        world.machine(node).crash();
+        world.machine(node).disk().wipe();
+        world.machine(node).start();
+      }
+    }
+    world.runFor(200 * MILLI);
+    assertThat(rig.confirmsWithin(0, 3 * SECOND)).isTrue();
+  }
+
   @Test
   void aClosedLaneStillChangesItsHolders() {
     rig.closing.add(0);
