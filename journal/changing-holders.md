@@ -66,8 +66,9 @@ and may hide a fault that needs a message to arrive after its sender has changed
 
 It has two faults for this. `REPLACED_MACHINE` keeps a hung process alive beside its replacement, and wakes it next to one
 holder. `ATTRITION` fails whichever nodes hold one lane, one after another, and brings some back with old disks. Seeds draw
-`away_after` as short as a second, so that lanes move within a run. Seeds find four of the ten planted bugs. The other six need
+`away_after` as short as a second, so that lanes move within a run. Seeds find three of the ten planted bugs. The other seven need
 a story: a plant that forgot the saved holders at a restart survived the whole search of 1,000 seeds, because hellos find them again.
+So did one that skips the joint configuration. It had seemed to be found at first, but only while the check did not yet know of new voters.
 
 ## Measured
 

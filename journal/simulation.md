@@ -49,7 +49,7 @@ blows in one place want thousands of seeds, and the 200 in the tests are only a 
 The fourteenth cuts an honest node's stamps off at a fast stand-in's promise. A fault made for it found
 it in 1 of 1,500 seeds, since a clock that leads by more than a hand-over takes is mostly noticed. With
 the honest clocks widened to the limit as well, it is 9 of 1,000. Ten more each take a rule out of
-[changing holders and silencing replaced processes](changing-holders.md); six of them are caught by a written story instead of a seed. Two let
+[changing holders and silencing replaced processes](changing-holders.md); seven of them are caught by a written story instead of a seed. Two let
 a follower commit too soon.
 
 ## Scale

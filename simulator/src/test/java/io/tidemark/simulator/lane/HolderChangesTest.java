@@ -164,6 +164,34 @@ class HolderChangesTest {
     assertThat(rig.confirmsWithin(0, 3 * SECOND)).isTrue();
   }
 
+  /** If the leader and the new holder were a quorum at once, the third would never hear of it. */
+  @Test
+  void aLeaderThatIsEmptiedDuringAChangeLosesNothing() {
+    world.machine(usual[1]).crash();
+    rig.away.add(usual[1]);
+    assertThat(world.runUntil(() -> rig.lane(0, 0).holders().length == 2, 3 * SECOND)).isTrue();
+    assertThat(world.runUntil(() -> rig.lane(0, 0).holders().length == 3, 3 * SECOND)).isTrue();
+    int added =
+        IntStream.of(rig.lane(0, 0).holders()).filter(this::isSpare).findAny().orElseThrow();
+    world.network().isolate(usual[2]);
+    world.runFor(500 * MILLI);
+
+    world.machine(0).crash();
+    world.machine(0).disk().wipe();
+    world.machine(added).pause();
+    world.runFor(200 * MILLI);
+    world.network().heal();
+    world.network().isolate(0, usual[2]);
+    world.machine(0).start();
+    world.runFor(3 * SECOND);
+
+    world.network().heal();
+    world.machine(added).resume();
+    world.machine(usual[1]).start();
+    rig.away.clear();
+    rig.assertRecovers();
+  }
+
   @Test
   void aClosedLaneStillChangesItsHolders() {
     rig.closing.add(0);
