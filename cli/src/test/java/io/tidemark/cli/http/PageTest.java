@@ -63,6 +63,9 @@ class PageTest {
     Clusters.await(
         () -> count(".clock rect.own") + count(".clock rect.narrowed") == 2 * Clusters.NODES);
 
+    awaitText("#fatal", "none");
+    awaitText("#missing", "none");
+
     type("key", Story.MARKUP);
     type("window", window + "\n");
 
