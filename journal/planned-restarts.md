@@ -37,6 +37,10 @@ The table gives the ms added to the slowest window, in simulated time, with `--n
 The left columns are from the commit "Measure a planned restart in simulated time". The price of step 3 is that every restart copies the recent
 entries of three lanes, and starts a stand-in owner, even if the node is back within five seconds.
 
+One run of `maintenance.json` on 12 real nodes (`--per-process 4 --rate 10000 --wan`, on a busy machine) then had every answer right and no
+receipt in doubt. Totals had a median of 291 ms, and the slowest windows took 359 ms for one node's restart, 389 and 421 for a region's,
+303 while two nodes joined and 334 while two left.
+
 ## What is left
 
 Pairs still miss the aim for the two Asian nodes. Our guess, which we have not tested, is that their subscribers must go to a far owner until a stand-in has
