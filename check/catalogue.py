@@ -49,15 +49,15 @@ RACES = {
 }
 GONE = {"a machine is gone after a power cut": (members.gone,)}
 LIES = {"as many clocks lie as may": (clocks.lie, 0)}
-MORE_LIES = {"more clocks lie than may": (clocks.lie, 2)}
+MORE_LIES = {"one clock more lies than may": (clocks.lie, 1)}
 JUMPS = {"most clocks jump a year ahead": (clocks.jump_most, 1), "most clocks jump a year back": (clocks.jump_most, -1)}
 
 Trial = namedtuple("Trial", "nodes settings faults")
 TRIALS = {
     "failures": Trial(6, (), {**LINKS, **ABSENCES, **LOSSES, **CUTS, **LONG_CUT, **FULL, **STALLS, **UPSETS, **BAD_CLOCKS}),
-    "machines": Trial(6, ("keep=90d",), {**DISKS, **STOPS, **REPLACEMENTS, **LIES, **JUMPS}),
+    "machines": Trial(6, ("keep=90d", "clock_faults=2"), {**DISKS, **STOPS, **REPLACEMENTS, **LIES, **MORE_LIES, **JUMPS}),
     "members": Trial(6, (), {**ADDS, **REMOVALS, **RACES, **GONE}),
-    "fleet": Trial(12, ("clock_faults=2",), {**ATTRITION, **DISKS, **STOPS, **LIES, **MORE_LIES}),
+    "fleet": Trial(12, (), {**ATTRITION, **DISKS, **STOPS, **LIES}),
     "no-spare": Trial(3, ("keep=90d",), {**ABSENCES, **DISKS, **REPLACEMENTS, **JUMPS}),
 }
 FAULTS = {name: fault for trial in TRIALS.values() for name, fault in trial.faults.items()}

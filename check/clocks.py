@@ -8,7 +8,7 @@ from rules import is_final
 from web import MS, SECOND, now
 
 YEAR_MS = 365 * 86_400_000
-LIE_MS = 15  # inside most nodes' own intervals, and more than a call takes
+LIE_MS = 15  # inside every honest interval, and more than a call takes
 REMEMBERED = 5 + 2  # seconds for which a witness's reading counts, and some slack
 
 
@@ -23,11 +23,15 @@ def error(cluster, node):
 def lie(faults, extra):
     """`clock_faults` + `extra` clocks claim to be within 1 ms, and agree on a time that is a little ahead; then a little behind.
 
-    They are of as few regions as possible, so that they are the same nodes' witnesses.
+    Among 2 `clock_faults` + 2 nodes, each has all of them as witnesses. The honest clocks are first set right, with bounds
+    of 40 to 100 ms: many have the true time at an edge of their intervals, which would rule the lie out.
     """
-    cluster, client, regions = faults.cluster, faults.client, list(faults.cluster.regions().values())
-    first = faults.random.randrange(len(regions))
-    liars = [node for nodes in regions[first:] + regions[:first] for node in nodes][: faults.rules.clock_faults(len(regions[first])) + extra]
+    cluster, client = faults.cluster, faults.client
+    liars = faults.random.sample(cluster.names, faults.rules.clock_faults(len(faults.region())) + extra)
+    for node in faults.others(liars):
+        faults.control([node], "clock", widen_ms=200)
+        faults.control([node], "clock", jump_ms=-round(error(cluster, node) / MS))
+        faults.control([node], "clock", widen_ms=faults.random.randint(40, 100))
     for wrong_by in (LIE_MS, -LIE_MS):
         began = now()
         for node in liars:
@@ -44,6 +48,7 @@ def lie(faults, extra):
         time.sleep(REMEMBERED)
         client.note("bad clock", nodes=liars, began=began)
         client.note("lie", nodes=liars, began=began, too_many=extra > 0)
+    faults.control(cluster.names, "clock", reset=True)
 
 
 def jump_most(faults, years):

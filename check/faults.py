@@ -342,9 +342,13 @@ class Faults:
         self.saw("provisional goes on", self.shows(rest, saved, lambda result: result["totals"]["count"] == 1), [victims, saved])
         if saved:
             self.finals_wait(rest[0], saved)
+        stalled = {home for home, nodes in holders.items() if len(set(nodes) - set(victims)) < majority}
         for node in rest:
-            named = web.eventually(lambda: set(self.cluster.status(node).get("held_back_by", [])) & set(victims), PATIENCE)
-            self.saw("names the missing", named, [victims, node, self.cluster.status(node).get("held_back_by")])
+            named = web.eventually(lambda: set(self.cluster.status(node).get("held_back_by", [])) == stalled, PATIENCE)
+            self.saw("names the missing", named, [victims, sorted(stalled), node, self.cluster.status(node).get("held_back_by")])
+            members = self.cluster.members(node)
+            silent = {each["name"] for each in members.get("nodes", []) if not each["answered"]}
+            self.saw("names the missing", silent >= set(victims) and members["stalls"], [victims, node, sorted(silent), members.get("stalls")])
         time.sleep(self.linger)
         self.cluster.start(victims)
         self.saw("finals resume", self.shows(rest, saved, is_final), saved)
