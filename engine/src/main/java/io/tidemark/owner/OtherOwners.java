@@ -101,7 +101,12 @@ final class OtherOwners {
   }
 
   boolean anyCaughtUp(int partition) {
-    return that(partition, Standing::caughtUp).findAny().isPresent();
+    return caughtUp(partition) > 0;
+  }
+
+  /** How many other nodes give the partition's finals. */
+  long caughtUp(int partition) {
+    return that(partition, Standing::caughtUp).count();
   }
 
   /** Whether all who should compute a partition do, and are as far as {@code frontier}. */

@@ -273,8 +273,19 @@ final class PartitionGroup implements Crew.Policy {
     }
     boolean justStarted = host.loop().now() - startedAt < settings.paced(FIRST_NEWS_MICROS);
     return justStarted || othersGiveFinals() && exact.frontier() > Micros.BEGINNING
-        ? pace.limit(exact.frontier())
+        ? pace.limit(exact.frontier(), leastSpeed())
         : Micros.NEVER;
+  }
+
+  /** A replay hurries if one more failure would leave a partition without an owner. */
+  private double leastSpeed() {
+    boolean spare = partitions().stream().allMatch(one -> context.others().caughtUp(one) >= 2);
+    return spare ? 2.5 : 4;
+  }
+
+  @Override
+  public void fed(int bytes) {
+    pace.read((long) bytes * host.layout().partitions() / Math.max(1, exact.shards().size()));
   }
 
   private boolean othersGiveFinals() {

@@ -4,33 +4,48 @@ import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 
 /**
- * Keeps a replay of the lanes to a multiple of real time. Every holder of a lane works for it, on
- * the loop that also takes events, so a replay at full speed is felt by the whole cluster.
+ * Keeps a replay of the lanes to a multiple of real time. The holders read whole entries to find
+ * one partition's events, on the loop that also takes events, so the whole cluster feels a replay.
+ * The busier the lanes were, the lower the multiple.
  */
 final class ReplayPace {
-  private static final int SPEED = 10;
+  private static final double FASTEST = 10;
 
-  /** A short replay, as after a quick restart, is not slowed at all. */
-  private static final long BURST_MICROS = 10 * Micros.SECOND;
+  /** What all holders together read for one replay, if that is not below the least speed. */
+  private static final double READ_BYTES_PER_SECOND = 40e6;
+
+  /** So much is let out at once, before anything is known of the lanes' size. */
+  private static final long BURST_MICROS = 3 * Micros.SECOND;
 
   /** Lanes are read in batches that may pass the limit. No more than this is made up for later. */
   private static final long MOST_DEBT_MICROS = 20 * Micros.SECOND;
 
   private final Loop loop;
   private long limit = Micros.BEGINNING;
+  private long firstFrontier;
   private long raisedAt;
+  private long bytesRead;
 
   ReplayPace(Loop loop) {
     this.loop = loop;
     this.raisedAt = loop.now();
   }
 
+  /** The holders have read about so many bytes more for this replay. */
+  void read(long bytes) {
+    bytesRead += bytes;
+  }
+
   /** How far the lanes may be read by now. It never falls. */
-  long limit(long frontier) {
+  long limit(long frontier, double leastSpeed) {
     if (limit < Micros.BEGINNING / 2) {
+      firstFrontier = frontier;
       limit = frontier + BURST_MICROS;
     }
-    limit = Math.max(limit, frontier - MOST_DEBT_MICROS) + SPEED * (loop.now() - raisedAt);
+    double replayedSeconds = Math.max(1, (double) (frontier - firstFrontier) / Micros.SECOND);
+    double affordable = READ_BYTES_PER_SECOND * replayedSeconds / Math.max(1, bytesRead);
+    double speed = Math.max(leastSpeed, Math.min(FASTEST, affordable));
+    limit = Math.max(limit, frontier - MOST_DEBT_MICROS) + (long) (speed * (loop.now() - raisedAt));
     raisedAt = loop.now();
     return limit;
   }

@@ -54,7 +54,7 @@ public final class JvmFlags {
     flags.add("-Xmx" + heap + "m");
     flags.addAll(processes > CROWD ? frugal() : fast(processes));
     if (processes <= CROWD) {
-      long start = Math.min(GIB, Math.max(START_MIB * nodes, heap / 16));
+      long start = Math.max(START_MIB * nodes, Math.min(GIB, heap / 16));
       flags.addAll(followingLiveData(Math.min(heap, start)));
       if (processes == 1 || 2 * processes <= Runtime.getRuntime().availableProcessors()) {
         // A virtual machine is slow to give memory that is touched for the first time, and that

@@ -39,6 +39,11 @@ final class LaneBackfill {
   /** A file fills from its oldest entry, so too low a guess would put the newest off. */
   private static final int FIRST_GUESS_BYTES_PER_ENTRY = 64 << 10;
 
+  /** Recent entries do not wait for the node's throttle, but no lane's come faster than this. */
+  private static final long LANE_BYTES_PER_SECOND = 4 << 20;
+
+  private static final long BURST_MICROS = 250 * Micros.MILLI;
+
   private record Request(int node, Range range, boolean throttled, long deadline) {}
 
   private enum Permit {
@@ -60,6 +65,7 @@ final class LaneBackfill {
   private boolean writing;
   private boolean unavailable;
   private long bytesPerEntry = FIRST_GUESS_BYTES_PER_ENTRY;
+  private long paidUpAt = Micros.BEGINNING;
   private long surveyedAt = Micros.BEGINNING;
   private long standInSince = Micros.NEVER;
   private long uncommittedDamageSince = Micros.NEVER;
@@ -156,8 +162,12 @@ final class LaneBackfill {
             ? request
             : null;
     boolean useful = mend(after, entries) | extendDraft(after, committed, entries);
+    long bytes = entries.stream().mapToLong(StoredEntry::length).sum();
     if (answered != null && answered.throttled()) {
-      shared.throttle().charge(entries.stream().mapToLong(StoredEntry::length).sum());
+      shared.throttle().charge(bytes);
+    } else if (answered != null) {
+      paidUpAt =
+          Math.max(paidUpAt, host.loop().now()) + bytes * Micros.SECOND / LANE_BYTES_PER_SECOND;
     }
     if (answered != null && !useful) {
       sources.lacks(from, answered.range());
@@ -169,7 +179,7 @@ final class LaneBackfill {
   }
 
   private void advance() {
-    if (request != null || writing) {
+    if (request != null || writing || paidUpAt > host.loop().now() + BURST_MICROS) {
       return;
     }
     unavailable = false;
