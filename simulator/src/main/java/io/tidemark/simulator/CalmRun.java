@@ -6,6 +6,8 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Host;
 import io.tidemark.host.Topic;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.query.Interest;
@@ -16,8 +18,6 @@ import io.tidemark.simulator.check.Fleet;
 import io.tidemark.simulator.client.Merchants;
 import io.tidemark.simulator.client.Subscriber;
 import io.tidemark.simulator.fault.Dice;
-import io.tidemark.simulator.fault.Fault;
-import io.tidemark.simulator.fault.Nemesis;
 import io.tidemark.simulator.log.SimulatedLog;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.Traffic;
@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -40,7 +41,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Measures a busy cluster with nothing wrong: real distances, clocks within 100 ms, and a
- * subscriber to each region's share of the keys. Its answers are checked like any other run's.
+ * subscriber to each region's share of the keys. Its answers are checked like any other run's. With
+ * a {@link Strike}, it measures what that one fault costs instead.
  */
 final class CalmRun {
   private static final Logger LOG = LoggerFactory.getLogger(CalmRun.class);
@@ -50,6 +52,16 @@ final class CalmRun {
   private static final long WARM_UP = 2_500 * Micros.MILLI;
 
   private static final int WINDOWS = 3;
+  private static final int WINDOWS_OF_FAULT = 4;
+  private static final int WINDOWS_AFTER_FAULT = 3;
+
+  /**
+   * A fault costs most if it comes just before a window's last news has passed, so that is when it
+   * comes: from a little before the window's end to about when its totals would have been final.
+   */
+  private static final long EARLIEST_STRIKE_MICROS = -50 * Micros.MILLI;
+
+  private static final long LATEST_STRIKE_MICROS = 150 * Micros.MILLI;
 
   /**
    * A restarted node is down for as long as in {@code maintenance.json}: long enough to be
@@ -96,28 +108,77 @@ final class CalmRun {
   }
 
   static Outcome run(
-      long seed, int nodes, Settings settings, Clocks clocks, Fault fault, boolean restart) {
+      long seed, int nodes, Settings settings, Clocks clocks, Strike strike, boolean restart) {
     World world = new World(seed, Cluster.standard(nodes, settings));
     if (clocks != Clocks.WIDE) {
       world.machines().forEach(machine -> fit(machine, clocks, new Dice(world.random())));
     }
     SimulatedLog.follow(world);
-    int restarted = restart ? Math.floorMod(seed, nodes) : -1;
-    return Outcome.of(seed, world, () -> new CalmRun(world).play(fault, restarted));
+    int victim = Math.floorMod(seed, nodes);
+    return Outcome.of(
+        seed,
+        world,
+        () ->
+            strike == null
+                ? new CalmRun(world).play(restart ? victim : -1)
+                : new CalmRun(world).play(strike, victim));
   }
 
-  /**
-   * {@code fault} may be null. {@code restarted} is a node to restart as planned once the rest is
-   * measured, or -1.
-   */
-  private Map<String, Double> play(Fault fault, int restarted) {
+  /** Returns the end of the first window that is worth measuring. */
+  private long boot() {
     fleet.boot(Scenario.AMPLE, FencedLanes.LONG_ABSENCE);
     new Recovery(fleet).awaitReady();
     Settings settings = world.layout().settings();
-    long window = settings.window();
-    long start = settings.windowOf(world.now() + WARM_UP) + window;
-    List<Subscriber> subscribers = subscribe(start - window, Stage.TOTALS_FINAL);
-    List<Subscriber> pairSubscribers = subscribe(start - window, Stage.FINAL);
+    return settings.windowOf(world.now() + WARM_UP) + settings.window();
+  }
+
+  private Map<String, Double> play(Strike strike, int victim) {
+    long window = world.layout().settings().window();
+    long start = boot() + 2 * window;
+    Cluster cluster = world.layout().cluster();
+    List<Subscriber> subscribers =
+        subscribe(
+            start - 3 * window, Stage.TOTALS_FINAL, node -> !strike.hits(cluster, victim, node));
+    IntStream.range(0, size).forEach(this::offerLoad);
+    long phase = world.random().nextLong(EARLIEST_STRIKE_MICROS, LATEST_STRIKE_MICROS);
+    world.runFor(start + phase - world.now());
+    List<Host> hosts = world.machines().stream().map(Machine::host).toList();
+    long takeovers = total(hosts, Counter.LANE_TAKEOVERS);
+    long detours = total(hosts, Counter.FEED_DETOURS);
+    Runnable mend = strike.begin(fleet, victim);
+    world.runFor(WINDOWS_OF_FAULT * window);
+    Map<String, Double> figures = new HashMap<>();
+    figures.put("takeovers", (double) total(hosts, Counter.LANE_TAKEOVERS) - takeovers);
+    figures.put("feed_detours", (double) total(hosts, Counter.FEED_DETOURS) - detours);
+    mend.run();
+    world.runFor((WINDOWS_AFTER_FAULT + 1) * window);
+    figures.put("before_ms", slowestMillis(subscribers, start - window, 1));
+    figures.put("during_ms", slowestMillis(subscribers, start, WINDOWS_OF_FAULT));
+    figures.put(
+        "after_ms",
+        slowestMillis(subscribers, start + WINDOWS_OF_FAULT * window, WINDOWS_AFTER_FAULT + 1));
+    LOG.info("Node {} was struck {} ms after a window's end: {}", victim, phase / 1000, figures);
+    for (String name : List.copyOf(figures.keySet())) {
+      figures.put(name + "_worst", figures.get(name));
+    }
+    subscribers.forEach(Subscriber::close);
+    return figures;
+  }
+
+  private static long total(List<Host> hosts, Counter counter) {
+    return hosts.stream().mapToLong(host -> host.counters().get(counter)).sum();
+  }
+
+  private double slowestMillis(List<Subscriber> subscribers, long firstEnd, int windows) {
+    return LongStream.of(lags(subscribers, firstEnd, windows)).max().orElseThrow() / 1e3;
+  }
+
+  /** {@code restarted} is a node to restart as planned once the rest is measured, or -1. */
+  private Map<String, Double> play(int restarted) {
+    long window = world.layout().settings().window();
+    long start = boot();
+    List<Subscriber> subscribers = subscribe(start - window, Stage.TOTALS_FINAL, node -> true);
+    List<Subscriber> pairSubscribers = subscribe(start - window, Stage.FINAL, node -> true);
     for (int node = 0; node < size; node++) {
       offerLoad(node);
     }
@@ -125,15 +186,6 @@ final class CalmRun {
     int peersAtStart = peers().getMax();
     world.network().resetTraffic();
     measuring = true;
-    if (fault != null) {
-      Dice dice = new Dice(world.random());
-      Nemesis nemesis = new Nemesis(fleet, dice, FencedLanes.LONG_ABSENCE);
-      world
-          .loop()
-          .schedule(
-              dice.between(0, window),
-              () -> nemesis.strike(fault, dice.below(size), WINDOWS * window));
-    }
     world.runFor(WINDOWS * window);
     measuring = false;
     Map<String, Double> figures = traffic();
@@ -202,9 +254,10 @@ final class CalmRun {
   }
 
   /** The first nodes of a standard cluster are one from each region. */
-  private List<Subscriber> subscribe(long from, Stage stage) {
+  private List<Subscriber> subscribe(long from, Stage stage, IntPredicate where) {
     int shares = Math.min(size, Regions.STANDARD.names().size());
     return IntStream.range(0, shares)
+        .filter(where)
         .mapToObj(
             share -> {
               KeyFilter keys = new KeyFilter(share, shares, List.of());

@@ -3,7 +3,6 @@ package io.tidemark.simulator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cluster.Settings;
-import io.tidemark.simulator.fault.Fault;
 import io.tidemark.simulator.log.SimulatedLog;
 import io.tidemark.simulator.log.SimulatedLogProvider;
 import java.io.PrintWriter;
@@ -87,8 +86,8 @@ public final class Main implements Callable<Integer> {
       names = "--fault",
       paramLabel = "KIND",
       description =
-          "With --calm: one fault, such as KILL, PAUSE or REGION_CUT, at a node and a moment that the seed chooses.")
-  private Fault fault;
+          "With --calm: measure the slowest window around one fault, of ${COMPLETION-CANDIDATES}. Each seed strikes the next node, near a window's end.")
+  private Strike fault;
 
   @Option(names = "--threads", paramLabel = "N", description = "By default, one for each core.")
   private int threads = Runtime.getRuntime().availableProcessors();
@@ -117,6 +116,7 @@ public final class Main implements Callable<Integer> {
     long[] range = parseSeeds();
     require(nodes >= 0 && threads > 0, "--nodes and --threads must be 1 or more.");
     require(calm || !restart, "--restart needs --calm: other runs draw their faults.");
+    require(fault == null || calm && !restart, "--fault needs --calm, and excludes --restart.");
     require(calm || settings.isEmpty(), "--set needs --calm: other runs draw their settings.");
     try {
       Settings.of(settings);
@@ -176,10 +176,10 @@ public final class Main implements Callable<Integer> {
   }
 
   /** Each figure is the mean over the seeds that kept their promises, or else the worst. */
-  private static ObjectNode report(List<Outcome> outcomes) {
+  private ObjectNode report(List<Outcome> outcomes) {
     long trace = 0;
     Map<String, List<Double>> figures =
-        new TreeMap<>(Map.of("messages_per_node_s", new ArrayList<>()));
+        new TreeMap<>(fault == null ? Map.of("messages_per_node_s", new ArrayList<>()) : Map.of());
     for (Outcome outcome : outcomes) {
       trace = trace * 31 + outcome.trace();
       outcome

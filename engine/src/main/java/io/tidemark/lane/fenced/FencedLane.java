@@ -38,6 +38,9 @@ final class FencedLane implements Lane {
   /** A node that is no voter gets reports for this long after its own last message. */
   private static final long GUEST_FOR_MICROS = Micros.SECOND;
 
+  /** A follower reports that it is adrift up to this early, so that the report arrives in time. */
+  private static final long MOST_NOTICE_MICROS = 80 * Micros.MILLI;
+
   private static final long SEARCH_AFTER_MICROS = Micros.SECOND;
   private static final long FORCE_AFTER_MICROS = 2 * Micros.SECOND;
 
@@ -76,6 +79,9 @@ final class FencedLane implements Lane {
 
   /** This node may have led in any term up to this one, and never leads twice in a term. */
   private long spentTerm;
+
+  /** Until then this node starts no election, even if a quorum has reported that it is adrift. */
+  private long takeOverAt = Micros.BEGINNING;
 
   private long invitedUntil = Micros.BEGINNING;
   private long leaderSeenAt;
@@ -250,7 +256,8 @@ final class FencedLane implements Lane {
    */
   void connectionLost(int peer) {
     if (holders.ownerOf(log.term()) == peer) {
-      waitForLeaderUntil(clock.now());
+      takeOverAt = clock.now();
+      waitForLeaderUntil(takeOverAt);
       settle();
     }
   }
@@ -303,6 +310,18 @@ final class FencedLane implements Lane {
       }
     }
     warnIfStranded();
+    if (role instanceof Role.Follower follower) {
+      settleAt(follower.adriftAt());
+      settleAt(takeOverAt);
+    }
+  }
+
+  /** A takeover does not wait for the next tick. */
+  private void settleAt(long time) {
+    long left = time - clock.now();
+    if (left > 0 && left < AwakeClock.TICK) {
+      host.loop().schedule(left, this::settle);
+    }
   }
 
   private void tickAsLeader(Leader leader) {
@@ -505,7 +524,9 @@ final class FencedLane implements Lane {
     long frontier = log.frontierAt(log.last());
     replica.accept(append);
     noteFrontier(frontier, log.frontierAt(log.last()));
-    waitForLeaderUntil(patience.leaderDeadline(windowEndDueAt));
+    patience.heardLeader();
+    takeOverAt = patience.leaderDeadline(windowEndDueAt);
+    waitForLeaderUntil(takeOverAt - Math.min(MOST_NOTICE_MICROS, holders.oneWayToFollower(from)));
     replica.commitWithLeader();
     admission.review();
     if (replica.hasGap()) {
@@ -529,6 +550,7 @@ final class FencedLane implements Lane {
       patience.noteElection();
     }
     replica.fence(term);
+    takeOverAt = Micros.BEGINNING;
     if (leads()) {
       role = new Role.Follower(clock.now(), clock.now());
     }
@@ -591,7 +613,7 @@ final class FencedLane implements Lane {
       LOG.debug("This node leads lane {} in term {}.", name(), Terms.text(spentTerm));
       leader.sealIfClosed();
       leadListeners.forEach(Runnable::run);
-    } else if (own.is(Report.ADRIFT) && holders.isVoter()) {
+    } else if (own.is(Report.ADRIFT) && holders.isVoter() && mayTakeOver()) {
       int successor = holders.successor(own, patience.contact() + holders.delay());
       if (successor >= 0) {
         announce(own);
@@ -656,9 +678,16 @@ final class FencedLane implements Lane {
   }
 
   private boolean isAdrift() {
-    boolean hopeless = ownsTerm() ? log.term() <= spentTerm : holders.ownerGaveUp(log.term());
     return role instanceof Role.Follower follower
-        && (hopeless || clock.now() >= follower.adriftAt());
+        && (isHopeless() || clock.now() >= follower.adriftAt());
+  }
+
+  private boolean mayTakeOver() {
+    return isHopeless() || clock.now() >= takeOverAt;
+  }
+
+  private boolean isHopeless() {
+    return ownsTerm() ? log.term() <= spentTerm : holders.ownerGaveUp(log.term());
   }
 
   private boolean ownsTerm() {

@@ -2,6 +2,7 @@ package io.tidemark.lane.fenced;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
+import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -173,6 +174,17 @@ final class Holders {
 
   long longestRoundTrip() {
     return otherVoters().stream().mapToLong(Peer::roundTrip).max().orElse(0);
+  }
+
+  /** How long a message takes to the nearest voter other than the leader; 0 if there is none. */
+  long oneWayToFollower(Peer leader) {
+    long least = Micros.NEVER;
+    for (int node : configuration().holders()) {
+      if (node != self && node != leader.node) {
+        least = Math.min(least, peer(node).roundTrip() / 2);
+      }
+    }
+    return least == Micros.NEVER ? 0 : least;
   }
 
   /** The delay within which a quorum last answered. */

@@ -1,6 +1,8 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.lane.Lane;
 import io.tidemark.time.Micros;
+import io.tidemark.time.SilenceLimit;
 
 /** A lane's time limits. They stretch while elections are frequent, and shrink again in peace. */
 final class Patience {
@@ -9,6 +11,8 @@ final class Patience {
   private static final long LONGEST_PEACE = 5 * Micros.SECOND;
 
   private final AwakeClock clock;
+  private final SilenceLimit leaderSilence = new SilenceLimit(Lane.IDLE_PERIOD);
+  private long leaderHeardAt = Micros.BEGINNING;
   private int elections;
   private long changedAt;
 
@@ -31,6 +35,14 @@ final class Patience {
     }
   }
 
+  /** Notes a message from the lane's leader. */
+  void heardLeader() {
+    if (leaderHeardAt != Micros.BEGINNING) {
+      leaderSilence.heard(clock.now(), clock.now() - leaderHeardAt);
+    }
+    leaderHeardAt = clock.now();
+  }
+
   /** How long a leader may be silent. */
   long silence() {
     return stretched(400);
@@ -38,14 +50,16 @@ final class Patience {
 
   /**
    * When to give up on a leader that has just been heard. Silence holds nothing up until the entry
-   * that ends a window is due, so only then is a shorter one enough.
+   * that ends a window is due, so only then is a shorter one enough, for a leader that has been
+   * punctual.
    */
   long leaderDeadline(long windowEndDueAt) {
     long now = clock.now();
     long overdueAt = windowEndDueAt + stretched(100);
-    return overdueAt < now
+    return overdueAt < now || elections > FREE_ELECTIONS
         ? now + silence()
-        : Math.min(now + silence(), Math.max(overdueAt, now + stretched(200)));
+        : Math.min(
+            now + silence(), Math.max(overdueAt, now + leaderSilence.micros(now, silence())));
   }
 
   /** How much longer than their round trip a message and its answer may take between holders. */

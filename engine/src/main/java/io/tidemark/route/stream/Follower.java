@@ -3,6 +3,7 @@ package io.tidemark.route.stream;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Sections;
+import io.tidemark.time.Alarm;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -16,7 +17,10 @@ import java.util.stream.IntStream;
  * twice do no harm, so there is no hand-over to get wrong, and a wrong suspicion costs only bytes.
  */
 public final class Follower {
-  /** Senders speak every 100 ms or so. This much later than usual, a stream counts as late. */
+  /**
+   * Senders speak every 100 ms or so. This much later than usual, a stream counts as late. If it
+   * has been punctual until then, the next server is asked sooner: see {@link Inlet#overdueAt}.
+   */
   public static final long PATIENCE = 350 * Micros.MILLI;
 
   /** A relay that has lost one of its lanes gets time to find it again. */
@@ -57,6 +61,7 @@ public final class Follower {
   private final Follow.Source kind;
   private final Supplier<int[]> preferred;
   private final long windowBytes;
+  private final Alarm overdue;
   private int[] servers = {};
   private Inlet[] inlets = {};
   private boolean[] retried = {};
@@ -74,6 +79,7 @@ public final class Follower {
     this.kind = listener.request().kind();
     this.preferred = preferred;
     this.windowBytes = windowBytes;
+    overdue = new Alarm(host.loop(), () -> review(host.loop().now()));
     rankServers(host.loop().now());
   }
 
@@ -168,20 +174,28 @@ public final class Follower {
   }
 
   void review(long now) {
+    if (closed) {
+      return;
+    }
     if (favourite == null || now - rankedAt > RANK_PERIOD) {
       rankServers(now);
     }
-    boolean anyOnTime = false;
+    long overdueAt = Micros.BEGINNING;
     for (int rank = 0; rank < inlets.length; rank++) {
       Inlet inlet = inlets[rank];
-      anyOnTime |= inlet != null && !isLate(inlet, now) && (inlet.isHeard() || !retried[rank]);
+      if (inlet != null && !isLate(inlet, now) && (inlet.isHeard() || !retried[rank])) {
+        overdueAt = Math.max(overdueAt, inlet.overdueAt(now));
+      }
       // Silence alone is no reason: the stream may be queued, and a new one would queue behind it.
       if (inlet != null && inlet.isGone() && inlet.silence(now) > SILENT_AFTER) {
         reopen(inlet);
       }
     }
-    if (anyOnTime) {
+    if (now < overdueAt) {
       settle(now);
+      if (overdueAt - now < Streams.REVIEW_PERIOD) {
+        overdue.ringBy(overdueAt);
+      }
     } else {
       favourite = null;
       widen();

@@ -1,8 +1,10 @@
 package io.tidemark.route.stream;
 
 import io.tidemark.host.Host;
+import io.tidemark.lane.Lane;
 import io.tidemark.lane.Sections;
 import io.tidemark.time.Micros;
+import io.tidemark.time.SilenceLimit;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
@@ -26,6 +28,8 @@ final class Inlet {
   private final int server;
   private final long stream;
   private final long windowBytes;
+
+  private final SilenceLimit silenceLimit = new SilenceLimit(Lane.IDLE_PERIOD);
 
   private int opening;
   private long expected;
@@ -95,6 +99,9 @@ final class Inlet {
     long now = host.loop().now();
     // Creeps up a little, since two monotonic clocks do not run at quite the same speed.
     quickest = Math.min(now - sentAt, quickest + Math.max(0, now - heardAt) / 1_000);
+    if (expected > 1) {
+      silenceLimit.heard(now, now - freshAt);
+    }
     heardAt = now;
     // A backlog queues on the way, which is no fault of the sender.
     freshAt = hasEvents && !newer.current() ? now : sentAt + quickest + newer.rest();
@@ -143,6 +150,11 @@ final class Inlet {
   void suspect() {
     freshAt = Micros.BEGINNING;
     follower.review(host.loop().now());
+  }
+
+  /** When it is worth asking another server as well, unless a message comes first. */
+  long overdueAt(long now) {
+    return freshAt + (isHeard() ? silenceLimit.micros(now, Follower.PATIENCE) : Follower.PATIENCE);
   }
 
   boolean isGone() {

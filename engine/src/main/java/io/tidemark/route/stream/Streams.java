@@ -24,7 +24,7 @@ public final class Streams {
   static final int GONE = 4;
   static final int CLOSING = 5;
 
-  private static final long REVIEW_PERIOD = 50 * Micros.MILLI;
+  static final long REVIEW_PERIOD = 50 * Micros.MILLI;
 
   /** What a node does when it is asked for a stream. */
   public interface Server {
@@ -122,7 +122,7 @@ public final class Streams {
   private void review() {
     long now = host.loop().now();
     // If this node was the one that stood still, what waits in its sockets gets a turn first.
-    skipped = !skipped && now - reviewedAt > 3 * REVIEW_PERIOD;
+    skipped = !skipped && now - reviewedAt > 2 * REVIEW_PERIOD;
     reviewedAt = now;
     for (Follower follower : followers) {
       if (!skipped) {

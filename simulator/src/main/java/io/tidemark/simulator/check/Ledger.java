@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 /** Watches every holder of every lane, and keeps the one history that they must all agree on. */
 public final class Ledger {
   private static final int READ_BYTES = 1 << 16;
+  private static final int RECENT_BYTES = 4 << 10;
   private static final long READ_AGAIN = 200 * Micros.MILLI;
 
   /** Peers can't see a lie that is smaller than the delay of their messages. */
@@ -114,7 +115,9 @@ public final class Ledger {
 
   /** Requires these bytes to be synced on most of the lane's holders. */
   void requireSynced(int lane, byte[] bytes, Object what) {
-    requireSynced(lane, disk -> disk.hasSynced(bytes), what);
+    if (!isSyncedLately(lane, bytes)) {
+      requireSynced(lane, disk -> disk.hasSynced(bytes), what);
+    }
   }
 
   /**
@@ -122,6 +125,9 @@ public final class Ledger {
    * synced files.
    */
   private void requireSynced(int lane, long number, Entry entry) {
+    if (isSyncedLately(lane, entry.bytes())) {
+      return;
+    }
     requireSynced(
         lane,
         disk -> disk.hasSynced(entry.bytes()) || hasPacked(disk, lane, number, entry),
@@ -145,6 +151,16 @@ public final class Ledger {
   }
 
   private void requireSynced(int lane, Predicate<SimulatedDisk> hasIt, Object what) {
+    Promise.SAVED_IS_SYNCED.require(
+        isOnMajority(lane, hasIt), "%s of lane %d is not synced on a majority", what, lane);
+  }
+
+  /** A short cut, which saves searching the whole disk of a holder that is a little behind. */
+  private boolean isSyncedLately(int lane, byte[] bytes) {
+    return isOnMajority(lane, disk -> disk.hasSynced(bytes, RECENT_BYTES));
+  }
+
+  private boolean isOnMajority(int lane, Predicate<SimulatedDisk> hasIt) {
     int[] holders = everHolders(lane);
     // A cluster that was founded with too few nodes gains its further copies only by and by.
     int missing = world.layout().founding().replicas() / 2 + 1;
@@ -153,8 +169,7 @@ public final class Ledger {
         missing--;
       }
     }
-    Promise.SAVED_IS_SYNCED.require(
-        missing == 0, "%s of lane %d is not synced on a majority", what, lane);
+    return missing == 0;
   }
 
   public List<Event> events(int lane) {

@@ -4,6 +4,8 @@ import java.util.Arrays;
 
 /** A file's bytes. Whatever lies beyond its size is zero. */
 final class Image {
+  private static final byte[] ZEROS = new byte[1 << 10];
+
   private byte[] bytes = new byte[0];
   private int size;
 
@@ -35,9 +37,15 @@ final class Image {
     }
   }
 
-  /** Searches from the end, where a log has what was written last. */
-  boolean contains(byte[] wanted) {
-    for (int at = size - wanted.length; at >= 0; at--) {
+  /** Searches from the end, where a log has what was written last, before its spare zeros. */
+  boolean contains(byte[] wanted, int lastBytes) {
+    int end = size;
+    while (end >= ZEROS.length
+        && Arrays.equals(bytes, end - ZEROS.length, end, ZEROS, 0, ZEROS.length)) {
+      end -= ZEROS.length;
+    }
+    int lowest = Math.max(0, end - wanted.length - lastBytes);
+    for (int at = Math.min(end, size - wanted.length); at >= lowest; at--) {
       if (bytes[at] == wanted[0]
           && Arrays.equals(bytes, at, at + wanted.length, wanted, 0, wanted.length)) {
         return true;

@@ -129,8 +129,13 @@ public final class SimulatedDisk implements Disk {
 
   /** Whether these bytes lie together somewhere that no crash can take them from. */
   public boolean hasSynced(byte[] bytes) {
+    return hasSynced(bytes, Integer.MAX_VALUE);
+  }
+
+  /** As {@link #hasSynced(byte[])}, but looks only that far from the end of each file. */
+  public boolean hasSynced(byte[] bytes, int lastBytes) {
     for (SimulatedFile file : files.descendingMap().values()) {
-      if (file.platter().contains(bytes)) {
+      if (file.platter().contains(bytes, lastBytes)) {
         return true;
       }
     }

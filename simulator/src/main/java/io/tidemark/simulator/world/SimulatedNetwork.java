@@ -23,11 +23,16 @@ public final class SimulatedNetwork {
   /** What filters are shown of a reset: a message of no topic. */
   private static final byte[] RESET = {-1, -1, -1, -1, -1, -1, -1, -1};
 
+  /** Linux waits this much longer than the round trip before it sends a packet again. */
+  private static final long LEAST_RETRANSMISSION_MICROS = 200 * Micros.MILLI;
+
   private final World world;
   private final SplittableRandom random;
   private int[] regions;
   private final long[][] oneWay;
   private long[] slowness = {};
+  private long[] sendingSlowness = {};
+  private double packetLoss;
   private Traffic[] traffic = {};
 
   /** For each sender: when its latest message reaches each peer that it has ever written to. */
@@ -59,6 +64,7 @@ public final class SimulatedNetwork {
     int known = traffic.length;
     regions = IntStream.range(0, cluster.size()).map(cluster::region).toArray();
     slowness = Arrays.copyOf(slowness, cluster.size());
+    sendingSlowness = Arrays.copyOf(sendingSlowness, cluster.size());
     traffic = Arrays.copyOf(traffic, cluster.size());
     lastArrivals = Arrays.copyOf(lastArrivals, cluster.size());
     for (int node = known; node < cluster.size(); node++) {
@@ -101,10 +107,26 @@ public final class SimulatedNetwork {
     slowness[node] = micros;
   }
 
-  /** Ends all cuts and slowness. The weather stays. */
+  /** Delays only what the node sends, as the fault of that name does on real processes. */
+  public void slowSending(int node, long micros) {
+    sendingSlowness[node] = micros;
+  }
+
+  /**
+   * Loses this share of packets under TCP, with one packet to a message. Each loss costs a whole
+   * retransmission timeout, and holds up the messages behind it. That is the worst case: on a busy
+   * connection, TCP usually mends a loss in little more than a round trip.
+   */
+  public void losePackets(double share) {
+    packetLoss = share;
+  }
+
+  /** Ends all cuts, slowness and loss of packets. The weather stays. */
   public void heal() {
     cuts.clear();
     Arrays.fill(slowness, 0);
+    Arrays.fill(sendingSlowness, 0);
+    packetLoss = 0;
   }
 
   public Traffic traffic(int node) {
@@ -158,7 +180,11 @@ public final class SimulatedNetwork {
 
   private long drawArrival(int from, int to) {
     long arrival = world.now() + delay(from, to) + slowness[from] + slowness[to];
-    arrival += random.nextLong(weather.jitter() + 1);
+    arrival += sendingSlowness[from] + random.nextLong(weather.jitter() + 1);
+    long timeout = delay(from, to) + delay(to, from) + LEAST_RETRANSMISSION_MICROS;
+    for (; happens(packetLoss); timeout *= 2) {
+      arrival += timeout;
+    }
     if (happens(weather.stragglers())) {
       arrival += random.nextLong(weather.straggle() + 1);
     }

@@ -52,6 +52,16 @@ class RoutesTest {
   }
 
   @Test
+  void aStandInIsAskedSoonAfterAPunctualRelayFallsSilent() {
+    start(2, 6);
+    rig.world.runFor(20 * SECOND);
+    int relay = rig.world.layout().relays(0, 0)[0];
+    long before = detours();
+    rig.world.machine(relay).pause();
+    assertThat(rig.world.runUntil(() -> detours() > before, 260 * MILLI)).isTrue();
+  }
+
+  @Test
   void aRelayThatAnnouncesItsShutdownIsStoodInForBeforeItFallsSilent() {
     start(2, 24);
     int relay = rig.world.layout().relays(1, 0)[0];

@@ -1,0 +1,41 @@
+package io.tidemark.time;
+
+/**
+ * How long a sender that speaks regularly may be silent before it is suspected. A sender that has
+ * been punctual is suspected soon after its next message is due. One that has lately been later
+ * than that, and then spoke after all, gets a longer limit for a while. So a loaded machine or a
+ * lossy link causes one early suspicion now and then, and never a storm of them.
+ */
+public final class SilenceLimit {
+  /** More than an ordinary garbage collection, or a fast retransmission on a near link. */
+  private static final long SLACK_MICROS = 140 * Micros.MILLI;
+
+  private static final long WARY_FOR_MICROS = 20 * Micros.SECOND;
+
+  /** The usual gap shrinks by an eighth of the time that passes without one as long. */
+  private static final int DECAY = 8;
+
+  private final long longestGapMicros;
+  private long usualGapMicros;
+  private long waryUntil = Micros.BEGINNING;
+
+  /** The sender means to speak at least every {@code longestGapMicros}. */
+  public SilenceLimit(long longestGapMicros) {
+    this.longestGapMicros = longestGapMicros;
+    usualGapMicros = longestGapMicros;
+  }
+
+  /** Notes a message that has ended a silence of that length. */
+  public void heard(long now, long gapMicros) {
+    if (gapMicros > usualGapMicros + SLACK_MICROS) {
+      waryUntil = now + WARY_FOR_MICROS;
+    }
+    long gap = Math.max(0, gapMicros);
+    usualGapMicros = Math.min(longestGapMicros, Math.max(gap, usualGapMicros - gap / DECAY));
+  }
+
+  /** The limit as of now, which is {@code waryMicros} for a sender that has lately been late. */
+  public long micros(long now, long waryMicros) {
+    return now < waryUntil ? waryMicros : usualGapMicros + SLACK_MICROS;
+  }
+}
