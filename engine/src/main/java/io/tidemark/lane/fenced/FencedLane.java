@@ -557,9 +557,13 @@ final class FencedLane implements Lane {
     awaitLeader();
   }
 
+  /**
+   * Where links are slow, so is an election. Each one that is given up too soon leaves entries that
+   * the next leader must copy before it can commit any.
+   */
   private void awaitLeader() {
-    waitForLeaderUntil(
-        clock.now() + patience.silence() + holders.longestRoundTrip() + replica.syncTime());
+    long election = holders.longestRoundTrip() + replica.syncTime() + 2 * holders.delay();
+    waitForLeaderUntil(clock.now() + patience.silence() + election);
   }
 
   private void waitForLeaderUntil(long time) {
