@@ -54,10 +54,23 @@ final class Pipe {
     this.log = replica.log;
     this.clock = clock;
     term = log.term();
-    sent = log.last();
+    sent = firstGuess();
     sentAt = clock.now();
     awaited = log.last();
     awaitedSince = clock.now();
+  }
+
+  /**
+   * A follower's vote says where its log ends. If it lacks only a few entries they are sent at
+   * once, which saves a new leader the round trip in which the follower would report the gap.
+   */
+  private long firstGuess() {
+    Position end = peer.current() == null ? Position.START : peer.current().end();
+    boolean nearlyAll =
+        end.number() > log.base()
+            && end.number() < log.last()
+            && log.committed() - end.number() <= tuning.get(Size.CATCH_UP_ENTRIES);
+    return nearlyAll && log.termAt(end.number()) == end.term() ? end.number() : log.last();
   }
 
   /** How much the follower has on its disk. It is 0 again when the follower restarts. */
