@@ -73,7 +73,9 @@ So did one that skips the joint configuration. It had seemed to be found at firs
 ## Measured
 
 `attrition.json --nodes 24 --per-process 6 --rate 5000 --wan`, one run on a busy machine: every answer was right, and
-the slowest window took 1,438 ms.
+the slowest window took 1,438 ms. A later run of newer code, with a load average over 50 on 32 cores, was right too, but took
+8,790 ms for one window, in the seconds after the twelve dead nodes all came back. In simulated time, where work costs nothing,
+that return held no frontier more than 520 ms back. So the cause is probably the work of catching up, and not the protocol.
 
 ## Two holders in the same seconds
 

@@ -74,18 +74,28 @@ final class MemberSteps {
 
   void receive(int from, Reader in) {
     int type = in.below(ANSWER + 1);
+    int sender = in.natural();
+    int receiver = in.natural();
     long itsRound = in.int64();
-    if (type == ASK) {
-      answer(from, itsRound);
+    if (!host.layout().isMember(sender) || !host.layout().isMember(receiver)) {
+      return;
+    }
+    if (receiver != host.self()) {
+      if (from == sender) {
+        host.network().send(receiver, in.array(), 0);
+      }
+    } else if (type == ASK) {
+      answer(sender, from, itsRound);
     } else if (itsRound == round && in.natural() == askedAtVersion) {
-      reports.put(from, new Report(in.bool(), in.bool()));
+      reports.put(sender, new Report(in.bool(), in.bool()));
       for (int left = in.count(); left > 0; left--) {
         closedReach.put(in.natural(), in.int64());
       }
     }
   }
 
-  private void answer(int to, long itsRound) {
+  /** The answer goes directly, and also by the way that the question came. */
+  private void answer(int to, int hop, long itsRound) {
     Layout layout = host.layout();
     Lane own = lanes.get(host.self());
     List<Lane> closed =
@@ -93,11 +103,14 @@ final class MemberSteps {
             .filter(lane -> layout.state(lane.id()) == MemberState.LEAVING)
             .filter(lane -> lane.seek(Micros.NEVER).frontier() == Micros.NEVER)
             .toList();
-    Writer out = message(ANSWER, itsRound).varint(layout.version());
+    Writer out = message(ANSWER, to, itsRound).varint(layout.version());
     out.bool(own != null && own.leads() && own.seek(Micros.NEVER).frontier() > Micros.BEGINNING);
     out.bool(whole.getAsBoolean());
     out.list(closed, (list, lane) -> list.varint(lane.id()).int64(lane.seek(Micros.NEVER).reach()));
     host.network().send(to, out);
+    if (hop != to) {
+      host.network().send(hop, out);
+    }
   }
 
   private void step() {
@@ -113,7 +126,16 @@ final class MemberSteps {
       round = host.random().nextLong();
       askedAtVersion = layout.version();
       for (int node : leaving.length > 0 ? layout.members() : joining) {
-        host.network().send(node, message(ASK, round));
+        host.network().send(node, message(ASK, node, round));
+        // In case a link is broken, one that did not answer is also asked through each other node
+        // in turn.
+        int hop = layout.members()[(int) (roundsUnfinished % layout.members().length)];
+        if (!reports.containsKey(node)
+            && roundsUnfinished > 1
+            && hop != node
+            && hop != host.self()) {
+          host.network().send(hop, message(ASK, node, round));
+        }
       }
     }
     reports.clear();
@@ -175,7 +197,7 @@ final class MemberSteps {
     proposer.accept(change, outcome -> proposing = false);
   }
 
-  private static Writer message(int type, long round) {
-    return Topic.MEMBER_STEPS.message().varint(type).int64(round);
+  private Writer message(int type, int to, long round) {
+    return Topic.MEMBER_STEPS.message().varint(type).varint(host.self()).varint(to).int64(round);
   }
 }

@@ -110,6 +110,15 @@ class ChangingMembersTest {
   }
 
   @Test
+  void aNodeLeavesThoughNoOtherReachesAllTheRestDirectly() {
+    boot(4);
+    world.network().cutOneWay(0, 1);
+    world.network().cutOneWay(1, 2);
+    assertThat(decide(0, new Change.Leave(List.of(3)))).isInstanceOf(ChangeOutcome.Accepted.class);
+    await(3, MemberState.REMOVED);
+  }
+
+  @Test
   void aRowThatHasGainedALaneStillWaitsForItsOldOnes() {
     boot(3);
     addAndAwait(0);
