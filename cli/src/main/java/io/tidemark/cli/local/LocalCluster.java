@@ -135,11 +135,11 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Each running process, once. */
   public List<Long> pids() {
-    return nodesFile.read().stream().map(Row::pid).distinct().filter(processes::alive).toList();
+    return nodesFile.read().stream().filter(processes::alive).map(Row::pid).distinct().toList();
   }
 
   public boolean running(int node) {
-    return processes.alive(pid(node));
+    return processes.alive(row(node));
   }
 
   /** A token with every right; null unless the cluster is secure. */
@@ -172,32 +172,32 @@ public final class LocalCluster implements AutoCloseable {
 
   /** SIGKILL to the node's process. Returns when it is gone. */
   public void kill(int node) {
-    processes.kill(List.of(pid(node)));
+    processes.kill(List.of(row(node)));
   }
 
   /** SIGTERM to the node's process, which hands its work over. Returns when it is gone. */
   public void terminate(int node) {
-    processes.terminate(pid(node));
+    processes.terminate(row(node));
   }
 
   public void pause(int node) {
-    processes.pause(pid(node));
+    processes.pause(row(node));
   }
 
   public void resume(int node) {
-    processes.signal(pid(node), "CONT");
+    processes.signal(row(node), "CONT");
   }
 
   /** Starts the node's process again, and does not wait. Returns false if it was running. */
   public boolean startNode(int node) {
-    long before = pid(node);
+    Row before = row(node);
     if (!processes.ends(before)) {
       return false;
     }
     // Another command may have started the process meanwhile.
     nodesFile.update(
         rows ->
-            row(rows, node).pid() != before
+            row(rows, node).pid() != before.pid()
                 ? rows
                 : launch(processes, rows, row -> row.process() == row(rows, node).process()));
     return true;
@@ -268,7 +268,7 @@ public final class LocalCluster implements AutoCloseable {
           Set<String> names =
               newcomers.stream().map(one -> one.member().name()).collect(Collectors.toSet());
           return launch(
-              processes, rows, row -> names.contains(row.name()) && !processes.alive(row.pid()));
+              processes, rows, row -> names.contains(row.name()) && !processes.alive(row));
         });
   }
 
@@ -283,11 +283,8 @@ public final class LocalCluster implements AutoCloseable {
           file = file.withRemoved(removed);
           file.write(dir.resolve(ClusterFile.NAME));
           List<Row> rows = before.stream().filter(row -> !removed.contains(row.name())).toList();
-          List<Long> idle =
-              before.stream()
-                  .map(Row::pid)
-                  .filter(pid -> rows.stream().noneMatch(row -> row.pid() == pid))
-                  .toList();
+          List<Row> idle =
+              before.stream().filter(row -> names(rows, row.process()).isEmpty()).toList();
           // They stop by themselves, unless they are paused or cut off.
           idle.forEach(processes::ends);
           processes.kill(idle);
@@ -330,9 +327,9 @@ public final class LocalCluster implements AutoCloseable {
   /** The nodes that are neither stopped nor paused. */
   List<Integer> awake() {
     List<Row> rows = nodesFile.read();
-    Set<Long> awake =
-        pids().stream().filter(pid -> !processes.paused(pid)).collect(Collectors.toSet());
-    return nodes().stream().filter(node -> awake.contains(row(rows, node).pid())).toList();
+    return nodes().stream()
+        .filter(node -> processes.alive(row(rows, node)) && !processes.paused(row(rows, node)))
+        .toList();
   }
 
   /** Fails, with the end of its log, if the process of one of these nodes has stopped. */
@@ -346,7 +343,7 @@ public final class LocalCluster implements AutoCloseable {
 
   Optional<Integer> firstStopped(Collection<Integer> nodes) {
     List<Row> rows = nodesFile.read();
-    return nodes.stream().filter(node -> !processes.alive(row(rows, node).pid())).findFirst();
+    return nodes.stream().filter(node -> !processes.alive(row(rows, node))).findFirst();
   }
 
   private Row row(int node) {
@@ -371,7 +368,8 @@ public final class LocalCluster implements AutoCloseable {
         rows.stream().filter(chosen).map(Row::process).distinct().toList().parallelStream()
             .collect(
                 Collectors.toMap(
-                    process -> process, process -> processes.start(names(rows, process), count)));
+                    process -> process,
+                    process -> processes.start(process, names(rows, process), count)));
     return rows.stream()
         .map(
             row ->

@@ -1,5 +1,6 @@
 package io.tidemark.cli.local;
 
+import io.tidemark.cli.local.NodesFile.Row;
 import io.tidemark.server.launch.NodeProcess;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.SetupException;
@@ -17,54 +18,58 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The operating system's processes that run one local cluster's nodes. */
+/**
+ * The operating system's processes that run one local cluster's nodes. A stopped node's pid may be
+ * given to any other process or thread, so every command line names the cluster's folder and the
+ * process's number in the cluster, and a pid counts only if both match.
+ */
 final class Processes {
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   private final Path dir;
   private final boolean detached;
 
-  /** On every command line, so that a pid that has been reused is never taken for ours. */
-  private final String mark;
-
-  private final Map<Long, Process> children = new ConcurrentHashMap<>();
+  /** By their numbers in the cluster. */
+  private final Map<Integer, Process> children = new ConcurrentHashMap<>();
 
   Processes(Path dir, boolean detached) {
     this.dir = dir;
     this.detached = detached;
-    mark = "-Dtidemark.dir=" + dir + " ";
   }
 
   /** Starts a process for these nodes, and returns its pid. */
-  long start(List<String> names, int processes) {
+  long start(int number, List<String> names, int processes) {
     Path log = log(names.get(0));
     try {
       Files.createDirectories(log.getParent());
       Process child =
-          new ProcessBuilder(command(names, processes))
+          new ProcessBuilder(command(number, names, processes))
               .directory(log.getParent().toFile())
               .redirectInput(detached ? Redirect.from(new File("/dev/null")) : Redirect.PIPE)
               .redirectOutput(Redirect.appendTo(log.toFile()))
               .redirectErrorStream(true)
               .start();
-      children.put(child.pid(), child);
+      children.put(number, child);
       return child.pid();
     } catch (IOException e) {
       throw new SetupException("Can't start a process for " + names.get(0) + ": " + e, e);
     }
   }
 
-  private List<String> command(List<String> names, int processes) {
+  private List<String> command(int number, List<String> names, int processes) {
     List<String> command = new ArrayList<>();
     if (Files.isExecutable(SETSID)) {
       // A session of its own keeps the terminal's signals away from it.
       command.add(SETSID.toString());
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add(mark.substring(0, mark.length() - 1));
+    // These come first, because only the start of a long command line can be read back.
+    command.add(folderFlag());
+    command.add(numberFlag(number));
     command.add("-Dtidemark.tethered=" + !detached);
     command.addAll(JvmFlags.forNodes(names.size(), processes));
     command.addAll(
@@ -77,72 +82,101 @@ final class Processes {
     return command;
   }
 
+  private String folderFlag() {
+    return "-Dtidemark.dir=" + dir;
+  }
+
+  private static String numberFlag(int number) {
+    return "-Dtidemark.process=" + number;
+  }
+
   /** A process logs under the name of its first node. */
   Path log(String firstNode) {
     return dir.resolve("logs").resolve(firstNode + ".log");
   }
 
-  boolean alive(long pid) {
-    Process child = children.get(pid);
-    if (child != null) {
-      return child.isAlive();
-    }
-    // A zombie has no command line, so it counts as gone.
+  boolean alive(Row node) {
+    Process child = children.get(node.process());
+    return child != null && child.pid() == node.pid()
+        ? child.isAlive()
+        : runsJavaWith(node.pid(), folderFlag() + " " + numberFlag(node.process()));
+  }
+
+  /** A zombie has no command line, so it counts as gone. */
+  private static boolean runsJavaWith(long pid, String flags) {
     return pid > 0
         && ProcessHandle.of(pid)
             .flatMap(handle -> handle.info().commandLine())
-            .filter(line -> line.contains("/java " + mark))
+            .filter(line -> line.contains("/java " + flags + " "))
             .isPresent();
   }
 
-  boolean paused(long pid) {
-    return status(pid).contains("State:\tT");
+  boolean paused(Row node) {
+    return status(node.pid()).contains("State:\tT");
   }
 
   /** Also finds those that {@code nodes.json} lacks, because their {@code up} was interrupted. */
   void killAll() {
+    LongPredicate ours =
+        pid ->
+            children.values().stream().anyMatch(child -> child.pid() == pid && child.isAlive())
+                || runsJavaWith(pid, folderFlag());
     kill(
         Stream.concat(
-                children.keySet().stream(), ProcessHandle.allProcesses().map(ProcessHandle::pid))
-            .toList());
+                children.values().stream().map(Process::pid),
+                ProcessHandle.allProcesses().map(ProcessHandle::pid))
+            .toList(),
+        ours);
   }
 
-  /** SIGKILL, which ends paused processes too. It spares any pid that is not ours. */
-  void kill(Collection<Long> pids) {
-    List<Long> ours = pids.stream().distinct().filter(this::alive).toList();
+  /** SIGKILL, which ends paused processes too. */
+  void kill(Collection<Row> nodes) {
+    kill(
+        nodes.stream().map(Row::pid).toList(),
+        pid -> nodes.stream().anyMatch(node -> node.pid() == pid && alive(node)));
+  }
+
+  private static void kill(List<Long> pids, LongPredicate alive) {
+    List<Long> ours = pids.stream().distinct().filter(alive::test).toList();
     ours.forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
-    for (long pid : ours) {
-      if (!await(() -> !alive(pid) && !exiting(pid), Duration.ofSeconds(60))) {
-        throw new SetupException("Process " + pid + " has not ended a minute after SIGKILL.");
-      }
-    }
+    ours.forEach(pid -> awaitEnd(pid, () -> alive.test(pid), "SIGKILL"));
   }
 
   /** SIGTERM. Returns when the process has handed its work over and ended. */
-  void terminate(long pid) {
-    signal(pid, "TERM");
-    if (!await(() -> !alive(pid) && !exiting(pid), Duration.ofSeconds(60))) {
-      throw new SetupException("Process " + pid + " has not ended a minute after SIGTERM.");
+  void terminate(Row node) {
+    if (alive(node)) {
+      signal(node, "TERM");
+      awaitEnd(node.pid(), () -> alive(node), "SIGTERM");
+    }
+  }
+
+  private static void awaitEnd(long pid, BooleanSupplier alive, String signal) {
+    if (!await(() -> !alive.getAsBoolean() && !exiting(pid), Duration.ofSeconds(60))) {
+      throw new SetupException("Process " + pid + " has not ended a minute after " + signal + ".");
     }
   }
 
   /** Whether the process ends soon. One that was just killed takes a moment. */
-  boolean ends(long pid) {
-    return await(() -> !alive(pid), Duration.ofSeconds(2));
+  boolean ends(Row node) {
+    return await(() -> !alive(node), Duration.ofSeconds(2));
   }
 
   /**
    * A signal takes effect only when the process next runs, and its other threads go on till then.
    */
-  void pause(long pid) {
-    signal(pid, "STOP");
-    await(() -> paused(pid) || status(pid).isEmpty() || !alive(pid), Duration.ofSeconds(10));
+  void pause(Row node) {
+    signal(node, "STOP");
+    await(
+        () -> paused(node) || status(node.pid()).isEmpty() || !alive(node), Duration.ofSeconds(10));
   }
 
-  void signal(long pid, String signal) {
-    if (alive(pid)) {
+  void signal(Row node, String signal) {
+    if (alive(node)) {
       try {
-        new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid).start().onExit().join();
+        new ProcessBuilder("sh", "-c", "kill -" + signal + " " + node.pid())
+            .start()
+            .onExit()
+            .join();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.cli.local.LocalSpec;
 import io.tidemark.cli.local.Ports;
 import io.tidemark.cli.operate.Calls.Outcome;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -121,5 +124,49 @@ class LocalCommandsTest {
     } finally {
       stranger.destroy();
     }
+  }
+
+  @Test
+  void aStoppedNodeIsNotMistakenForAnotherThatNowHasItsPid() throws Exception {
+    LocalCluster local = LocalCluster.start(new LocalSpec(dir).nodes(3).perProcess(2));
+    try (local) {
+      long sibling = local.pid(0);
+      local.kill(2);
+      setPid(local.pid(2), sibling);
+      assertStoppedAndStartable(local);
+
+      // Linux numbers threads and processes alike, and shows a thread's command line too.
+      Path threads = Path.of("/proc/" + sibling + "/task");
+      if (Files.isDirectory(threads)) {
+        until(() -> threads.toFile().list().length > 1);
+        long thread =
+            Stream.of(threads.toFile().list())
+                .mapToLong(Long::parseLong)
+                .filter(id -> id != sibling)
+                .min()
+                .orElseThrow();
+        local.kill(2);
+        setPid(local.pid(2), thread);
+        assertStoppedAndStartable(local);
+      }
+    }
+  }
+
+  private void setPid(long from, long to) throws IOException {
+    Path nodes = dir.resolve("nodes.json");
+    Files.writeString(
+        nodes, Files.readString(nodes).replace("\"pid\":" + from + ",", "\"pid\":" + to + ","));
+  }
+
+  /** As seen by the command that started the cluster, and by a later one. */
+  private void assertStoppedAndStartable(LocalCluster starter) {
+    for (LocalCluster local : List.of(starter, LocalCluster.open(dir))) {
+      assertThat(local.running(2)).isFalse();
+      local.terminate(2);
+      local.kill(2);
+      assertThat(local.running(0)).isTrue();
+    }
+    assertThat(starter.startNode(2)).isTrue();
+    assertThat(starter.pids()).hasSize(2);
   }
 }
