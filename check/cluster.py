@@ -156,13 +156,15 @@ class Cluster:
         return sum(float(line.split()[-1]) for line in lines if line[0] != "#" and re.search(pattern, line))
 
     def alive(self, name):
-        return self.running(self.node(name)["pid"])
+        return self.running(self.node(name))
 
-    @staticmethod
-    def running(pid):
-        """A process that nobody has reaped counts as dead once its last thread has gone."""
-        state = subprocess.run(["ps", "-o", "stat=", "-p", str(pid)], capture_output=True, text=True)
-        return state.returncode == 0 and not (state.stdout.startswith("Z") and "l" not in state.stdout)
+    def running(self, node):
+        """A pid may have gone to another process since. One that nobody has reaped counts as dead once its last thread has gone."""
+        said = subprocess.run(["ps", "-ww", "-o", "stat=,args=", "-p", str(node["pid"])], capture_output=True, text=True).stdout
+        state, *arguments = said.split() or [""]
+        ours = node["name"] in arguments and any(word.endswith(f"{self.folder}/cluster.toml") for word in arguments)
+        exiting = arguments[:1] == ["[java]"]  # its arguments are gone, but it may still hold its files and ports
+        return (ours or exiting) and not (state.startswith("Z") and "l" not in state)
 
     def signal(self, names, number):
         for name in names:

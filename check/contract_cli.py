@@ -52,6 +52,11 @@ def lifecycle(v):
         yield same("the new pid", cluster.alive(node), True)
         yield same("ready on a new disk", cluster.await_ready(), True)
         yield from unchanged(v, "on a new disk", results)
+    cluster.kill([v.node])
+    reused = [{**node, "pid": cluster.nodes()[-1]["pid"]} if node["name"] == v.node else node for node in cluster.nodes()]
+    (cluster.folder / "nodes.json").write_text(json.dumps(reused))
+    yield exits("start", cluster.command("start", v.node), 0)
+    yield same("start, when the dead node's pid has gone to another node", web.eventually(lambda: bool(cluster.status(v.node)), 30), True)
     cluster.up()
     yield same("up on a running cluster", cluster.unready(), [])
     results += save_everywhere(v)

@@ -54,7 +54,7 @@ def agree(faults, before, *allowed):
     faults.client.note("members", fault=faults.name, listed=sorted(cluster.names), views=views(), allowed=[sorted(each) for each in allowed])
     for node in before:
         if node["name"] not in cluster.names:
-            faults.saw("removed", web.eventually(lambda: not cluster.running(node["pid"]), PATIENCE), [node["name"], "has stopped"])
+            faults.saw("removed", web.eventually(lambda: not cluster.running(node), PATIENCE), [node["name"], "has stopped"])
             shutil.rmtree(node["data"], ignore_errors=True)
     faults.note_placement()
 

@@ -10,7 +10,7 @@ language, and sees only what a user sees.
   vanish from both sides. Our own receipts are the truth; the export only settles copies in doubt.
 - *Sleep, or wait?* A fault that lasts a fixed time proves nothing on a slow machine. Each stays until
   the cluster has shown the promised behaviour, or 30 s have passed. The 2 s bar is a separate switch.
-- *Can it fail?* Each run forges its own history in thirty ways, and fails unless each is noticed.
+- *Can it fail?* Each run forges its own history, at least once for each promise, and fails unless each forgery is noticed.
 
 **A wrong guess.** We expected kills, pauses and cuts to leave many copies saved without a receipt. In
 the first long run there were none among 527,225, so that path was untested. A producer that hangs
@@ -19,6 +19,30 @@ up after 1 ms was added; the next long run had 7,596.
 **What it found first.** No wrong final. But `GET /v1/windows/{window}` on a node that was cut off gave
 50 of 65 keys, all marked final; damaged finals stayed damaged unless somebody read them; and `audit`
 took a deleted file of recent finals for a torn tail.
+
+## Extending it to a fleet that changes
+
+Stand-ins, changes of members, honest look-ups, limits and narrowed clocks added 21 promises (55 to 75). They were again
+written from the documents. One cluster could not serve them all, since some need twelve nodes, some no spare node, and some
+other settings. So there are five *trials*, and all have the same load and are judged by the same promises.
+
+**What it found.**
+
+| found by | the bug |
+|---|---|
+| 65 | A replaced process that woke never stopped if its replacement was reachable, which is the ordinary case. Its peers' transport turned it away before any lane could tell it. It saved nothing. It did stop behind a cut, the harder case that everyone had tried |
+| 22 | After a power cut, `start` said that a dead node was running, and started nothing. It takes any process or thread of the cluster with the recorded pid for that node, and pids come round within minutes on a busy machine. We inferred this from the files, and then reproduced it by hand. Clause 40 now does so |
+
+**Where the check was wrong.**
+
+| promise | what was wrong | what replaced it |
+|---|---|---|
+| 20 | It expected `held_back_by` to name a dead node. That field names the homes of stalled lanes, and a lane whose two other holders die has a live home. Earlier seeds had never drawn that | It must name exactly the stalled lanes' homes, and the list of members must show the dead and a stall |
+| 29 | It slept for 35 s, for a rule that no longer exists | It waits 15 s if there is a spare node, and else 35 s, and then also checks every lane's holders |
+| 30, 35 | They expected unknown input to be ignored, and zeros from before the cluster's start. The contract had changed | They expect `malformed`, 400 and 404 |
+| 74 | Three attempts at lying misled nobody. Many simulated clocks have the true time at an edge of their intervals, which rules a lie out, and among twelve nodes no node seemed to have all the liars as witnesses | The honest clocks are first set right, and six nodes with `clock_faults=2` must all be each other's witnesses. Two liars then mislead nobody, and three do |
+
+Without 74, which demands that one liar too many does harm, 73 would have passed on lies that tested nothing.
 
 ## A review of changed tests
 
