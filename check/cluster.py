@@ -145,6 +145,11 @@ class Cluster:
         reply = self.call(name, "/v1/members", timeout=10)
         return reply.body if reply.status == 200 else {}
 
+    def spare_copies(self, owners):
+        """How many more copies of partitions are being computed than `owners` of each; None if the first node can't say."""
+        partitions, nodes = self.status(self.names[0]).get("settings", {}).get("partitions"), self.members(self.names[0]).get("nodes")
+        return partitions and nodes and sum(node.get("partitions", 0) for node in nodes) - owners * int(partitions)
+
     def holders(self, nodes=None):
         """{a lane's home: the nodes that vote in it}, as its leader among `nodes` says."""
         lanes = [lane for node in nodes or self.names for lane in self.status(node).get("lanes", [])]

@@ -3,6 +3,7 @@ import json
 import signal
 import subprocess
 import sys
+from collections import Counter
 
 import web
 from cluster import ROOT, tidemark
@@ -27,10 +28,17 @@ def save_everywhere(v):
 
 
 def unchanged(v, what, results):
-    for old in results:
+    """At once, three owners or more give each old final, and a stand-in may lack it. Once the stand-ins have gone, exactly three do."""
+    def answers(old):
         replies = [v.get("windows", old["window"], "keys", old["key"], node=node, local="true", wait="60s") for node in v.cluster.names]
-        got = [(reply.body.get("totals"), reply.body.get("pairs")) for reply in replies if reply.status != 421]
-        yield same(what, got, [(old["totals"], old["pairs"])] * min(3, len(replies)))
+        return Counter("right" if (reply.body.get("totals"), reply.body.get("pairs")) == (old["totals"], old["pairs"]) else reply.status
+                       for reply in replies if reply.status != 421)
+
+    owners = min(3, len(v.cluster.names))
+    for got in map(answers, results):
+        yield got["right"] >= owners and set(got) <= {"right", 503}, f"{what}, at once: {got}"
+    yield same("no stand-in is left", web.eventually(lambda: v.cluster.spare_copies(owners) == 0), True)
+    yield from (same(what, answers(old), {"right": owners}) for old in results)
 
 
 def lifecycle(v):

@@ -57,8 +57,7 @@ class Faults:
         """Notes where work lies when all is well: once each lane and partition has as many copies as it should."""
         def usual():
             self.usual, copies = self.placement(), min(self.rules.replicas, len(self.cluster.names))
-            partitions = int(self.cluster.status(self.cluster.names[0]).get("settings", {}).get("partitions", 0))
-            return self.usual and sum(count or 0 for _, count in self.usual.values()) == copies * partitions and all(
+            return self.usual and self.cluster.spare_copies(copies) == 0 and self.placement() == self.usual and all(
                 holders and len(holders) == copies and home in holders for home, (holders, _) in self.usual.items())
         if not web.eventually(usual, 3 * PATIENCE):
             raise Trouble(f"Lanes and partitions do not have their number of copies: {self.usual}")
