@@ -94,5 +94,7 @@
 | Closing a stranger's connection made the node's loop wait for its TLS signature | stack samples in a flood of hellos | `OffLoopSslHandler` |
 | Answers piled up between an owner and the node's loop until the heap was full | repeating a flood on a busy machine | an owner waits for that loop; `QueryFairnessTest` |
 | A replaced process that woke never stopped while its replacement ran: the transport turned it away before any lane could tell it | the outside check | it is given the lanes' newest incarnations as it is turned away |
+| When every node had lost its record of the members, a lane waited for ever for a holder that nobody knew, and the change that added it could not be read | `ChangingMembersTest` | an added node sends the changes to peers that stay silent |
+| A benchmark that ran in parts could not write them, since its clocks had gained an optional field | `RealRunTest` | Jackson's module for optional values |
 | A holder and a node that was just being added were emptied, and the lane stranded itself though its leader had everything | the simulation, seed 30472 | the next holders count only if the leader that could have finished the change is lost too |
 | A node stayed leaving for ever if no active node could reach all the others directly | the simulation, seeds 21349 and 21621, with two broken links | a node that does not answer is also asked through others |

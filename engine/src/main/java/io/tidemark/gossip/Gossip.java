@@ -22,6 +22,7 @@ public final class Gossip {
   private static final int ROUNDS_BEFORE_AWAY = 25;
 
   private static final int ROUNDS_TO_REDRAW = 15;
+  private static final long OFFER_PERIOD_MICROS = Micros.SECOND;
   private static final int PING = 0;
   private static final int PONG = 1;
 
@@ -34,6 +35,7 @@ public final class Gossip {
   private final ChangeLog changes;
   private View view;
   private int uncheckedRounds;
+  private long nextOfferMicros = Micros.BEGINNING;
   private final ClusterStart start;
 
   /** Tells answers to this run from answers to an earlier one, whose monotonic time was another. */
@@ -102,7 +104,23 @@ public final class Gossip {
       view.redraw();
     }
     for (int pings = clock.isChecked() ? 1 : seats.count(); pings > 0; pings--) {
-      host.network().send(view.next(), message(PING, run, host.loop().now()));
+      int peer = view.next();
+      offerChangesIfSilent(peer);
+      host.network().send(peer, message(PING, run, host.loop().now()));
+    }
+  }
+
+  /**
+   * A peer that lacks the change that added this node ignores its pings. It may be unable to find
+   * that change in the lanes, because a lane waits while its holders include an unknown node.
+   */
+  private void offerChangesIfSilent(int peer) {
+    long now = host.loop().now();
+    if (host.self() >= host.layout().founding().size()
+        && now >= nextOfferMicros
+        && liveness.silenceMicros(peer) > host.layout().settings().awayAfter()) {
+      nextOfferMicros = now + OFFER_PERIOD_MICROS;
+      changes.sendHistory(peer);
     }
   }
 

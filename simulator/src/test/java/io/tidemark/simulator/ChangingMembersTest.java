@@ -7,6 +7,7 @@ import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.Disk;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.query.Interest;
 import io.tidemark.result.KeyFilter;
@@ -104,6 +105,33 @@ class ChangingMembersTest {
       world.machine(founder).disk().delete("members/layout");
     }
     world.machine(joiner).disk().delete("members/layout");
+    world.machines().forEach(Machine::start);
+    world.runFor(5 * SECOND);
+    reckon();
+  }
+
+  /** No lane waits for an unknown holder here, so the owners' feeds run from the first moment. */
+  @Test
+  void nodesWhoseRecordOfTheMembersIsOldFindTheLaterChangesInTheLanes() throws Exception {
+    boot(3);
+    assertThat(decide(1, join(3))).isInstanceOf(ChangeOutcome.Accepted.class);
+    world.runFor(SECOND);
+    byte[] old = new byte[(int) world.machine(0).disk().size("members/layout")];
+    try (Disk.File file = world.machine(0).disk().open("members/layout")) {
+      file.read(0, old, 0, old.length);
+    }
+    world.machine(3).start();
+    await(3, MemberState.ACTIVE);
+    world.runFor(15 * SECOND);
+
+    world.machines().forEach(Machine::crash);
+    for (Machine machine : world.machines()) {
+      try (Disk.File file = machine.disk().open("members/layout")) {
+        file.truncate(0);
+        file.write(0, old, 0, old.length);
+        file.sync();
+      }
+    }
     world.machines().forEach(Machine::start);
     world.runFor(5 * SECOND);
     reckon();
