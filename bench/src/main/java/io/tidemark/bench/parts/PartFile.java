@@ -3,6 +3,7 @@ package io.tidemark.bench.parts;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import io.tidemark.bench.check.Checksums;
 import io.tidemark.bench.load.Part;
 import io.tidemark.bench.meter.Usage;
@@ -31,7 +32,9 @@ import org.HdrHistogram.Histogram;
 final class PartFile {
   private static final int VERSION = 2;
   private static final ObjectMapper JSON =
-      new ObjectMapper().setVisibility(PropertyAccessor.IS_GETTER, JsonAutoDetect.Visibility.NONE);
+      new ObjectMapper()
+          .registerModule(new Jdk8Module())
+          .setVisibility(PropertyAccessor.IS_GETTER, JsonAutoDetect.Visibility.NONE);
 
   record Summary(
       Plan plan,
