@@ -25,7 +25,6 @@ import java.util.stream.IntStream;
 /** Watches every holder of every lane, and keeps the one history that they must all agree on. */
 public final class Ledger {
   private static final int READ_BYTES = 1 << 16;
-  private static final int RECENT_BYTES = 4 << 10;
   private static final long READ_AGAIN = 200 * Micros.MILLI;
 
   /** Peers can't see a lie that is smaller than the delay of their messages. */
@@ -115,9 +114,8 @@ public final class Ledger {
 
   /** Requires these bytes to be synced on most of the lane's holders. */
   void requireSynced(int lane, byte[] bytes, Object what) {
-    if (!isSyncedLately(lane, bytes)) {
-      requireSynced(lane, disk -> disk.hasSynced(bytes), what);
-    }
+    requireSynced(
+        lane, List.of(disk -> disk.hasSyncedLately(bytes), disk -> disk.hasSynced(bytes)), what);
   }
 
   /**
@@ -125,12 +123,12 @@ public final class Ledger {
    * synced files.
    */
   private void requireSynced(int lane, long number, Entry entry) {
-    if (isSyncedLately(lane, entry.bytes())) {
-      return;
-    }
     requireSynced(
         lane,
-        disk -> disk.hasSynced(entry.bytes()) || hasPacked(disk, lane, number, entry),
+        List.of(
+            disk -> disk.hasSyncedLately(entry.bytes()),
+            disk -> disk.hasSynced(entry.bytes()),
+            disk -> hasPacked(disk, lane, number, entry)),
         "entry " + number);
   }
 
@@ -150,26 +148,26 @@ public final class Ledger {
     }
   }
 
-  private void requireSynced(int lane, Predicate<SimulatedDisk> hasIt, Object what) {
-    Promise.SAVED_IS_SYNCED.require(
-        isOnMajority(lane, hasIt), "%s of lane %d is not synced on a majority", what, lane);
-  }
-
-  /** A short cut, which saves searching the whole disk of a holder that is a little behind. */
-  private boolean isSyncedLately(int lane, byte[] bytes) {
-    return isOnMajority(lane, disk -> disk.hasSynced(bytes, RECENT_BYTES));
-  }
-
-  private boolean isOnMajority(int lane, Predicate<SimulatedDisk> hasIt) {
+  /**
+   * A disk counts if any of the searches finds it there. One holder usually has not synced it yet,
+   * so each search is tried on all holders before the next, which costs more.
+   */
+  private void requireSynced(int lane, List<Predicate<SimulatedDisk>> searches, Object what) {
     int[] holders = everHolders(lane);
+    boolean[] counted = new boolean[holders.length];
     // A cluster that was founded with too few nodes gains its further copies only by and by.
     int missing = world.layout().founding().replicas() / 2 + 1;
-    for (int i = 0; i < holders.length && missing > 0; i++) {
-      if (excuses.isDamaged(holders[i]) || hasIt.test(world.machine(holders[i]).disk())) {
-        missing--;
+    for (Predicate<SimulatedDisk> finds : searches) {
+      for (int i = 0; i < holders.length && missing > 0; i++) {
+        if (!counted[i]
+            && (excuses.isDamaged(holders[i]) || finds.test(world.machine(holders[i]).disk()))) {
+          counted[i] = true;
+          missing--;
+        }
       }
     }
-    return missing == 0;
+    Promise.SAVED_IS_SYNCED.require(
+        missing == 0, "%s of lane %d is not synced on a majority", what, lane);
   }
 
   public List<Event> events(int lane) {

@@ -4,10 +4,11 @@ import java.util.Arrays;
 
 /** A file's bytes. Whatever lies beyond its size is zero. */
 final class Image {
-  private static final byte[] ZEROS = new byte[1 << 10];
-
   private byte[] bytes = new byte[0];
   private int size;
+
+  /** All bytes from here on are zero. Searches skip them, as a log is filled with zeros ahead. */
+  private int zerosFrom;
 
   int size() {
     return size;
@@ -20,6 +21,11 @@ final class Image {
   void write(int position, byte[] from, int offset, int length) {
     resize(Math.max(size, position + length));
     System.arraycopy(from, offset, bytes, position, length);
+    for (int end = position + length; end > Math.max(position, zerosFrom); end--) {
+      if (bytes[end - 1] != 0) {
+        zerosFrom = end;
+      }
+    }
   }
 
   void resize(int newSize) {
@@ -29,23 +35,20 @@ final class Image {
       Arrays.fill(bytes, newSize, size, (byte) 0);
     }
     size = newSize;
+    zerosFrom = Math.min(zerosFrom, size);
   }
 
   void flip(int position, int mask) {
     if (position < size) {
       bytes[position] ^= (byte) mask;
+      zerosFrom = Math.max(zerosFrom, position + 1);
     }
   }
 
-  /** Searches from the end, where a log has what was written last, before its spare zeros. */
-  boolean contains(byte[] wanted, int lastBytes) {
-    int end = size;
-    while (end >= ZEROS.length
-        && Arrays.equals(bytes, end - ZEROS.length, end, ZEROS, 0, ZEROS.length)) {
-      end -= ZEROS.length;
-    }
-    int lowest = Math.max(0, end - wanted.length - lastBytes);
-    for (int at = Math.min(end, size - wanted.length); at >= lowest; at--) {
+  /** Searches from the end, where a log has what was written last, and at most so far back. */
+  boolean contains(byte[] wanted, int backBytes) {
+    int last = Math.min(size - wanted.length, zerosFrom);
+    for (int at = last; at >= 0 && last - at <= backBytes; at--) {
       if (bytes[at] == wanted[0]
           && Arrays.equals(bytes, at, at + wanted.length, wanted, 0, wanted.length)) {
         return true;

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -41,6 +42,8 @@ public final class SimulatedDisk implements Disk {
   }
 
   public static final long USUAL_DELAY = Micros.MILLI;
+
+  private static final int RECENT_BYTES = 8 << 10;
 
   private final SplittableRandom random;
   private final LongConsumer trace;
@@ -129,14 +132,19 @@ public final class SimulatedDisk implements Disk {
 
   /** Whether these bytes lie together somewhere that no crash can take them from. */
   public boolean hasSynced(byte[] bytes) {
-    return hasSynced(bytes, Integer.MAX_VALUE);
+    for (SimulatedFile file : files.descendingMap().values()) {
+      if (file.platter().contains(bytes, Integer.MAX_VALUE)) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  /** As {@link #hasSynced(byte[])}, but looks only that far from the end of each file. */
-  public boolean hasSynced(byte[] bytes, int lastBytes) {
-    for (SimulatedFile file : files.descendingMap().values()) {
-      if (file.platter().contains(bytes, lastBytes)) {
-        return true;
+  /** A quick form of {@link #hasSynced} that looks only at the end of the newest log in use. */
+  public boolean hasSyncedLately(byte[] bytes) {
+    for (Map.Entry<String, SimulatedFile> file : files.descendingMap().entrySet()) {
+      if (file.getKey().endsWith(".log") && file.getValue().platter().size() > 0) {
+        return file.getValue().platter().contains(bytes, RECENT_BYTES);
       }
     }
     return false;
