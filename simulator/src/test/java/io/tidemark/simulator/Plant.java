@@ -27,7 +27,7 @@ import javax.tools.ToolProvider;
  * breaks: RIGHT_ANSWERS|NOT_EARLY
  * needs: CRASH (optional: seeds without one of these faults are skipped, to save time)
  * story: lane.ShrinkingTest aMethod (instead of those two, for a bug that chance would not find)
- * first: 17 (optional: the search begins at this seed and goes round, to save time)
+ * first: 17 (for a bug that few seeds find: the search begins here, and is among the slow tests)
  * file: engine owner/Shard.java
  * - a line to find, without its indent
  * + what takes its place
@@ -64,6 +64,11 @@ record Plant(String name, List<String> lines) {
     return values(lines, "story: ").stream().flatMap(line -> Stream.of(line.split(" "))).toList();
   }
 
+  /** Whether so few seeds find it that the search may take minutes. */
+  boolean isRare() {
+    return !values(lines, "first: ").isEmpty();
+  }
+
   int firstSeed() {
     return values(lines, "first: ").stream().mapToInt(Integer::parseInt).findAny().orElse(1);
   }
@@ -94,7 +99,8 @@ record Plant(String name, List<String> lines) {
     return new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
   }
 
-  private Map<String, String> patchedSources() throws IOException {
+  /** The text of each patched file, by its path. It fails if a patch no longer applies. */
+  Map<String, String> patchedSources() throws IOException {
     Map<String, String> sources = new TreeMap<>();
     String[] hunks = String.join("\n", lines).split("\nfile: ");
     for (String hunk : Arrays.copyOfRange(hunks, 1, hunks.length)) {
