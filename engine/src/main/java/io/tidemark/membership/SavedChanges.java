@@ -2,6 +2,7 @@ package io.tidemark.membership;
 
 import io.tidemark.cluster.Keys;
 import io.tidemark.cluster.Layout;
+import io.tidemark.host.AtomicFiles;
 import io.tidemark.host.Disk;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
@@ -17,20 +18,17 @@ import java.util.Optional;
  * @param knownBeforeMicros {@code layout} has every accepted change that is earlier than this
  */
 public record SavedChanges(Layout layout, long knownBeforeMicros) {
-  private static final String FOLDER = "members";
-  private static final String FILE = "layout";
-  private static final String PATH = FOLDER + "/" + FILE;
+  private static final String PATH = "members/layout";
   private static final int FORMAT = 1;
   private static final int MOST_BYTES = 64 << 20;
 
   /** Empty if the file is missing or damaged. */
   public static Optional<SavedChanges> read(Disk disk) throws IOException {
-    if (!disk.list(FOLDER).contains(FILE)) {
-      return Optional.empty();
-    }
-    try (Disk.File file = disk.open(PATH)) {
-      byte[] bytes = new byte[(int) Math.min(file.size(), MOST_BYTES)];
-      file.read(0, bytes, 0, bytes.length);
+    return AtomicFiles.read(disk, PATH, MOST_BYTES).flatMap(SavedChanges::decode);
+  }
+
+  private static Optional<SavedChanges> decode(byte[] bytes) {
+    try {
       Reader in = new Reader(bytes);
       if (in.int64() != Keys.hash(bytes, Long.BYTES, in.remaining()) || in.int8() != FORMAT) {
         return Optional.empty();
@@ -47,13 +45,7 @@ public record SavedChanges(Layout layout, long knownBeforeMicros) {
   /** After a crash the file has its old content or its new. */
   SavedChanges write(Disk disk) throws IOException {
     byte[] body = layout.writeTo(new Writer().int8(FORMAT).int64(knownBeforeMicros)).toBytes();
-    Writer out = new Writer().int64(Keys.hash(body, 0, body.length)).raw(body);
-    try (Disk.File file = disk.open(PATH + ".new")) {
-      file.truncate(0);
-      file.write(0, out.array(), 0, out.size());
-      file.sync();
-    }
-    disk.rename(PATH + ".new", PATH);
+    AtomicFiles.replace(disk, PATH, new Writer().int64(Keys.hash(body, 0, body.length)).raw(body));
     return this;
   }
 }

@@ -3,18 +3,18 @@ package io.tidemark.node;
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.Progress;
-import io.tidemark.host.Disk;
+import io.tidemark.host.AtomicFiles;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.Topic;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 import java.io.IOException;
 import java.util.function.LongConsumer;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,9 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Retention {
   private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
-  private static final String FOLDER = "retention";
-  private static final String FILE = "ages";
-  private static final String PATH = FOLDER + "/" + FILE;
+  private static final String PATH = "retention/ages";
   private static final int MOST_FILE_BYTES = 1 << 20;
   private static final long TICK_MICROS = Micros.SECOND;
   private static final long FIRST_SAVE_MICROS = 2 * Micros.SECOND;
@@ -108,17 +106,8 @@ final class Retention {
 
   private void load() {
     try {
-      if (host.disk().list(FOLDER).contains(FILE)) {
-        try (Disk.File file = host.disk().open(PATH)) {
-          byte[] bytes = new byte[(int) Math.min(file.size(), MOST_FILE_BYTES)];
-          file.read(0, bytes, 0, bytes.length);
-          Reader in = new Reader(bytes);
-          if (in.int32() != checksum(bytes, Integer.BYTES)) {
-            throw new MalformedException("Its checksum is wrong.");
-          }
-          ages.merge(in, false);
-        }
-      }
+      AtomicFiles.read(host.disk(), PATH, MOST_FILE_BYTES)
+          .ifPresent(bytes -> ages.merge(Checksums.verified(bytes), false));
     } catch (IOException | DiskUnavailableException | MalformedException e) {
       LOG.warn("Can't read {}, so peers must tell how old the history is: {}", PATH, e.toString());
     }
@@ -127,11 +116,13 @@ final class Retention {
   private void save() {
     if (!saving) {
       saving = true;
-      byte[] body = ages.writeTo(new Writer()).toBytes();
-      byte[] bytes = new Writer().int32(checksum(body, 0)).raw(body).toBytes();
+      Writer content = Checksums.prefixed(ages.writeTo(new Writer()).toBytes());
       // A failure stops nothing, since a full disk is when history must go on being removed.
       worker.attempt(
-          () -> write(bytes),
+          () -> {
+            AtomicFiles.replace(host.disk(), PATH, content);
+            return null;
+          },
           nothing -> saving = false,
           failure -> {
             saving = false;
@@ -141,21 +132,5 @@ final class Retention {
                 failure.getMessage());
           });
     }
-  }
-
-  private Void write(byte[] bytes) throws IOException {
-    try (Disk.File file = host.disk().open(PATH + ".new")) {
-      file.truncate(0);
-      file.write(0, bytes, 0, bytes.length);
-      file.sync();
-    }
-    host.disk().rename(PATH + ".new", PATH);
-    return null;
-  }
-
-  private static int checksum(byte[] bytes, int from) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, from, bytes.length - from);
-    return (int) crc.getValue();
   }
 }

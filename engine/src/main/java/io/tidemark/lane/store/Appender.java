@@ -3,6 +3,7 @@ package io.tidemark.lane.store;
 import io.tidemark.host.Host;
 import io.tidemark.host.Size;
 import io.tidemark.host.Worker;
+import io.tidemark.wire.Checksums;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -75,7 +76,7 @@ final class Appender {
             committed,
             Math.toIntExact(end - batchStart),
             body.length,
-            Header.checksum(body, 0, body.length));
+            Checksums.of(body, 0, body.length));
     headers.add(header);
     bodies.add(body);
     end = header.end();

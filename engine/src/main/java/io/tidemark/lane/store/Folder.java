@@ -1,7 +1,6 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.host.Disk;
-import io.tidemark.wire.Writer;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -9,7 +8,7 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The journal's file names, and whole-file operations. Its calls block. */
+/** The journal's file names, and the removal of its old files. Its calls block. */
 final class Folder {
   static final String NAME = "lanes";
   static final String SEGMENT = ".log";
@@ -47,17 +46,6 @@ final class Folder {
   static long first(List<String> names) {
     TreeSet<Long> firsts = numbers(names, FIRST);
     return firsts.isEmpty() ? 1 : firsts.last();
-  }
-
-  /** After a crash the file has its old content or its new. */
-  static void replace(Disk disk, String path, Writer content) throws IOException {
-    String draft = path + ".new";
-    try (Disk.File file = disk.open(draft)) {
-      file.truncate(0);
-      file.write(0, content.array(), 0, content.size());
-      file.sync();
-    }
-    disk.rename(draft, path);
   }
 
   static void removeBefore(Disk disk, long first) throws IOException {

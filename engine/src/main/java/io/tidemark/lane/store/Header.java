@@ -3,9 +3,9 @@ package io.tidemark.lane.store;
 import io.tidemark.host.Network;
 import io.tidemark.lane.Entry;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Checksums;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
-import java.util.zip.CRC32C;
 
 /**
  * What stands before each record in a segment. Only entries have a body. The header's checksum
@@ -93,12 +93,6 @@ record Header(
     return value >= 0 && value <= Micros.NEVER;
   }
 
-  static int checksum(byte[] bytes, int offset, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, offset, length);
-    return (int) crc.getValue();
-  }
-
   Writer writeTo(Writer out) {
     int start = out.size();
     out.int8(VERSION).int8(type.ordinal()).int32(lane).int64(number).int64(term);
@@ -108,7 +102,7 @@ record Header(
   }
 
   boolean describes(byte[] body) {
-    return body.length == length && checksum(body, 0, length) == bodyChecksum;
+    return body.length == length && Checksums.of(body, 0, length) == bodyChecksum;
   }
 
   long end() {
@@ -128,7 +122,7 @@ record Header(
   }
 
   private int seal(byte[] bytes, int at) {
-    return checksum(bytes, at, BYTES - 4)
+    return Checksums.of(bytes, at, BYTES - 4)
         ^ Long.hashCode((segment << 32 ^ offset) * 0x9E3779B97F4A7C15L);
   }
 }

@@ -1,7 +1,9 @@
 package io.tidemark.lane.store;
 
+import io.tidemark.host.AtomicFiles;
 import io.tidemark.host.Disk;
 import io.tidemark.lane.Entry;
+import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
@@ -99,7 +101,7 @@ final class IdleSegment {
         new Writer().bytes(Summary.outlineBytes(headers)).raw(deflated.toByteArray()).toBytes();
     byte[] copy =
         new Writer()
-            .int32(Header.checksum(body, 0, body.length))
+            .int32(Checksums.of(body, 0, body.length))
             .int32(body.length)
             .raw(body)
             .toBytes();
@@ -123,7 +125,7 @@ final class IdleSegment {
   /** Makes sure that the file has both copies, and deletes what it replaces. */
   void save(Disk disk) throws IOException {
     if (!whole) {
-      Folder.replace(disk, path(number), new Writer().raw(copy).raw(copy));
+      AtomicFiles.replace(disk, path(number), new Writer().raw(copy).raw(copy));
     }
     for (String replaced : List.of(Folder.path(number, Folder.SUMMARY), Folder.segment(number))) {
       if (disk.exists(replaced)) {
@@ -186,7 +188,7 @@ final class IdleSegment {
       int length = in.int32();
       if (length < 0
           || length > in.remaining()
-          || checksum != Header.checksum(bytes, PREFIX_BYTES, length)) {
+          || checksum != Checksums.of(bytes, PREFIX_BYTES, length)) {
         return null;
       }
       byte[] copy = Arrays.copyOf(bytes, PREFIX_BYTES + length);
@@ -248,7 +250,7 @@ final class IdleSegment {
             0,
             0,
             body.length,
-            Header.checksum(body, 0, body.length));
+            Checksums.of(body, 0, body.length));
     index.add(header);
     entries.put(new Place(header), entry);
   }

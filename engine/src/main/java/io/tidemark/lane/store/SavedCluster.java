@@ -4,9 +4,11 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.AtomicFiles;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
+import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
@@ -26,8 +28,7 @@ import java.util.function.Supplier;
  *     Later changes to the members leave that list as it is
  */
 public record SavedCluster(String clusterId, Cluster cluster, int node) {
-  private static final String FILE = "cluster";
-  private static final String PATH = Folder.NAME + "/" + FILE;
+  private static final String PATH = Folder.NAME + "/cluster";
   private static final int MAX_BYTES = 16 << 20;
 
   static SavedCluster of(Host host) {
@@ -39,15 +40,9 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
 
   /** Empty if the file is missing or damaged. */
   public static Optional<SavedCluster> read(Disk disk) throws IOException {
-    if (!disk.list(Folder.NAME).contains(FILE)) {
-      return Optional.empty();
-    }
-    try (Disk.File file = disk.open(PATH)) {
-      byte[] bytes = new byte[(int) Math.min(file.size(), MAX_BYTES)];
-      file.read(0, bytes, 0, bytes.length);
-      Reader in = new Reader(bytes);
-      boolean sound = in.int32() == Header.checksum(bytes, 4, bytes.length - 4);
-      return sound ? Optional.of(decode(in)) : Optional.empty();
+    Optional<byte[]> content = AtomicFiles.read(disk, PATH, MAX_BYTES);
+    try {
+      return content.map(bytes -> decode(Checksums.verified(bytes)));
     } catch (MalformedException | IllegalArgumentException e) {
       return Optional.empty();
     }
@@ -58,10 +53,8 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
     Optional<SavedCluster> saved = read(disk);
     saved.ifPresent(this::requireSameAs);
     if (!saved.equals(Optional.of(this))) {
-      byte[] body = encode();
       try {
-        Folder.replace(
-            disk, PATH, new Writer().int32(Header.checksum(body, 0, body.length)).raw(body));
+        AtomicFiles.replace(disk, PATH, Checksums.prefixed(encode()));
       } catch (DiskUnavailableException e) {
         // Only settings that may change have changed, such as keep, which a full disk is waiting
         // for.

@@ -1,5 +1,6 @@
 package io.tidemark.lane.store;
 
+import io.tidemark.host.AtomicFiles;
 import io.tidemark.host.Disk;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
@@ -34,7 +35,7 @@ final class Summary {
     Writer out = new Writer(4 + outline.length + headers.size() * Header.BYTES);
     out.int32(outline.length).raw(outline);
     headers.forEach(header -> header.writeTo(out));
-    Folder.replace(disk, Folder.path(segment, Folder.SUMMARY), out);
+    AtomicFiles.replace(disk, Folder.path(segment, Folder.SUMMARY), out);
   }
 
   /** Null if it is damaged. */

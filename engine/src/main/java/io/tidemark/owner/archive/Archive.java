@@ -6,6 +6,7 @@ import io.tidemark.host.TableHash;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import java.io.Closeable;
@@ -204,7 +205,7 @@ public final class Archive implements Closeable {
       throw damaged(window, e.toString());
     }
     if (bytes.length != extent.length()
-        || Extent.checksum(bytes, 0, bytes.length) != extent.checksum()) {
+        || Checksums.of(bytes, 0, bytes.length) != extent.checksum()) {
       throw damaged(
           window,
           "the bytes at " + extent.position() + " of " + segment + ".data are missing or corrupt");

@@ -5,6 +5,7 @@ import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Checksums;
 import io.tidemark.wire.Writer;
 import java.io.Closeable;
 import java.io.IOException;
@@ -353,7 +354,7 @@ public final class ArchiveWriter implements Closeable {
           end = segments.data(segment).size();
         }
         Page page = view.page();
-        extent = new Extent(end, page.size(), Extent.checksum(page.bytes(), 0, page.size()));
+        extent = new Extent(end, page.size(), Checksums.of(page.bytes(), 0, page.size()));
         gathered.raw(page.bytes(), 0, page.size());
         end = extent.end();
       }
@@ -378,7 +379,7 @@ public final class ArchiveWriter implements Closeable {
       data.writeOnce(position, bytes, 0, length);
     }
     unsyncedBytes += length;
-    return new Extent(position, length, Extent.checksum(bytes, 0, length));
+    return new Extent(position, length, Checksums.of(bytes, 0, length));
   }
 
   private void requireRoom() throws IOException {

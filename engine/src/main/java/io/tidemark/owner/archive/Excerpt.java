@@ -2,6 +2,7 @@ package io.tidemark.owner.archive;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
@@ -124,7 +125,7 @@ public record Excerpt(long oldest, List<Part> parts) {
         });
     out.bool(part.finals != null);
     if (part.finals != null) {
-      out.int32(Extent.checksum(part.finals, 0, part.finals.length)).bytes(part.finals);
+      out.int32(Checksums.of(part.finals, 0, part.finals.length)).bytes(part.finals);
     }
   }
 
@@ -156,7 +157,7 @@ public record Excerpt(long oldest, List<Part> parts) {
   }
 
   private static byte[] checked(int checksum, byte[] bytes) {
-    if (Extent.checksum(bytes, 0, bytes.length) != checksum) {
+    if (Checksums.of(bytes, 0, bytes.length) != checksum) {
       throw new MalformedException("An excerpt of an archive fails its checksum.");
     }
     return bytes;

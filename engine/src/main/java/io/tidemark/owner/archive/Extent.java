@@ -1,20 +1,14 @@
 package io.tidemark.owner.archive;
 
+import io.tidemark.wire.Checksums;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
-import java.util.zip.CRC32C;
 
 /**
  * Where some bytes lie in a segment's data file. The checksum is kept apart from what it covers.
  */
 public record Extent(long position, int length, int checksum) {
-  static final Extent EMPTY = new Extent(0, 0, checksum(new byte[0], 0, 0));
-
-  static int checksum(byte[] bytes, int offset, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, offset, length);
-    return (int) crc.getValue();
-  }
+  static final Extent EMPTY = new Extent(0, 0, Checksums.of(new byte[0], 0, 0));
 
   static Extent read(Reader in) {
     return new Extent(in.int64(), in.int32(), in.int32());

@@ -1,8 +1,8 @@
 package io.tidemark.owner.archive;
 
 import io.tidemark.host.Disk;
+import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 import java.io.IOException;
 
@@ -26,10 +26,7 @@ final class GapsFile {
     byte[] bytes = new byte[(int) Math.min(file.size(), MOST_BYTES)];
     file.read(0, bytes, 0, bytes.length);
     try {
-      Reader in = new Reader(bytes);
-      return in.int32() == Extent.checksum(bytes, in.position(), in.remaining())
-          ? Gaps.read(in)
-          : Gaps.NONE;
+      return Gaps.read(Checksums.verified(bytes));
     } catch (MalformedException damaged) {
       return Gaps.NONE;
     }
@@ -40,8 +37,7 @@ final class GapsFile {
       segments.delete(DRAFT, NAME);
       return;
     }
-    byte[] list = gaps.writeTo(new Writer()).toBytes();
-    byte[] bytes = new Writer().int32(Extent.checksum(list, 0, list.length)).raw(list).toBytes();
+    byte[] bytes = Checksums.prefixed(gaps.writeTo(new Writer()).toBytes()).toBytes();
     Disk.File draft = segments.file(DRAFT);
     draft.truncate(0);
     draft.write(0, bytes, 0, bytes.length);

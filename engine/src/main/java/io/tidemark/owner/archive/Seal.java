@@ -1,6 +1,7 @@
 package io.tidemark.owner.archive;
 
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Checksums;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 
@@ -51,7 +52,7 @@ public record Seal(
     out.int64(from).int64(until).int64(oldest).int64(exactFrom).int64(syncedBefore);
     finals.write(out);
     pages.write(out);
-    return out.int32(Extent.checksum(out.array(), 0, out.size())).toBytes();
+    return out.int32(Checksums.of(out.array(), 0, out.size())).toBytes();
   }
 
   /** Null if the bytes are not a whole seal of this version and partition. */
@@ -69,7 +70,7 @@ public record Seal(
             in.int64(),
             Extent.read(in),
             Extent.read(in));
-    return in.int32() == Extent.checksum(bytes, offset, BYTES - Integer.BYTES) && seal.isPossible()
+    return in.int32() == Checksums.of(bytes, offset, BYTES - Integer.BYTES) && seal.isPossible()
         ? seal
         : null;
   }

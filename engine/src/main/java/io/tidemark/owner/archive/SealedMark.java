@@ -1,6 +1,7 @@
 package io.tidemark.owner.archive;
 
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Checksums;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 import java.io.IOException;
@@ -39,6 +40,6 @@ final class SealedMark {
 
   private static byte[] toBytes(long until) {
     Writer out = new Writer(BYTES).int32(VERSION).int64(until);
-    return out.int32(Extent.checksum(out.array(), 0, out.size())).toBytes();
+    return out.int32(Checksums.of(out.array(), 0, out.size())).toBytes();
   }
 }
