@@ -98,3 +98,8 @@
 | A benchmark that ran in parts could not write them, since its clocks had gained an optional field | `RealRunTest` | Jackson's module for optional values |
 | A holder and a node that was just being added were emptied, and the lane stranded itself though its leader had everything | the simulation, seed 30472 | the next holders count only if the leader that could have finished the change is lost too |
 | A node stayed leaving for ever if no active node could reach all the others directly | the simulation, seeds 21349 and 21621, with two broken links | a node that does not answer is also asked through others |
+| Once a row had gained a lane and its old feed was closed, its frontier jumped to the new lane's start, past events of the old lanes that had not come. Finals were early and wrong | the simulation, before any release had rows that grow | a row without its old feed waits for all of its lanes; `ChangingMembersTest.aRowThatHasGainedALaneStillWaitsForItsOldOnes` |
+| With a short `away_after`, news of a node spread too slowly, so the failure detector flapped about nodes that were well, and stand-ins kept their partitions | the simulation | the gossip period is at most a 25th of `away_after` |
+| Only the first active node asked the others whether a leaving node could be retired, so one broken link to it kept that node leaving for ever | the simulation, with nodes that leave | up to five nodes ask if it takes long |
+| The lane of a node that was removed while it was still joining has no holders in the layout, but its former holders went on running it and counting it among their lanes | the simulation, with nodes that join and leave | such a lane is no longer run, listed or answered |
+| `start` took a stopped node for running when its pid had gone to another node of the same local cluster, or to one of that node's threads. A signal for the one would have hit the other | `check/`, after a power cut | a process's command line also has its number in the cluster; `LocalCommandsTest` |

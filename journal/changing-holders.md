@@ -1,7 +1,7 @@
 # Changing a lane's holders, and silencing a replaced process
 
 **Problem.** A lane's holders were fixed. With a region down, one more failure stalled all finals: for 104 s on
-`attrition.json` at 24 nodes (measured by a reviewer, not by us). And a hung machine that had been replaced could wake
+`attrition.json` at 24 nodes (not our own measurement). And a hung machine that had been replaced could wake
 beside one holder and confirm other entries, so that two nodes gave different finals.
 [docs/lane-protocol.md](../docs/lane-protocol.md) has the protocol that came of both.
 
