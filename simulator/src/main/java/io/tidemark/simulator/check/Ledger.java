@@ -127,8 +127,8 @@ public final class Ledger {
         lane,
         List.of(
             disk -> disk.hasSyncedLately(entry.bytes()),
-            disk -> disk.hasSynced(entry.bytes()),
-            disk -> hasPacked(disk, lane, number, entry)),
+            disk -> hasPacked(disk, lane, number, entry),
+            disk -> disk.hasSynced(entry.bytes())),
         "entry " + number);
   }
 

@@ -43,6 +43,7 @@ public final class SimulatedDisk implements Disk {
 
   public static final long USUAL_DELAY = Micros.MILLI;
 
+  private static final int RECENT_LOGS = 5;
   private static final int RECENT_BYTES = 8 << 10;
 
   private final SplittableRandom random;
@@ -140,11 +141,16 @@ public final class SimulatedDisk implements Disk {
     return false;
   }
 
-  /** A quick form of {@link #hasSynced} that looks only at the end of the newest log in use. */
+  /** A quick form of {@link #hasSynced} that looks only at the ends of the newest logs. */
   public boolean hasSyncedLately(byte[] bytes) {
+    int left = RECENT_LOGS;
     for (Map.Entry<String, SimulatedFile> file : files.descendingMap().entrySet()) {
-      if (file.getKey().endsWith(".log") && file.getValue().platter().size() > 0) {
-        return file.getValue().platter().contains(bytes, RECENT_BYTES);
+      if (file.getKey().endsWith(".log")) {
+        if (file.getValue().platter().contains(bytes, RECENT_BYTES)) {
+          return true;
+        } else if (--left == 0) {
+          break;
+        }
       }
     }
     return false;
