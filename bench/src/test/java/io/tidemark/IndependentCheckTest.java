@@ -5,11 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The short run of {@code check/}: real processes fail under load, and each promise is judged. */
 class IndependentCheckTest {
   @Test
+  @Tag("slow")
   void everyPromiseIsKept() throws Exception {
     Process check = new ProcessBuilder("../check/run", "--short").redirectErrorStream(true).start();
     // Only a hang takes this long. The check stops its cluster when it is told to end.

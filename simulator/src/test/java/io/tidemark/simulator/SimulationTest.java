@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
@@ -14,6 +15,12 @@ class SimulationTest {
   private final StringWriter errors = new StringWriter();
 
   @Test
+  void theFirstSeedsKeepEveryPromise() throws IOException {
+    assertThat(simulate("--seeds", "1..40").get("seeds").asInt()).isEqualTo(40);
+  }
+
+  @Test
+  @Tag("slow")
   void hundredsOfSeedsKeepEveryPromise() throws IOException {
     JsonNode report = simulate("--seeds", "1..200");
 
@@ -31,11 +38,13 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("slow")
   void aGridOfSeveralColumnsKeepsThemToo() throws IOException {
     assertThat(simulate("--seeds", "1..2", "--nodes", "30").get("seeds").asInt()).isEqualTo(2);
   }
 
   @Test
+  @Tag("slow")
   void gossipPerNodeDoesNotGrowWithTheCluster() throws IOException {
     JsonNode small = simulate("--seeds", "1", "--nodes", "12", "--calm");
     JsonNode large = simulate("--seeds", "1", "--nodes", "48", "--calm");

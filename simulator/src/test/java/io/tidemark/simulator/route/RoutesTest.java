@@ -11,6 +11,7 @@ import io.tidemark.route.Routes;
 import io.tidemark.simulator.world.Weather;
 import java.util.Arrays;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,6 +83,7 @@ class RoutesTest {
   }
 
   @Test
+  @Tag("slow")
   void aRegionCutOffIsFollowedFromItsLanesOtherHolders() {
     start(3, 24);
     int[] region = rig.world.layout().nodesIn(1);
@@ -114,6 +116,7 @@ class RoutesTest {
   }
 
   @Test
+  @Tag("slow")
   void lostAndReorderedMessagesLeaveNoGap() {
     start(5, 13);
     rig.world.network().setWeather(Weather.STORMY);
@@ -144,6 +147,7 @@ class RoutesTest {
   }
 
   @Test
+  @Tag("slow")
   void aNearestFollowerThatFallsBehindIsPassedOver() {
     start(7, 24);
     int[] holders = rig.world.layout().holders(4);
