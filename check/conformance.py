@@ -54,6 +54,7 @@ LONG = [
     (57, "Limits on strangers and on each token", limits.floods, (3, (), ("--secure",), limits.OPTIONS)),
     (58, "Two holders of a lane are gone for good", changes.two_gone, (6,)),
     (59, "Data folders: private, of one cluster, and audited with their finals", changes.folders, (3,)),
+    (76, "A lone founder with an empty disk waits for those that have joined", changes.grown, (1,)),
 ]
 
 

@@ -22,7 +22,7 @@ took a deleted file of recent finals for a torn tail.
 
 ## Extending it to a fleet that changes
 
-Stand-ins, changes of members, honest look-ups, limits and narrowed clocks added 21 promises (55 to 75). They were again
+Stand-ins, changes of members, honest look-ups, limits and narrowed clocks added 22 promises (55 to 76). They were again
 written from the documents. One cluster could not serve them all, since some need twelve nodes, some no spare node, and some
 other settings. So there are five *trials*, and all have the same load and are judged by the same promises.
 
