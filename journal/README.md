@@ -20,6 +20,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [broken-links.md](broken-links.md) | How does a lane start across a broken link, or while a holder is away? |
 | [changing-holders.md](changing-holders.md) | How does a lane replace a holder, and silence a process that was replaced? What does its model show? |
 | [shorter-takeovers.md](shorter-takeovers.md) | How can a failure be acted on sooner, without more false alarms? |
+| [shorter-failures.md](shorter-failures.md) | Where did the rest of a failure's time go, and how short can a timeout be without a storm? |
 | [changing-members.md](changing-members.md) | How do all nodes agree on who is a member, without a vote? |
 | [finding-the-members.md](finding-the-members.md) | How does a process, a command or a client find its place in a cluster that changes? |
 | [planned-restarts.md](planned-restarts.md) | What does SIGTERM cost, and why? |

@@ -103,3 +103,4 @@
 | Only the first active node asked the others whether a leaving node could be retired, so one broken link to it kept that node leaving for ever | the simulation, with nodes that leave | up to five nodes ask if it takes long |
 | The lane of a node that was removed while it was still joining has no holders in the layout, but its former holders went on running it and counting it among their lanes | the simulation, with nodes that join and leave | such a lane is no longer run, listed or answered |
 | `start` took a stopped node for running when its pid had gone to another node of the same local cluster, or to one of that node's threads. A signal for the one would have hit the other | `check/`, after a power cut | a process's command line also has its number in the cluster; `LocalCommandsTest` |
+| Under heavy overload, one lane in six held election after election and committed nothing | running the overload story on 60 seeds | the wait for an election includes the links' delay; `FencedLanesTest` |

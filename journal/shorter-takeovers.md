@@ -39,5 +39,5 @@ should be closer to life. We chose the middle row, and did not measure it on rea
 
 ## What is left
 
-A paused relay or follower is still noticed only after 350 ms of silence on its streams. The same rule could apply there, but
-each false alarm then costs a second copy of a stream, which is how [the feeds' storm](real-machines.md) began.
+A paused relay or follower was still noticed only after 350 ms of silence on its streams. [Later work](shorter-failures.md) shortened
+that, and replaced the fixed 200 ms. It also made `--fault` strike near a window's end, so the command above now gives other means.
