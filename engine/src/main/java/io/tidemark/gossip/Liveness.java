@@ -60,14 +60,17 @@ public final class Liveness {
   private final List<Peer> peers = new ArrayList<>();
   private long answeredAt = Micros.BEGINNING;
   private long inTouchSince = Micros.NEVER;
+  private final long startedAt;
   private long reviewedAt;
+  private boolean settled;
   private int version;
   private boolean stopping;
   private BooleanSupplier unfit = () -> false;
 
   public Liveness(Host host) {
     this.host = host;
-    reviewedAt = host.loop().now();
+    startedAt = host.loop().now();
+    reviewedAt = startedAt;
     peer(host.layout().cluster().size() - 1);
   }
 
@@ -98,6 +101,14 @@ public final class Liveness {
     return Math.max(0, host.loop().now() - inTouchSince);
   }
 
+  /**
+   * Whether this node may take on the work of others. While it starts or stops it may not: nodes
+   * are often restarted together, and each would take itself for the only one left of its region.
+   */
+  public boolean mayStandIn() {
+    return settled;
+  }
+
   /** Grows whenever a verdict changes, so that a caller can tell when to work out places anew. */
   public int version() {
     return version;
@@ -113,6 +124,7 @@ public final class Liveness {
    */
   void announceShutdown() {
     stopping = true;
+    settled = false;
   }
 
   /** Notes that a peer has answered this node, which shows that it can both send and receive. */
@@ -172,6 +184,10 @@ public final class Liveness {
     long now = host.loop().now();
     boolean wasPaused = now - reviewedAt > awayAfter / 2;
     reviewedAt = now;
+    if (!settled && !stopping && now - startedAt > 2 * awayAfter) {
+      settled = true;
+      version++;
+    }
     inTouchSince =
         wasPaused || !hearsMost(awayAfter * 3 / 4) ? Micros.NEVER : Math.min(inTouchSince, now);
     // A node that was itself cut off or paused must not blame everybody else.

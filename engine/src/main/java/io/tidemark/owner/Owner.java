@@ -263,6 +263,7 @@ public final class Owner {
     Map<Integer, List<Station>> byColumn = new TreeMap<>();
     placed.stream()
         .filter(partition -> groupOf(partition) == null)
+        .filter(partition -> owns(partition) || liveness.mayStandIn())
         .forEach(
             partition -> {
               formerArchives.remove(partition);
@@ -287,7 +288,13 @@ public final class Owner {
     long now = host.loop().now();
     List<Integer> released = new ArrayList<>();
     for (int partition : group.partitions()) {
-      if (placed.contains(partition) || !others.haveTakenOver(partition, group.crew().frontier())) {
+      if (!placed.contains(partition) && !group.caughtUp() && others.anyCaughtUp(partition)) {
+        // Nobody reads from it yet, and its replay would compete with that of the returning owner.
+        takenOverAt.remove(partition);
+        formerArchives.put(partition, Micros.NEVER);
+        released.add(partition);
+      } else if (placed.contains(partition)
+          || !others.haveTakenOver(partition, group.crew().frontier())) {
         takenOverAt.remove(partition);
       } else if (now - takenOverAt.computeIfAbsent(partition, unused -> now)
           >= settings.paced(LINGER_MICROS)) {

@@ -40,6 +40,9 @@ final class PartitionGroup implements Crew.Policy {
   /** By then the other owners have answered an announcement. */
   private static final long FIRST_NEWS_MICROS = 1_500 * Micros.MILLI;
 
+  /** News of the cluster's frontier is younger than this, unless finals are late. */
+  private static final long LATE_MICROS = 2 * Micros.SECOND;
+
   /** What all of a node's groups share. */
   record Context(
       Host host,
@@ -273,14 +276,16 @@ final class PartitionGroup implements Crew.Policy {
     }
     boolean justStarted = host.loop().now() - startedAt < settings.paced(FIRST_NEWS_MICROS);
     return justStarted || othersGiveFinals() && exact.frontier() > Micros.BEGINNING
-        ? pace.limit(exact.frontier(), leastSpeed())
+        ? pace.limit(exact.frontier(), urgency())
         : Micros.NEVER;
   }
 
-  /** A replay hurries if one more failure would leave a partition without an owner. */
-  private double leastSpeed() {
+  private ReplayPace.Urgency urgency() {
+    if (context.progress().frontier() + LATE_MICROS < clock.passed() - settings.grace()) {
+      return ReplayPace.Urgency.YIELDING;
+    }
     boolean spare = partitions().stream().allMatch(one -> context.others().caughtUp(one) >= 2);
-    return spare ? 2.5 : 4;
+    return spare ? ReplayPace.Urgency.USUAL : ReplayPace.Urgency.HIGH;
   }
 
   @Override

@@ -9,10 +9,24 @@ import io.tidemark.time.Micros;
  * The busier the lanes were, the lower the multiple.
  */
 final class ReplayPace {
-  private static final double FASTEST = 10;
+  /** What all holders together read for one replay, unless that is below its least speed. */
+  enum Urgency {
+    /** Finals are late. The cluster may be short of processor time, and they come first. */
+    YIELDING(5e6, 0.25),
+    USUAL(40e6, 2.5),
+    /** One more failure would leave a partition without an owner. */
+    HIGH(40e6, 4);
 
-  /** What all holders together read for one replay, if that is not below the least speed. */
-  private static final double READ_BYTES_PER_SECOND = 40e6;
+    private final double bytesPerSecond;
+    private final double leastSpeed;
+
+    Urgency(double bytesPerSecond, double leastSpeed) {
+      this.bytesPerSecond = bytesPerSecond;
+      this.leastSpeed = leastSpeed;
+    }
+  }
+
+  private static final double FASTEST = 10;
 
   /** So much is let out at once, before anything is known of the lanes' size. */
   private static final long BURST_MICROS = 3 * Micros.SECOND;
@@ -37,14 +51,14 @@ final class ReplayPace {
   }
 
   /** How far the lanes may be read by now. It never falls. */
-  long limit(long frontier, double leastSpeed) {
+  long limit(long frontier, Urgency urgency) {
     if (limit < Micros.BEGINNING / 2) {
       firstFrontier = frontier;
       limit = frontier + BURST_MICROS;
     }
     double replayedSeconds = Math.max(1, (double) (frontier - firstFrontier) / Micros.SECOND);
-    double affordable = READ_BYTES_PER_SECOND * replayedSeconds / Math.max(1, bytesRead);
-    double speed = Math.max(leastSpeed, Math.min(FASTEST, affordable));
+    double affordable = urgency.bytesPerSecond * replayedSeconds / Math.max(1, bytesRead);
+    double speed = Math.max(urgency.leastSpeed, Math.min(FASTEST, affordable));
     limit = Math.max(limit, frontier - MOST_DEBT_MICROS) + (long) (speed * (loop.now() - raisedAt));
     raisedAt = loop.now();
     return limit;
