@@ -50,7 +50,7 @@ final class Recovery {
     if (isAheadOfTime()) {
       return;
     }
-    if (fleet.excuses().mayHaveLostTime()) {
+    if (fleet.excuses().mayNeedClockAccept()) {
       // All clocks are right again, so an operator accepts any jump that a node complains of.
       world
           .loop()

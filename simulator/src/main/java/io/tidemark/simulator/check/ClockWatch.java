@@ -34,21 +34,22 @@ final class ClockWatch {
   void look() {
     if (excuses.mostClocksLieNow() && world.skippedMicros() > 0) {
       // To a node that has heard nothing for days, a lie looks like the drift of so long a time.
-      excuses.timeMayBeLost();
+      excuses.lieMayPassForDrift();
     }
     Cluster cluster = world.layout().cluster();
+    int[] members = world.layout().members();
     long now = world.now() - world.skippedMicros();
-    int[] ignorant = IntStream.range(0, cluster.size()).filter(knowsTheTime.negate()).toArray();
+    int[] ignorant = IntStream.of(members).filter(knowsTheTime.negate()).toArray();
     for (int node : ignorant) {
       ignorantAtByRegion.put(cluster.region(node), now);
     }
     if (ignorant.length == 0) {
       return;
     }
-    long regions = IntStream.range(0, cluster.size()).map(cluster::region).distinct().count();
+    long regions = IntStream.of(members).map(cluster::region).distinct().count();
     long lately =
         ignorantAtByRegion.values().stream().filter(at -> now - at < REMEMBERED_MICROS).count();
-    if (excuses.mostClocksLieNow() && 2 * lately > regions || excuses.wasAnySuspended()) {
+    if ((excuses.mostClocksLieNow() || excuses.wasAnySuspended()) && 2 * lately > regions) {
       excuses.timeMayBeLost();
     }
   }

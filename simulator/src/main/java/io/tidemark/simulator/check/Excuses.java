@@ -1,5 +1,6 @@
 package io.tidemark.simulator.check;
 
+import io.tidemark.time.Micros;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,13 +19,14 @@ public final class Excuses {
   private final Map<Integer, Object> damage = new HashMap<>();
   private final BitSet corrupted = new BitSet();
   private final BitSet failedSyncs = new BitSet();
-  private final BitSet lied = new BitSet();
+  private final Map<Integer, Long> liedUntil = new HashMap<>();
   private final Set<Set<Integer>> brokenLinks = new HashSet<>();
   private boolean membersMayChange;
   private Liars liars = Liars.NONE;
   private boolean mostLieNow;
   private boolean anySuspended;
   private boolean timeLost;
+  private boolean lieTakenForDrift;
   private boolean anySlewedFast;
 
   /** Whether the node's disk has lost synced data, and has not yet got all of it back. */
@@ -67,20 +69,24 @@ public final class Excuses {
 
   /** Whether the node's own clock has ever left its bound. */
   boolean hasLied(int node) {
-    return lied.get(node);
+    return liedUntil.containsKey(node);
+  }
+
+  boolean hasLiedSince(int node, long time) {
+    return liedUntil.getOrDefault(node, Micros.BEGINNING) >= time;
   }
 
   public void lied(int node) {
-    lied.set(node);
+    liedUntil.put(node, Micros.NEVER);
+  }
+
+  public void clockMended(int node, long now) {
+    liedUntil.computeIfPresent(node, (unused, until) -> Math.min(until, now));
   }
 
   /** Whether a question from one of these to the other, or its answer, is lost for good. */
   public boolean isBroken(int one, int other) {
     return one != other && brokenLinks.contains(Set.of(one, other));
-  }
-
-  boolean hasBrokenLinks() {
-    return !brokenLinks.isEmpty();
   }
 
   public void broke(int one, int other) {
@@ -124,6 +130,15 @@ public final class Excuses {
 
   public void timeMayBeLost() {
     timeLost = true;
+  }
+
+  /** Whether the nodes may take the clocks' return to the truth for a jump. */
+  public boolean mayNeedClockAccept() {
+    return timeLost || lieTakenForDrift;
+  }
+
+  void lieMayPassForDrift() {
+    lieTakenForDrift = true;
   }
 
   public Liars liars() {

@@ -213,11 +213,9 @@ public final class Fleet {
     for (int partition = 0; partition < world.layout().partitions(); partition++) {
       int[] owners = world.layout().owners(partition);
       String folder = "finals/" + partition + "/";
-      // Links that stay broken, or a very short away_after, can keep an owner away in its eyes.
+      // A node keeps a partition until each owner has told it that it is no longer needed.
       boolean isLeftOver =
-          !excuses.hasBrokenLinks()
-              && IntStream.of(owners)
-                  .noneMatch(owner -> owner == node || nodes.get(node).liveness().isAway(owner));
+          IntStream.of(owners).noneMatch(owner -> owner == node || excuses.isBroken(node, owner));
       if (isLeftOver
           && (nodes.get(node).owner().partitions().contains(partition)
               || machine.disk().paths().stream().anyMatch(path -> path.startsWith(folder)))) {
@@ -232,10 +230,6 @@ public final class Fleet {
     Machine machine = world.machine(node);
     if (!machine.isUp()) {
       return List.of("it is down");
-    }
-    // With links that stay broken, a node may go on standing in for a holder that seems away.
-    if (excuses.hasBrokenLinks()) {
-      return List.of();
     }
     List<String> faults = new ArrayList<>(nodes.get(node).lanes().missingHistory());
     for (String path : machine.disk().paths()) {

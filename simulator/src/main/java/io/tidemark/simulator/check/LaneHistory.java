@@ -20,6 +20,7 @@ final class LaneHistory {
   private final int lane;
   private final List<Entry> entries = new ArrayList<>();
   private final LongArrayList committedAt = new LongArrayList();
+  private final List<int[]> committedBy = new ArrayList<>();
   private final List<Event> events = new ArrayList<>();
   private final Map<Event, Long> savedAt = new HashMap<>();
   private final BitSet everHolders = new BitSet();
@@ -76,10 +77,16 @@ final class LaneHistory {
     return everHolders.stream();
   }
 
-  void committed(long number, long now) {
-    while (committedAt.size() < number) {
+  void committed(Lane copy, long now) {
+    while (committedAt.size() < copy.committed()) {
       committedAt.add(now);
+      committedBy.add(copy.holders());
     }
+  }
+
+  /** The lane's voters when this entry was first committed: the old and the new during a change. */
+  int[] votersOf(long number) {
+    return committedBy.get((int) number - 1);
   }
 
   /** Takes the next entry, or another holder's copy of an earlier one. True if it is the next. */

@@ -11,6 +11,7 @@ import io.tidemark.lane.store.JournalReader;
 import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -112,10 +113,17 @@ public final class Ledger {
                     () -> inspect(host, lane, reached, goal, done)));
   }
 
-  /** Requires these bytes to be synced on most of the lane's holders. */
+  /**
+   * Requires a receipt's bytes to be synced on enough nodes. It may be given after the holders have
+   * changed, so former holders count here. Its entry is held to the voters that committed it.
+   */
   void requireSynced(int lane, byte[] bytes, Object what) {
     requireSynced(
-        lane, List.of(disk -> disk.hasSyncedLately(bytes), disk -> disk.hasSynced(bytes)), what);
+        lane,
+        everHolders(lane),
+        leastCopies(),
+        List.of(disk -> disk.hasSyncedLately(bytes), disk -> disk.hasSynced(bytes)),
+        what);
   }
 
   /**
@@ -123,8 +131,12 @@ public final class Ledger {
    * synced files.
    */
   private void requireSynced(int lane, long number, Entry entry) {
+    int[] voters = histories.get(lane).votersOf(number);
+    int holders = Math.min(voters.length, world.layout().settings().replicas());
     requireSynced(
         lane,
+        voters,
+        Math.max(leastCopies(), holders / 2 + 1),
         List.of(
             disk -> disk.hasSyncedLately(entry.bytes()),
             disk -> hasPacked(disk, lane, number, entry),
@@ -148,15 +160,19 @@ public final class Ledger {
     }
   }
 
+  /** A cluster that was founded with too few nodes gains its further copies only by and by. */
+  private int leastCopies() {
+    return world.layout().founding().replicas() / 2 + 1;
+  }
+
   /**
    * A disk counts if any of the searches finds it there. One holder usually has not synced it yet,
    * so each search is tried on all holders before the next, which costs more.
    */
-  private void requireSynced(int lane, List<Predicate<SimulatedDisk>> searches, Object what) {
-    int[] holders = everHolders(lane);
+  private void requireSynced(
+      int lane, int[] holders, int copies, List<Predicate<SimulatedDisk>> searches, Object what) {
     boolean[] counted = new boolean[holders.length];
-    // A cluster that was founded with too few nodes gains its further copies only by and by.
-    int missing = world.layout().founding().replicas() / 2 + 1;
+    int missing = copies;
     for (Predicate<SimulatedDisk> finds : searches) {
       for (int i = 0; i < holders.length && missing > 0; i++) {
         if (!counted[i]
@@ -167,7 +183,12 @@ public final class Ledger {
       }
     }
     Promise.SAVED_IS_SYNCED.require(
-        missing == 0, "%s of lane %d is not synced on a majority", what, lane);
+        missing == 0,
+        "%s of lane %d is not synced on %d of %s",
+        what,
+        lane,
+        copies,
+        IntList.of(holders));
   }
 
   public List<Event> events(int lane) {
@@ -224,7 +245,8 @@ public final class Ledger {
   /** How far the clocks that have lied may have moved a frontier or a reading from true time. */
   long clockErrorMicros() {
     // Nor can peers tell a lie from what their monotonic clocks may have drifted in a long silence.
-    long unseen = UNSEEN_LIE + world.skippedMicros() / 500;
+    // That is 500 ppm by which a clock really drifts, and as much again that its node allows for.
+    long unseen = UNSEEN_LIE + world.skippedMicros() / 1_000;
     return switch (excuses.liars()) {
       case NONE -> 0;
       case MINORITY -> unseen;
@@ -247,7 +269,7 @@ public final class Ledger {
         READ_BYTES,
         entries -> {
           LaneHistory history = histories.get(lane.id());
-          history.committed(lane.committed(), world.now());
+          history.committed(lane, world.now());
           long number = after;
           for (Entry entry : entries) {
             if (history.read(host.self(), ++number, entry)) {
@@ -294,9 +316,8 @@ public final class Ledger {
     }
 
     void follow() {
-
       noteHolders();
-      history.committed(lane.committed(), world.now());
+      history.committed(lane, world.now());
       if (!reading && after < lane.committed()) {
         reading = true;
         read(host, lane, after, this::reached);

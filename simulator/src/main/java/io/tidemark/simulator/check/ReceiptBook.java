@@ -30,6 +30,9 @@ public final class ReceiptBook {
     }
   }
 
+  /** A reading counts for 5 s, may have been on its way, and may have moved a frontier ahead. */
+  private static final long READING_COUNTS_MICROS = 7 * Micros.SECOND;
+
   private final World world;
   private final Settings settings;
   private final Ledger ledger;
@@ -130,12 +133,14 @@ public final class ReceiptBook {
         stamp);
   }
 
-  /** A lie lives on in the frontier that it has moved, so every past lie and witness counts. */
+  /** Its own lie lives on in the frontier that it has moved. A witness's is soon forgotten. */
   private boolean mayStampWrongly(int node) {
     Witnesses now = Witnesses.of(world.machine(node).host().layout(), node);
     Set<Integer> ever = witnesses.computeIfAbsent(node, unused -> new HashSet<>());
     ever.addAll(now.nodes());
-    return excuses.hasLied(node) || ever.stream().filter(excuses::hasLied).count() > now.faults();
+    long since = world.now() - READING_COUNTS_MICROS;
+    return excuses.hasLied(node)
+        || ever.stream().filter(one -> excuses.hasLiedSince(one, since)).count() > now.faults();
   }
 
   private void refused(Copy copy, Receipt.Refused receipt, long arrival) {

@@ -157,7 +157,10 @@ final class ClockLies {
     excuses.mostClocksLieNow(!areFew());
     fleet.clocksChanged();
     return () -> {
-      Arrays.stream(nodes).forEach(node -> world.machine(node).clock().reset());
+      for (int node : nodes) {
+        world.machine(node).clock().reset();
+        excuses.clockMended(node, world.now());
+      }
       world
           .loop()
           .schedule(

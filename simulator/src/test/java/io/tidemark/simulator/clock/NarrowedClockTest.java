@@ -249,17 +249,21 @@ class NarrowedClockTest {
   private void assertHonestStampsHoldTheTruthFor(long micros) {
     for (long end = world.now() + micros; world.now() < end; world.runFor(50 * MILLI)) {
       // Liars that outvote an exact clock can make its node refuse events, which harms no stamp.
-      int[] stamping =
-          IntStream.range(0, clocks.length)
-              .filter(node -> !liars.contains(node) && clocks[node].read() != null)
-              .toArray();
-      assertThat(stamping.length).isGreaterThan((clocks.length - liars.size()) * 3 / 4);
-      IntStream.of(stamping).forEach(this::assertHoldsTheTruth);
+      IntStream.range(0, clocks.length)
+          .filter(node -> !liars.contains(node) && !isOutvoted(node))
+          .forEach(this::assertHoldsTheTruth);
     }
+  }
+
+  private boolean isOutvoted(int node) {
+    return !liars.isEmpty()
+        && world.machine(node).clock().read().uncertainty() == 0
+        && clocks[node].read() == null;
   }
 
   private void assertHoldsTheTruth(int node) {
     Clock.Reading now = clocks[node].read();
+    assertThat(now).as("the clock of node %d", node).isNotNull();
     Stamp stamp = now.narrowed();
     assertThat(stamp.earliest()).as("node %d", node).isBetween(now.own().earliest(), world.now());
     assertThat(stamp.latest()).as("node %d", node).isBetween(world.now(), now.own().latest());

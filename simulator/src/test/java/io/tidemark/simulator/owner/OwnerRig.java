@@ -89,7 +89,7 @@ final class OwnerRig implements Clock {
   /** Gives every feed, those of recomputations too, all it needs until the archive has no gap. */
   void fillGaps(long frontier) {
     for (int second = 0;
-        second < 300 && (second < 2 || !owner.missingHistory().isEmpty());
+        second < 10 && (second < 2 || !owner.missingHistory().isEmpty());
         second++) {
       List.copyOf(feeds).forEach(feed -> feed.deliver(frontier, frontier, 1));
       world.runFor(Micros.SECOND);

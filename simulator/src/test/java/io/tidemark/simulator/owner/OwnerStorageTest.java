@@ -212,7 +212,10 @@ class OwnerStorageTest {
       throws IOException {
     rig.world.runFor(micros);
     rig.settle(until);
-    rig.fillGaps(until);
+    // Damage that has not been found by now gets no more time.
+    if (!rig.owner.missingHistory().isEmpty()) {
+      rig.fillGaps(until);
+    }
     assertThat(damage(rig)).isEmpty();
     assertThat(rig.result(KEY, until - 2 * Micros.SECOND).totals()).isEqualTo(FOUR);
   }
