@@ -34,3 +34,56 @@ a node that refuses for no reason. So the tests need a disk that syncs within 3 
 **Time.** On two cores, the optimising compiler made the simulator's tests slower: 142 s against 118 s, in one
 run of each. Running modules side by side was not tried, since two could choose the same free ports. Instead
 a plant may name the seed at which its search begins, and the client's tests no longer wait for a live node to end.
+
+## A review of the tests that changed with the fleet
+
+**Problem.** Changing members, stand-ins, narrowed clocks and troubled disks changed many checks, and some were changed
+after they had failed. Someone who wrote none of that read each change to an existing test, plant or check, and
+asked whether it was as strict as before. Where an excuse was wider than its reason, we narrowed it and ran it.
+
+**One excuse hid a bug.** The simulation never damaged a disk in a cluster that was founded with one node, even after
+it had grown. So we tried it. The founder came back with an empty or an old disk, and took itself for the whole cluster,
+in 3 of 3 stories. On real processes it gave receipts alone, and a final sum of 7 became a final sum of 0.
+
+**Made stricter.**
+
+| Check | What it allowed | What it requires now |
+|---|---|---|
+| A committed entry is synced | Any node that had ever held the lane counted. A cluster founded with one node needed one copy for ever | A majority, from among the voters at the moment of the commit. A leader that commits alone in such a cluster was found by 0 of 80 seeds before, and by 7 now |
+| Partitions left over | Nothing was checked if any link was broken, or if the node thought that an owner was away | Only a broken link between that node and an owner of that partition excuses it |
+| Lanes are whole, and copied files are freed | Nothing was checked if any link was broken | No excuse |
+| `TRUE_STAMPS` | A witness that had ever lied counted against `clock_faults` for the rest of the run | It counts until 7 s after its clock is mended |
+| `NOT_EARLY`, when most clocks lie after days have passed | Any error | A horizon, 10 s, and the possible drift. Only `clock accept` is still allowed, as [the limits](../docs/guarantees.md#clocks) say |
+| That drift | 2,000 ppm | 1,000 ppm: what a clock may drift, and as much again that its node allows for |
+| Clocks may be believed wrongly | After any suspended machine and any start. A removed node counted as one that never knew the time | Only if most regions have a member that does not know the time |
+| The worst liars, in `NarrowedClockTest` | Any quarter of the honest nodes could refuse | Only an exact clock may, and only while some lie |
+| Damage in `OwnerStorageTest` | Two more seconds to find it, and 300 s to fill a gap | No more time to find it, and 10 s to fill a gap. The slowest takes 6 |
+| The three plants in pledges | They went with the pledge, and no plant used the stories that were left | `holder-dropped-too-soon` is found by the story that found one of them |
+
+With these, no promise was broken in seeds 301 to 600, nor in 250 later seeds chosen for their clock faults.
+
+**What could not be made strict.** Without any excuse for left-over partitions, 10 of the first 212 seeds fail. We read seven:
+in each, a link between the node and an owner stays broken, and the node does not think that owner away. It keeps the partition
+for as long as the link is broken, which wastes work and changes no answer. The check of a receipt still counts former holders,
+since a receipt may follow a change of holders. Its entry gets the stricter check.
+
+**Sound as they are.**
+
+| Change | Why it is no weaker |
+|---|---|
+| No tiny answers where finals are timed and windows are short | Tiny sizes are new, and a real node has none. A reader that gets one window in each round trip must fall behind. Other seeds still draw them |
+| A packed entry counts as synced | It is read back from the synced files, and compared byte for byte. The quick search that comes first can only find less |
+| Lanes that are not yet counted, or are closed | An event saved outside that span would still show as a wrong answer. Only a leaving node's lane may promise `NEVER` |
+| Questions pass only through members | Any node that computes a partition is still asked directly, even a removed one |
+| Causes of a halt | Stricter: a running node may no longer halt for a full disk |
+| `ShrinkingTest`, for `PledgeTest` | The same stories and limits under new names |
+| `LostDisksTest` and the story of two lost disks, for `SalvageTest` | Both still require a refusal before the operator's word. The first also requires an old final to survive |
+| `DigestCheckTest`, for one test of the alarm | It covers the same difference, and five more cases |
+| `StandInOwnersTest` | It is new. Its small reads make history take long enough to be seen missing. Its horizon is 1 s, so it says nothing of the time that a stand-in needs with the usual 30 s |
+| `OpenApiTest`, `TokenTest`, `check/contract_http.py`, `check/deployment.py` | The contract changed: unknown input is refused, windows before the cluster's start give 404, and holds have their own right. Each old case now requires the new answer |
+| `check/faults.py` | Stricter: a stall must name exactly its lanes, and holders must be replaced within 15 s. The next fault now waits until nodes are whole, as the limit on disks does |
+| `check/contract_cli.py` | A stand-in may say 503 for an old final, but three nodes must still give it at once, and exactly three in the end |
+| `bench`, for a copy without a receipt | Its stamp, sums and pairs are checked as before. Its true time was only ever worked out from its stamp, and a narrowed stamp does not give it. So such copies now never count as misfiled |
+| The fuzzer's `PeerMessages` | It damages the oldest log that is left, since the first is packed, and it plays more topics for longer |
+| Plants that have moved to stories, and a search of 10,000 seeds | Each must still be found. But `holders-change-at-once` shows that chance alone does not reach every rule |
+| Rare plants, 200 seeds and the outside check are slow tests | They are unchanged, and CI runs them. A plain `mvn verify` no longer does |
