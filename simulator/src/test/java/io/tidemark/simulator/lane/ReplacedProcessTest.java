@@ -47,6 +47,22 @@ class ReplacedProcessTest {
   }
 
   @Test
+  void restartedHoldersRememberEvenIfTheNewProcessCannotRemindThem() {
+    rig.assertRecovers();
+    replaced.pause();
+    for (int node : new int[] {0, 2}) {
+      world.machine(node).crash();
+    }
+    // What the new process has already sent must not reach them either.
+    world.runFor(SECOND);
+    world.machine(0).start();
+    world.machine(2).start();
+    world.runFor(SECOND);
+    replaced.wakeReplaced(other -> true);
+    assertThat(world.runUntil(() -> !replaced.isReplacedProcessAlive(), SECOND)).isTrue();
+  }
+
+  @Test
   void anEmptiedHolderLearnsFromTheThirdWhichProcessIsTheNewer() {
     rig.assertRecovers();
     world.machine(2).crash();
