@@ -50,5 +50,6 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [fuzzing.md](fuzzing.md) | What is fuzzed, and what counts as a finding? |
 | [independent-check.md](independent-check.md) | Who checks the promises without knowing the code? |
 | [tests-and-luck.md](tests-and-luck.md) | Which tests could fail by chance, and what do they need of a machine? |
+| [quick-and-slow-tests.md](quick-and-slow-tests.md) | Which tests does `mvn verify` run, and how far does the search for a planted bug go? |
 | [final-check.md](final-check.md) | Were the promises kept on the final code? |
 | [bugs.md](bugs.md) | Which bugs were found, and by what? |

@@ -23,10 +23,12 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Events go from a topic through a real cluster and back into a topic, past a killed worker. */
+@Tag("slow")
 class ConnectorsTest {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 

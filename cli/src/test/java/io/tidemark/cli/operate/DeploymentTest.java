@@ -21,10 +21,12 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Follows {@code docs/deployment.md}: {@code init}, then {@code node} on real clocks, with TLS. */
+@Tag("slow")
 class DeploymentTest {
   @TempDir private Path dir;
   private final Map<Process, Path> logs = new LinkedHashMap<>();

@@ -1,0 +1,23 @@
+# Quick and slow tests
+
+**Problem.** `mvn verify` must end within 10 minutes on two cores, and had grown to about 15 on a busy machine with 32.
+Half of that was the search for planted bugs. Each change to the engine changes what every seed does, so the seed
+that a plant names is soon stale. The search then ran one seed after another, and it gave up after 1,000. A bug
+that one seed in 700 finds escapes such a search about one time in four, with nothing wrong in the engine.
+
+All times below were taken while other work loaded the same machine, and each is from one run.
+
+| option | outcome |
+|---|---|
+| Refresh the named seeds after each change | It was what we did. Most were stale again within half an hour. |
+| Let the optimising compiler run | 24 seeds took 99 s of CPU time with it and 55 s without, so it stays off. |
+| Make the checker cheaper | Done. Proving that each committed entry is synced took 70% of the samples in a profile of 24 seeds, because it searched the whole disk of the holder that had not synced yet. It now looks at the ends of the newest logs of all holders first, and accepts exactly the same disks. |
+| Move long tests to a slow group that `.ci/run` runs | Done, for the rare plants, the plants' stories, the 200 seeds, the larger simulated clusters, the outside check, the deployment guide and the Kafka connectors. The quick group keeps 40 seeds and four plants, and checks that every patch applies. |
+| Search further, on all cores | Done. The limit is 10,000 seeds, which that same bug escapes less than once in a million times. A search that succeeds costs no more than before. |
+
+**Wrong guesses.** We took the plants for the whole cost, but an ordinary seed had become expensive too. Our first short cut in
+the checker looked only at the newest log, which is the empty one that is made ahead of need, so it saved little.
+
+**Two plants escaped their stories.** In both, something else in the story repaired the damage first: a scan of the lanes
+that was already open, and a new process that reminded its restarted peers of itself. Each now has a further story that
+rules this out. The first plant's original story also failed without any plant, which showed [a real deadlock](bugs.md).
