@@ -56,8 +56,10 @@ public final class Recovery {
           read(ledger, archive, last);
         }
         ledger.removeBefore(oldest);
-        ledger.gaps =
-            archive.gaps().within(ledger.neededFrom(), until).with(until, ledger.exactFrom);
+        // The next start may know only the seals that survived the cut, so a gap stays listed until
+        // one of those says that `keep` has passed it.
+        long listedFrom = last == null ? Micros.BEGINNING : last.oldest() - ledger.reach.margin();
+        ledger.gaps = archive.gaps().within(listedFrom, until).with(until, ledger.exactFrom);
 
         return ledger;
       } catch (DamagedException e) {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
+import io.tidemark.host.Counter;
 import io.tidemark.host.Disk;
 import io.tidemark.host.Host;
 import io.tidemark.owner.archive.ArchiveFolder;
@@ -255,6 +256,30 @@ class OwnerStorageTest {
     try (ArchiveReader reader = reader(rig)) {
       assertThat(reader.damage()).isEmpty();
     }
+  }
+
+  @Test
+  void aGapStaysListedIfTheSealThatSaysKeepHasPassedItIsTornOff() throws IOException {
+    OwnerRig rig = skippedAhead();
+    rig.settle(ms(290_000));
+    rig.owner.removeBefore(ms(10_000));
+    rig.settle(ms(298_000));
+    rig.owner.removeBefore(ms(50_000));
+    rig.settle(ms(299_000));
+    rig.machine.kill();
+    Disk.File data = rig.machine.disk().open(file(rig, ms(240_000), ".data"));
+    data.truncate(data.size() - 1);
+    rig.machine.start();
+    rig.world.runFor(Micros.SECOND);
+    rig.machine.kill();
+
+    try (ArchiveReader reader = reader(rig)) {
+      assertThat(reader.from()).isEqualTo(ms(10_000));
+      assertThat(reader.damage()).isEmpty();
+    }
+    rig.machine.start();
+    rig.settle(ms(301_000));
+    assertThat(rig.machine.host().counters().get(Counter.ARCHIVE_REBUILDS)).isZero();
   }
 
   @Test
