@@ -104,4 +104,5 @@ the first is 1,075 at the median and 1,375 at most. So the lanes have little to 
 - A node that reaches no majority of regions can't check its clock after a start, and takes no events.
 - A lane that commits by a detour is slower by that much, and so is every final.
 - Damaged entries are fetched only over direct links, from whichever holder answers.
+- Stored finals are [copied through another node](stand-in-owners.md#filling-a-gap) if need be, but the announcements of stand-ins and former owners take no detour.
 - Queries take no detour. Reads and subscriptions turn to another owner instead.

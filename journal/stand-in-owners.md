@@ -39,6 +39,11 @@ Copying had one trap, found by reasoning and not by a test. An owner forgets the
 because those two drop whatever it would. Two owners may forget different ones, so a mix of their pages could forget both.
 Copied pages therefore lose those marks.
 
+Copies were first asked for only over direct links. An owner whose links to both other owners were broken waited 5 s for each, computed one range
+again from the lanes, and then waited 10 s more before the next range. In three simulated runs it was not whole after 30 s. Now a request that is
+unanswered after 2 s is repeated through another node, the answer returns by the same way, and the way that answered is kept. Trying the detour
+only after the 5 s were over would have doubled the wait for a source that is dead. The price is that a source that is merely slow may read an excerpt twice.
+
 A stand-in copies nothing before `copy_delay`, and nothing for a whole region. That would leave a subscriber that is behind stuck
 when all three owners are away. So in that case a stand-in fetches or computes what a reader was refused, and goes on for 30 s after the last refusal.
 

@@ -1,5 +1,6 @@
 package io.tidemark.owner;
 
+import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.Liveness;
@@ -10,6 +11,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Network;
 import io.tidemark.host.Size;
 import io.tidemark.host.Worker;
+import io.tidemark.owner.ArchiveMessage.Route;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.ArchiveFolder;
 import io.tidemark.owner.archive.Excerpt;
@@ -21,6 +23,7 @@ import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -185,7 +188,43 @@ final class ArchiveRepair {
     return backfills.get(backfill.shard.partition()) == backfill;
   }
 
-  void onFetch(int from, int partition, Reader in) {
+  /**
+   * The nodes through which a source may be asked, best first. Other sources come last, since this
+   * node may be cut off from several of them.
+   */
+  List<Integer> detours(int partition, int source) {
+    List<Integer> sources = others.sources(partition);
+    Cluster cluster = host.layout().cluster();
+    return IntStream.of(host.layout().members())
+        .filter(node -> node != host.self() && node != source && liveness.isAvailable(node))
+        .boxed()
+        .sorted(
+            Comparator.<Integer, Boolean>comparing(sources::contains)
+                .thenComparingLong(
+                    node -> cluster.roundTrip(host.self(), node) + cluster.roundTrip(node, source)))
+        .toList();
+  }
+
+  /** Takes a request or an answer from the node {@code hop}, or passes it on. */
+  void receive(int hop, ArchiveMessage type, int partition, Reader in) {
+    Route route = Route.read(in);
+    if (!host.layout().isMember(route.sender()) || !host.layout().isMember(route.receiver())) {
+      return;
+    }
+    if (route.receiver() != host.self()) {
+      if (hop == route.sender()) {
+        int payloadBytes = type == ArchiveMessage.EXCERPT ? in.remaining() : 0;
+        host.network().send(route.receiver(), in.array(), payloadBytes);
+      }
+    } else if (type == ArchiveMessage.FETCH) {
+      onFetch(hop, route, partition, in);
+    } else {
+      onExcerpt(hop, partition, in);
+    }
+  }
+
+  /** The answer goes back by the way that the request came. */
+  private void onFetch(int hop, Route route, int partition, Reader in) {
     long request = in.int64();
     Gaps wanted = Gaps.read(in);
     Excerpt.Resume resume = Excerpt.Resume.read(in);
@@ -195,21 +234,22 @@ final class ArchiveRepair {
           wanted,
           resume,
           excerpt -> {
-            Writer out = ArchiveMessage.EXCERPT.about(partition).int64(request);
+            Writer out =
+                route.back().writeTo(ArchiveMessage.EXCERPT.about(partition)).int64(request);
             int header = out.size();
             boolean fits = excerpt.bytes() < Network.MAX_MESSAGE_BYTES / 2;
             byte[] message = (fits ? excerpt : Excerpt.EMPTY).writeTo(out).toBytes();
-            host.network().send(from, message, message.length - header);
+            host.network().send(hop, message, message.length - header);
           });
     }
   }
 
-  void onExcerpt(int partition, Reader in) {
+  private void onExcerpt(int hop, int partition, Reader in) {
     long request = in.int64();
     Excerpt excerpt = Excerpt.read(in, settings);
     Backfill backfill = backfills.get(partition);
     if (backfill != null) {
-      backfill.take(request, excerpt);
+      backfill.take(hop, request, excerpt);
     }
   }
 

@@ -8,6 +8,7 @@ import io.tidemark.owner.archive.Excerpt;
 import io.tidemark.owner.archive.Gaps;
 import io.tidemark.owner.archive.Reach;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Writer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -16,10 +17,12 @@ import java.util.Set;
 
 /**
  * Fills the gaps in one shard's archive. It stays with a source for as long as that has something,
- * and otherwise asks the next. Used on the node's loop.
+ * and otherwise asks the next. A request that is not answered soon is repeated by another way, in
+ * case a link is broken, and the way that answers first is kept. Used on the node's loop.
  */
 final class Backfill {
   private static final long ANSWER_MICROS = 5 * Micros.SECOND;
+  private static final long DETOUR_AFTER_MICROS = 2 * Micros.SECOND;
   private static final long BETWEEN_ROUNDS_MICROS = 500 * Micros.MILLI;
 
   /** Former owners get this long to announce themselves, before windows are computed again. */
@@ -51,6 +54,12 @@ final class Backfill {
   private Gaps requested = Gaps.NONE;
   private boolean scratchWasComplete;
   private int source = -1;
+
+  /** The node to which requests for the source are sent: the source itself, or a detour. */
+  private int hop = -1;
+
+  private long detourAt = Micros.NEVER;
+  private int unansweredRequests;
   private Excerpt.Resume resume = Excerpt.Resume.NONE;
 
   /** The sources that have had nothing since the last progress or pause. */
@@ -82,7 +91,11 @@ final class Backfill {
     long now = host.loop().now();
     demandUnmetSince = isWaitedFor() && isUrgent() ? Math.min(demandUnmetSince, now) : Micros.NEVER;
     if (state == State.ASKING && now >= dueAt) {
+      unansweredRequests++;
+      hop = source;
       gotNothing();
+    } else if (state == State.ASKING && now >= detourAt) {
+      askByAnotherWay();
     } else if (state == State.IDLE && now >= dueAt) {
       next();
     }
@@ -162,30 +175,51 @@ final class Backfill {
       dueAt = now + settings.paced(BETWEEN_ROUNDS_MICROS);
       return;
     }
-    source = sources.contains(source) ? source : sources.get(0);
+    if (!sources.contains(source)) {
+      source = sources.get(0);
+      hop = source;
+    }
     request = host.random().nextLong();
     state = State.ASKING;
     dueAt = now + settings.paced(ANSWER_MICROS);
+    detourAt = source == host.self() ? Micros.NEVER : now + settings.paced(DETOUR_AFTER_MICROS);
     if (source != host.self()) {
       requested = wanted();
-      host.network()
-          .send(
-              source,
-              resume.writeTo(
-                  requested.writeTo(ArchiveMessage.FETCH.about(partition).int64(request))));
+      sendRequest(hop);
       return;
     }
     requested = repair.recomputation().narrowTo(partition, fillable());
     scratchWasComplete = requested.isEmpty() || repair.recomputation().hasStoredAll(partition);
     long id = request;
     repair.read(
-        ArchiveFolder.recomputed(partition), requested, resume, excerpt -> take(id, excerpt));
+        ArchiveFolder.recomputed(partition),
+        requested,
+        resume,
+        excerpt -> take(host.self(), id, excerpt));
   }
 
-  void take(long answered, Excerpt excerpt) {
+  /** Each request that stays unanswered moves the next detour on to another node. */
+  private void askByAnotherWay() {
+    detourAt = Micros.NEVER;
+    List<Integer> ways =
+        hop == source ? repair.detours(shard.partition(), source) : List.of(source);
+    if (!ways.isEmpty()) {
+      sendRequest(ways.get(Math.floorMod(unansweredRequests, ways.size())));
+    }
+  }
+
+  private void sendRequest(int to) {
+    Writer out = ArchiveMessage.FETCH.about(shard.partition());
+    new ArchiveMessage.Route(host.self(), source).writeTo(out).int64(request);
+    host.network().send(to, resume.writeTo(requested.writeTo(out)));
+  }
+
+  /** Takes an answer that came from the node {@code via}. */
+  void take(int via, long answered, Excerpt excerpt) {
     if (state != State.ASKING || answered != request || !repair.isCurrent(this)) {
       return;
     }
+    hop = via;
     if (requested.firstFrom(shard.report().oldest()) < excerpt.oldest()) {
       // They are older than `keep`, so there is no point in looking for them any further.
       shard.tell(one -> one.removeBefore(excerpt.oldest()));

@@ -173,8 +173,7 @@ public final class Owner {
     ArchiveMessage type = in.oneOf(ArchiveMessage.values());
     int partition = in.below(host.layout().partitions());
     switch (type) {
-      case FETCH -> repair.onFetch(from, partition, in);
-      case EXCERPT -> repair.onExcerpt(partition, in);
+      case FETCH, EXCERPT -> repair.receive(from, type, partition, in);
       case ANNOUNCE, STANDING -> {
         others.hear(partition, from, OtherOwners.Standing.read(in));
         if (type == ArchiveMessage.ANNOUNCE && groupOf(partition) != null) {

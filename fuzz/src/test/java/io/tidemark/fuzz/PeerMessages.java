@@ -63,7 +63,7 @@ final class PeerMessages implements Target {
     // So light a load strains no owner, and so no holder would plead by itself.
     world.machine(0).host().network().send(2, Topic.RELIEF.message().bool(true));
     // Nor has any archive a gap in so short a run, so one node is made to ask for all of another's.
-    Writer fetch = Topic.ARCHIVE.message().varint(FETCH).varint(0).int64(1);
+    Writer fetch = Topic.ARCHIVE.message().varint(FETCH).varint(0).varint(0).varint(2).int64(1);
     Gaps.NONE.with(Micros.BEGINNING, Micros.NEVER).writeTo(fetch);
     world.machine(0).host().network().send(2, Excerpt.Resume.NONE.writeTo(fetch));
     world.runFor(2 * Micros.SECOND);

@@ -103,6 +103,28 @@ class StandInOwnersTest {
 
   @Test
   @Tag("slow")
+  void anOwnerWithBrokenLinksToBothOtherOwnersCopiesThePastThroughAnotherNode() {
+    boot(6, Map.of());
+    // History then takes so many reads that the owner skips it.
+    world
+        .machines()
+        .forEach(
+            machine ->
+                machine.setTuning(size -> size == Size.LANE_READ_BYTES ? 200 : size.usual()));
+    world.runFor(40 * SECOND);
+    breakLink(owners[0], owners[1]);
+    breakLink(owners[2], owners[0]);
+    microsToCatchUpWithoutArchives(owners[0]);
+    assertThat(fleet.archiveFaults(owners[0])).anyMatch(one -> one.contains("lacks the windows"));
+
+    assertThat(world.runUntil(() -> fleet.archiveFaults(owners[0]).isEmpty(), 30 * SECOND))
+        .isTrue();
+    assertThat(count(Counter.ARCHIVE_RECOMPUTATIONS)).isZero();
+    reckon();
+  }
+
+  @Test
+  @Tag("slow")
   void aStandInThatStartsInAStallLeavesOutNoWindow() {
     boot(12, Map.of());
     world.runFor(8 * SECOND);
@@ -179,6 +201,11 @@ class StandInOwnersTest {
     world.runFor(80 * SECOND);
     assertThat(microsToCatchUpWithoutArchives(owners[0])).isBetween(4 * SECOND, 12 * SECOND);
     assertThat(microsToCatchUpWithoutArchives(owners)).isLessThan(4 * SECOND);
+  }
+
+  private void breakLink(int from, int to) {
+    fleet.excuses().broke(from, to);
+    world.network().cutOneWay(from, to);
   }
 
   private long microsToCatchUpWithoutArchives(int... nodes) {
