@@ -104,3 +104,5 @@
 | The lane of a node that was removed while it was still joining has no holders in the layout, but its former holders went on running it and counting it among their lanes | the simulation, with nodes that join and leave | such a lane is no longer run, listed or answered |
 | `start` took a stopped node for running when its pid had gone to another node of the same local cluster, or to one of that node's threads. A signal for the one would have hit the other | `check/`, after a power cut | a process's command line also has its number in the cluster; `LocalCommandsTest` |
 | Under heavy overload, one lane in six held election after election and committed nothing | running the overload story on 60 seeds | the wait for an election includes the links' delay; `FencedLanesTest` |
+| A start cut a torn tail off an archive, and dropped from the list of gaps what only the seals in that tail said `keep` had removed. After a second start the unlisted gap was reported as damage. No answer was wrong | the simulation, seed 107615 at "Pace a replay by how busy the lanes were, and recent copies by the lane" | a gap stays listed until a surviving seal has passed it; `OwnerStorageTest` |
+| An owner with broken links to both other owners could not copy stored finals, and waited 10 s before each range that it computed again. That also delayed the removal of other nodes | the simulation, seeds 106814, 114499 and 120179 at the same commit | an unanswered request is [repeated through another node](stand-in-owners.md#filling-a-gap); `StandInOwnersTest` |
