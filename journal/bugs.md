@@ -106,3 +106,4 @@
 | Under heavy overload, one lane in six held election after election and committed nothing | running the overload story on 60 seeds | the wait for an election includes the links' delay; `FencedLanesTest` |
 | A start cut a torn tail off an archive, and dropped from the list of gaps what only the seals in that tail said `keep` had removed. After a second start the unlisted gap was reported as damage. No answer was wrong | the simulation, seed 107615 at "Pace a replay by how busy the lanes were, and recent copies by the lane" | a gap stays listed until a surviving seal has passed it; `OwnerStorageTest` |
 | An owner with broken links to both other owners could not copy stored finals, and waited 10 s before each range that it computed again. That also delayed the removal of other nodes | the simulation, seeds 106814, 114499 and 120179 at the same commit | an unanswered request is [repeated through another node](stand-in-owners.md#filling-a-gap); `StandInOwnersTest` |
+| The only founder of a cluster that had grown came back with an empty or old disk, took itself for the whole cluster, and gave receipts and wrong finals alone | a review of why the simulation spared such disks | [it first hears from the nodes that its file or its disk names](finding-the-members.md#a-founder-whose-disk-does-not-know-that-the-cluster-has-grown); `ChangingMembersTest`, `MembersTest` |

@@ -19,6 +19,27 @@ We built the second. There was nothing to measure: the first can't meet the case
 - A saved history is used only if the folder is this cluster's. The transport starts before the engine checks the folder, and would
   otherwise pass another cluster's changes on to its peers.
 
+## A founder whose disk does not know that the cluster has grown
+
+A review found that a cluster which was founded with one node, and then grew, gave wrong answers after one lost disk. The founder came back empty,
+heard no peer, fell back to the founders in its file, and founded its lane again. It gave receipts alone, and a final that had counted an event now counted none.
+The simulation had never damaged a disk in such a cluster. The cause is that a starting node asks the other voters whether its disk is old, and here it knew of none.
+
+| option | for | against |
+|---|---|---|
+| Refuse to grow a cluster of one node | One rule, and nothing is left of the case | A trial on one node could never become a real cluster, and two founders with empty disks would still start again |
+| Keep the fact of growth outside the data folder, in the cluster file, and ask whoever is known | It covers any number of founders | The only founder's file must be kept up to date |
+
+We built only the second; there was nothing to measure. A node asks those it knows of, from either source:
+
+- If the file lists added nodes that the disk does not know, and the disk is empty or knows no other member, the node waits for a peer that knows them (`Identity`).
+- If the disk knows them, but its lane still has one holder, the lane waits for all members (`Holders.askedAtStart`). This wait can't be in
+  `Identity`: an added node that has never run needs the founder to be listening.
+- The only active node tells a new one its place only once its own file lists it (`Handshake`). Checking when the change is proposed would have
+  needed the file to be written first, which the next section rules out.
+
+The simulation has no cluster files. It gives the only founder the additions that its file would list, so the first and third rules are tested on real processes, in `MembersTest`.
+
 ## The commands
 
 `members add` has the cluster agree *before* it writes the file or starts a process. In the other order, an interrupted command leaves a node that waits for

@@ -19,13 +19,18 @@ import io.tidemark.simulator.client.Producer;
 import io.tidemark.simulator.client.Subscriber;
 import io.tidemark.simulator.fault.Dice;
 import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nodes join and leave under load. Each story ends by holding every answer against the logs. */
 class ChangingMembersTest {
@@ -58,6 +63,74 @@ class ChangingMembersTest {
     for (long end = start + SECOND; end < world.now() - SECOND; end += SECOND) {
       assertThat(subscriber.lag(end)).as("the window ending at %d", end - start).isLessThan(SECOND);
     }
+    reckon();
+  }
+
+  @Test
+  void theOnlyFounderOfAClusterThatHasGrownReturnsWithAnEmptyDisk() {
+    growFromOneNode();
+    restartFounder(SimulatedDisk::wipe, false);
+  }
+
+  @Test
+  void theOnlyFounderReturnsWithAnEmptyDiskWhileItIsCutOff() {
+    growFromOneNode();
+    restartFounder(SimulatedDisk::wipe, true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "1, false", "1, true"})
+  void theOnlyFounderReturnsWithADiskFromWhenItHeldItsLaneAlone(int backup, boolean cutOff) {
+    SimulatedDisk old = growFromOneNode().get(backup);
+    restartFounder(disk -> disk.rollBackTo(old), cutOff);
+  }
+
+  @Test
+  void theOnlyFounderWaitsForAnAddedNodeThatNeverStartedUntilThatIsDeclaredGone() {
+    boot(1);
+    assertThat(decide(0, join(1))).isInstanceOf(ChangeOutcome.Accepted.class);
+    world.runFor(SECOND);
+    world.machine(0).crash();
+    world.machine(0).start();
+    world.runFor(10 * SECOND);
+    assertThat(fleet.status(0).ready()).isFalse();
+
+    fleet.call(0, node -> node.declareGone(Set.of(1), false));
+    world.runFor(5 * SECOND);
+    assertThat(decide(0, new Change.Leave(List.of(1)))).isInstanceOf(ChangeOutcome.Accepted.class);
+    await(1, MemberState.REMOVED);
+    reckon();
+  }
+
+  /** Returns the founder's disk from before the first node was added, and from just after. */
+  private List<SimulatedDisk> growFromOneNode() {
+    boot(1);
+    SimulatedDisk alone = world.machine(0).disk().snapshot();
+    assertThat(decide(0, join(1))).isInstanceOf(ChangeOutcome.Accepted.class);
+    world.runFor(SECOND);
+    SimulatedDisk beforeAnotherHolder = world.machine(0).disk().snapshot();
+    world.machine(1).start();
+    await(1, MemberState.ACTIVE);
+    assertThat(decide(0, join(2))).isInstanceOf(ChangeOutcome.Accepted.class);
+    world.machine(2).start();
+    await(2, MemberState.ACTIVE);
+    world.runFor(15 * SECOND);
+    for (int node = 0; node < 3; node++) {
+      assertThat(fleet.status(node).whole()).isTrue();
+    }
+    assertThat(fleet.ledger().holders(0)).hasSize(3);
+    return List.of(alone, beforeAnotherHolder);
+  }
+
+  private void restartFounder(Consumer<SimulatedDisk> harm, boolean cutOff) {
+    world.machine(0).crash();
+    fleet.excuses().damaged(0);
+    harm.accept(world.machine(0).disk());
+    Cancellable cut = cutOff ? world.network().isolate(0) : Cancellable.NOTHING;
+    world.machine(0).start();
+    world.runFor(5 * SECOND);
+    cut.cancel();
+    world.runFor(5 * SECOND);
     reckon();
   }
 
@@ -179,7 +252,7 @@ class ChangingMembersTest {
     producer.start(50 * Micros.MILLI, Micros.NEVER);
     start = world.layout().settings().windowOf(world.now());
     Interest totals = new Interest(Stage.TOTALS_FINAL, KeyFilter.ALL, false);
-    subscriber = new Subscriber(fleet, totals, start, fleet.reads(1, true));
+    subscriber = new Subscriber(fleet, totals, start, fleet.reads(Math.min(1, nodes - 1), true));
     world.runFor(3 * SECOND);
   }
 

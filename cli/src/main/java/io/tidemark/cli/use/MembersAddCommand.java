@@ -5,11 +5,13 @@ import io.tidemark.cli.local.Enrolment;
 import io.tidemark.cli.local.LocalCluster;
 import io.tidemark.cli.members.Addition;
 import io.tidemark.cli.members.LocalAddition;
+import io.tidemark.cli.members.MembersClient;
 import io.tidemark.cli.members.NewNode;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.Security;
+import io.tidemark.server.runtime.SetupException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -84,7 +86,17 @@ final class MembersAddCommand implements Callable<Integer> {
 
   private ObjectNode addDescribed(Optional<LocalCluster> folder) throws IOException {
     List<NewNode> nodes = described.stream().map(NewNode::parse).toList();
-    var addition = new Addition(MembersCommand.connect(options), options.err());
+    MembersClient client = MembersCommand.connect(options);
+    List<String> active =
+        client.list().nodes().stream()
+            .filter(row -> row.path("state").asText().equals("active"))
+            .map(row -> row.path("name").asText())
+            .toList();
+    if (active.size() == 1 && folder.isEmpty()) {
+      throw new SetupException(
+          "A cluster of one node grows only once that node's cluster file lists the new nodes, and --url changes no file. Use --dir.");
+    }
+    var addition = new Addition(client, options.err());
     ObjectNode rehearsed = addition.rehearse(nodes);
     if (dryRun) {
       return rehearsed;
@@ -114,6 +126,13 @@ final class MembersAddCommand implements Callable<Integer> {
     } else {
       if (folder.isPresent()) {
         enterInFile(folder.get().dir().resolve(ClusterFile.NAME), nodes);
+      }
+      if (active.size() == 1) {
+        options
+            .err()
+            .printf(
+                "First copy cluster.toml over the one that %s runs with. It needs no restart.%n",
+                active.get(0));
       }
       nodes.forEach(
           node ->

@@ -4,14 +4,20 @@ import static io.tidemark.cli.operate.Calls.succeed;
 import static io.tidemark.cli.operate.Calls.tidemark;
 import static io.tidemark.cli.operate.Calls.until;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.local.Folders;
 import io.tidemark.cli.local.LocalCluster;
 import io.tidemark.cli.local.LocalSpec;
 import io.tidemark.cli.members.MembersClient;
+import io.tidemark.server.launch.NodeProcess;
+import io.tidemark.server.runtime.ClusterFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -100,6 +106,88 @@ class MembersTest {
     // Those commands did not know the folder, so the removed node is started again, and stops.
     succeed("up", "--dir", dir, "--detach");
     assertThat(listed()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void foundersWithEmptyDisksWaitForTheNodesThatWereAdded(int founders) throws Exception {
+    succeed("up", "--dir", dir, "--nodes", founders, "--detach");
+    succeed("members", "add", "--dir", dir, "--count", 2);
+    LocalCluster local = LocalCluster.open(dir);
+    Calls calls = new Calls(null, null);
+    String founder = local.address(0);
+    String result = calls.save(founder, "a", 7);
+    calls.awaitFinalSum(founder, result, 7);
+    until(() -> members().get("whole").asBoolean());
+    succeed("down", "--dir", dir);
+
+    List<Process> started = new ArrayList<>();
+    try {
+      for (int node = 0; node < founders; node++) {
+        Folders.delete(local.dataFolder(node));
+        started.add(run(dir.resolve(ClusterFile.NAME), local.cluster().name(node)));
+      }
+      for (int node = 0; node < founders; node++) {
+        awaitOutput(local.cluster().name(node), "It waits for a peer");
+      }
+      Thread.sleep(5_000);
+      assertThatThrownBy(() -> calls.send(founder, "b", 1)).isInstanceOf(IOException.class);
+      // Two lost disks of one lane are for an operator to resolve, so only one founder goes on.
+      if (founders == 1) {
+        for (int node = 1; node < 3; node++) {
+          started.add(run(dir.resolve(ClusterFile.NAME), local.cluster().name(node)));
+        }
+        calls.awaitFinalSum(founder, result, 7);
+        calls.save(founder, "c", 1);
+      }
+    } finally {
+      started.forEach(process -> process.destroyForcibly().onExit().join());
+    }
+  }
+
+  @Test
+  void aClusterOfOneNodeGrowsOnlyOnceItsOwnFileListsTheNewNode() throws Exception {
+    succeed("up", "--dir", dir, "--nodes", 1, "--detach");
+    succeed("down", "--dir", dir);
+    LocalCluster local = LocalCluster.open(dir);
+    Path file = dir.resolve(ClusterFile.NAME);
+    Path foundersFile = Files.copy(file, dir.resolve("founder.toml"));
+    String url = local.address(0);
+    Process founder = run(foundersFile, "virginia-0");
+    try {
+      new Calls(null, null).awaitReady(url);
+      assertThat(tidemark("members", "add", "--url", url, "new@virginia=127.0.0.1:9").err())
+          .contains("Use --dir");
+      var added =
+          CompletableFuture.runAsync(
+              () -> succeed("members", "add", "--dir", dir), task -> new Thread(task).start());
+      awaitOutput("virginia-0", "grows only once");
+      assertThat(members().get("nodes").findValuesAsText("state")).contains("joining");
+
+      Files.copy(file, foundersFile, StandardCopyOption.REPLACE_EXISTING);
+      added.get();
+    } finally {
+      founder.destroyForcibly().onExit().join();
+    }
+  }
+
+  /** Runs a node as on a real machine, without waiting until it is ready. */
+  private Process run(Path clusterFile, String name) throws IOException {
+    return new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx512m",
+            "-cp",
+            System.getProperty("java.class.path"),
+            NodeProcess.class.getName(),
+            clusterFile.toString(),
+            name)
+        .redirectErrorStream(true)
+        .redirectOutput(dir.resolve(name + ".out").toFile())
+        .start();
+  }
+
+  private void awaitOutput(String name, String text) throws Exception {
+    until(() -> Files.readString(dir.resolve(name + ".out")).contains(text));
   }
 
   private int removeBy(int node, String name) {

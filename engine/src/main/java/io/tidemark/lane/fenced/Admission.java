@@ -2,6 +2,7 @@ package io.tidemark.lane.fenced;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The rule for a disk that may be old or empty, which is every disk at every start. A process takes
@@ -41,10 +42,10 @@ final class Admission {
     return phase;
   }
 
-  /** Whether every voter has said what it knows of the membership. */
+  /** Whether every node that must be asked has said what it knows of the membership. */
   boolean hasDiscovered() {
     return phase != Phase.DISCOVERING
-        || holders.configuration().exists() && awaited().stream().allMatch(Peer::answeredHello);
+        || holders.configuration().exists() && asked().allMatch(Peer::answeredHello);
   }
 
   /** For a voter or a learner, when the copy, the membership or a peer's report has changed. */
@@ -94,6 +95,12 @@ final class Admission {
 
   private boolean allHaveReported() {
     return awaited().stream().allMatch(peer -> peer.current() != null);
+  }
+
+  private Stream<Peer> asked() {
+    return holders.askedAtStart().stream()
+        .filter(node -> node != holders.self && !holders.isGone(node))
+        .map(holders::peer);
   }
 
   private List<Peer> awaited() {

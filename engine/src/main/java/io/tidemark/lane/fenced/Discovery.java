@@ -26,7 +26,7 @@ final class Discovery {
   /** For a process that is starting: asks those that must answer before it can go on. */
   void askUnanswered(long periodMicros) {
     List<Integer> nodes =
-        holders.configuration().exists() ? holders.configuration().voters() : likelyHolders();
+        holders.configuration().exists() ? holders.askedAtStart() : likelyHolders();
     ask(nodes.stream().filter(node -> !hasAnswered(node)), periodMicros);
   }
 

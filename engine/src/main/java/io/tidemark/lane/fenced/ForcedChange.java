@@ -53,7 +53,8 @@ final class ForcedChange {
     if (acceptLoss && risksLossWithout(nodes)) {
       lossAcceptedUntil = clock.now() + ACCEPTANCE_MICROS;
     }
-    for (int node : configuration().voters()) {
+    for (int node :
+        holders.configuration().exists() ? holders.askedAtStart() : configuration().voters()) {
       if (nodes.contains(node) && !isRunning(node) && (holders.isVoter() || isHeir(nodes))) {
         LaneMembership membership = replica.membership();
         holders.adopt(membership.with(node, membership.incarnationOf(node).gone()));

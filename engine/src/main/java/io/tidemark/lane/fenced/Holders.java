@@ -106,6 +106,21 @@ final class Holders {
     return others;
   }
 
+  /**
+   * The nodes that a starting process asks whether its configuration is still the newest: the
+   * voters. In a cluster that was founded with one node, the first configuration has no other voter
+   * who would know, so all members are asked.
+   */
+  List<Integer> askedAtStart() {
+    Layout layout = host.layout();
+    List<Integer> voters = configuration().voters();
+    boolean firstOfOne =
+        voters.size() == 1 && layout.founding().size() == 1 && configuration().generation() == 0;
+    return firstOfOne && layout.settings().replicas() > 1
+        ? Configuration.listOf(layout.members())
+        : voters;
+  }
+
   boolean isVoter() {
     return configuration().hasVoter(self);
   }

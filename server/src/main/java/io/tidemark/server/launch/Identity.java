@@ -1,6 +1,7 @@
 package io.tidemark.server.launch;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Member;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.lane.store.SavedCluster;
@@ -36,6 +37,9 @@ import org.slf4j.LoggerFactory;
  * Who a starting node is, and the layout that it starts from. A founder finds itself in the cluster
  * file. A node that joined later finds itself in the layout on its disk or, if that is empty, in
  * one that it gets from a peer.
+ *
+ * <p>The file also tells a node that its disk is behind: it lists added nodes that the disk does
+ * not know. A node that could then take an earlier cluster for the present one waits for a peer.
  */
 record Identity(Layout layout, int self, NodeEntry entry) {
   private static final Logger LOG = LoggerFactory.getLogger("Node");
@@ -53,10 +57,14 @@ record Identity(Layout layout, int self, NodeEntry entry) {
           "The cluster file says that this node has been removed. To use the machine again, add it under a new name.");
     }
     boolean listed = file.entry(name).isPresent();
-    Layout layout = saved(shared, name);
+    Optional<Layout> saved = saved(shared, name);
+    Layout layout = saved.orElse(shared.founding());
     if (layout.cluster().numberOf(name) < 0) {
       LOG.info("{}: Asking its peers for its place in the cluster.", name);
       layout = awaitMembership(shared, name, layout, listed);
+    } else if ((saved.isEmpty() || layout.members().length == 1)
+        && !unknownTo(layout, file).isEmpty()) {
+      layout = awaitGrownLayout(shared, name, layout);
     } else if (layout.cluster().size() < file.nodes().size()) {
       // The peers that this layout names may all have left, so those in the file are asked too.
       layout = askPeers(shared, name, layout).orElse(layout);
@@ -73,7 +81,8 @@ record Identity(Layout layout, int self, NodeEntry entry) {
     return !layout.isMember(self);
   }
 
-  private static Layout saved(Neighbourhood shared, String name) {
+  /** Empty if the folder holds nothing of this cluster. */
+  private static Optional<Layout> saved(Neighbourhood shared, String name) {
     Path folder = shared.file().dataFolderFor(name);
     try {
       Disk disk = FolderDisk.forReading(folder);
@@ -83,17 +92,46 @@ record Identity(Layout layout, int self, NodeEntry entry) {
               && SavedCluster.read(disk)
                   .filter(saved -> saved.clusterId().equals(shared.file().id()))
                   .isPresent();
-      return (ours ? SavedChanges.read(disk) : Optional.<SavedChanges>empty())
+      if (!ours) {
+        return Optional.empty();
+      }
+      return SavedChanges.read(disk)
           .filter(
               saved ->
                   saved.layout().founding().members().equals(shared.file().cluster().members()))
           .map(saved -> shared.founding().upTo(saved.layout().history()))
-          .orElse(shared.founding());
+          .or(() -> Optional.of(shared.founding()));
     } catch (IOException
         | DiskUnavailableException
         | UnusableFolderException
         | MalformedException e) {
       throw new SetupException("Refusing to start from " + folder + ". " + e.getMessage(), e);
+    }
+  }
+
+  /** The names of the nodes that the file says were added, and that the layout has never had. */
+  private static List<String> unknownTo(Layout layout, ClusterFile file) {
+    return file.joined().stream()
+        .map(Member::name)
+        .filter(joined -> layout.cluster().numberOf(joined) < 0)
+        .toList();
+  }
+
+  /**
+   * Without this wait, founders with empty disks would found their lanes again, and a node whose
+   * old disk knows no other member would lead alone.
+   */
+  private static Layout awaitGrownLayout(Neighbourhood shared, String name, Layout known) {
+    LOG.warn(
+        "{}: Its disk is empty or old: the cluster file lists {}, which the disk does not know. It waits for a peer that knows them. If they were never added, take them out of the file and restart it.",
+        name,
+        unknownTo(known, shared.file()));
+    while (true) {
+      Layout answer = askPeers(shared, name, known).orElse(known);
+      if (answer.cluster().size() > known.cluster().size()) {
+        return answer;
+      }
+      LockSupport.parkNanos(BETWEEN_ROUNDS.toNanos());
     }
   }
 

@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class DiskDamage {
   private static final Logger LOG = LoggerFactory.getLogger(DiskDamage.class);
 
+  private final Fleet fleet;
   private final World world;
   private final Excuses excuses;
   private final Ledger ledger;
@@ -27,6 +28,7 @@ final class DiskDamage {
   private final Map<Integer, SimulatedDisk> backups = new HashMap<>();
 
   DiskDamage(Fleet fleet, Power power, Dice dice) {
+    this.fleet = fleet;
     this.world = fleet.world();
     this.excuses = fleet.excuses();
     this.ledger = fleet.ledger();
@@ -93,9 +95,17 @@ final class DiskDamage {
     return restart;
   }
 
+  /** A cluster that was founded with one node has a disk to lose once others have its data. */
+  private boolean hasGainedCopies(Layout layout) {
+    return IntStream.range(0, layout.cluster().size())
+            .allMatch(lane -> ledger.holders(lane).length > 1)
+        && IntStream.of(layout.members())
+            .allMatch(node -> world.machine(node).isUp() && fleet.status(node).whole());
+  }
+
   private boolean mayDamage(int node) {
     Layout layout = world.layout();
-    return layout.founding().replicas() > 1
+    return (layout.founding().replicas() > 1 || hasGainedCopies(layout))
         && IntStream.range(0, layout.cluster().size())
             .mapToObj(ledger::everHolders)
             .filter(holders -> Arrays.stream(holders).anyMatch(holder -> holder == node))
