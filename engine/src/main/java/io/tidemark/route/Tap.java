@@ -21,6 +21,9 @@ final class Tap implements Outlet.Filler {
   /** When the disk takes longer than this to give an entry, the relay should ask another holder. */
   private static final long SLOW_READ_MICROS = 300 * Micros.MILLI;
 
+  /** For this long after a failed read, a tap that is behind tells the relay to ask another. */
+  private static final long FAILED_READ_MEMORY_MICROS = Micros.SECOND;
+
   /**
    * A lane that goes on after an accepted loss uses some entry numbers again. So a position in a
    * stream is an entry's number, and above those bits the count of such losses.
@@ -42,6 +45,8 @@ final class Tap implements Outlet.Filler {
 
   /** Whether the latest read gave nothing. It is not tried again until the next pump. */
   private boolean refused;
+
+  private long refusedAt = Micros.BEGINNING;
 
   /** When this tap first asked for the entry that it still lacks, or {@code NEVER}. */
   private long readingSince = Micros.NEVER;
@@ -153,6 +158,7 @@ final class Tap implements Outlet.Filler {
         end();
       } else {
         refused = true;
+        refusedAt = taps.now();
       }
       return;
     }
@@ -185,10 +191,20 @@ final class Tap implements Outlet.Filler {
         reach,
         removedBefore,
         position >= lane.committed(),
-        refused || taps.now() - readingSince > SLOW_READ_MICROS || taps.isStale(),
+        readsBadly() || taps.isStale(),
         taps.rest(),
         Mark.NOBODY,
         taps.movedHolders());
+  }
+
+  /**
+   * A disk that fails only some reads still gives entries, but may give them more slowly than the
+   * lane commits them. So one good read does not clear a failed one while there is a backlog.
+   */
+  private boolean readsBadly() {
+    long now = taps.now();
+    return now - readingSince > SLOW_READ_MICROS
+        || position < lane.committed() && refusedAt > now - FAILED_READ_MEMORY_MICROS;
   }
 
   boolean isStrained() {

@@ -20,8 +20,11 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole nodes on disks that hang or are full. A node that halts fails the test. */
 class DiskTroubleTest {
@@ -60,6 +63,28 @@ class DiskTroubleTest {
     disk(0).failReads(1);
     world.runFor(4 * Micros.SECOND);
     assertThat(nodes[1].status().frontier()).isGreaterThan(world.now() - Micros.SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.2, 0.4})
+  void relaysLeaveAHolderWhoseDiskFailsOnlySomeReads(double share) {
+    world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
+    Set<Size> tiny = Set.of(Size.JOURNAL_CACHE_BYTES, Size.LANE_READ_BYTES);
+    world.machine(0).setTuning(size -> tiny.contains(size) ? 1 : size.usual());
+    start();
+    world.runFor(3 * Micros.SECOND);
+    disk(0).failReads(share);
+    long longestLag = 0;
+    for (int step = 0; step < 500; step++) {
+      for (Node node : nodes) {
+        EventWriter events = new EventWriter(64);
+        events.add(Event.authorization("event-" + sent++, "m", 100));
+        node.submit(events.array(), 0, events.size(), receipts -> {});
+      }
+      world.runFor(20 * Micros.MILLI);
+      longestLag = Math.max(longestLag, world.now() - nodes[1].status().frontier());
+    }
+    assertThat(longestLag).isLessThan(3 * Micros.SECOND / 2);
   }
 
   @Test
