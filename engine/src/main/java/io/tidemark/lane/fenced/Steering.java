@@ -145,14 +145,23 @@ final class Steering {
   }
 
   private boolean isAbsent(int holder) {
-    return isLongGone(holder) || silenceMicros(holder) > host.layout().settings().awayAfter();
+    return isLongGone(holder) || absenceMicros(holder) > host.layout().settings().awayAfter();
   }
 
   /** Without a spare, a holder is dropped only so that the others can restart without it. */
   private boolean isLongGone(int holder) {
     return holders.isGone(holder)
         || !host.layout().isMember(holder)
-        || silenceMicros(holder) > longAbsenceMicros;
+        || absenceMicros(holder) > longAbsenceMicros;
+  }
+
+  /**
+   * How much longer a holder has been silent than a quorum takes to answer. A leader that is itself
+   * slow or cut off hears everyone late, and must not drop the holders that could replace it.
+   */
+  private long absenceMicros(int holder) {
+    long quorumSilence = -holders.configuration().reachedByQuorum(node -> -silenceMicros(node));
+    return silenceMicros(holder) - quorumSilence - holders.delay();
   }
 
   private long silenceMicros(int node) {

@@ -5,6 +5,8 @@ import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.tidemark.host.Counter;
+import io.tidemark.host.Counters;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
@@ -141,6 +143,25 @@ class ShrinkingTest {
     assertThat(confirmsWithin(5 * SECOND)).isFalse();
     world.machine(0).resume();
     rig.assertRecovers();
+  }
+
+  /** Its followers fall silent at nearly the same time, which says nothing against either. */
+  @Test
+  void aLeaderThatIsItselfCutOffDropsNoHolder() {
+    LaneRig hasty = new LaneRig(1, 3, 3, 300 * MILLI);
+    for (int phase = 0; phase < 6; phase++) {
+      hasty.assertRecovers();
+      hasty.world.runFor(5 * SECOND + phase * 10 * MILLI);
+      Counters counters = hasty.world.machine(2).host().counters();
+      long changes = counters.get(Counter.LANE_HOLDER_CHANGES);
+      hasty.world.network().cutOneWay(2, 0);
+      hasty.world.network().cutOneWay(2, 1);
+      hasty.world.runFor(SECOND);
+      assertThat(counters.get(Counter.LANE_HOLDER_CHANGES))
+          .as("phase %d", phase)
+          .isEqualTo(changes);
+      hasty.world.network().heal();
+    }
   }
 
   @Test
