@@ -3,7 +3,7 @@ package io.tidemark.lane.store;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The entries that have arrived for the next {@link HistoryFile}, from the oldest on. */
+/** The entries that have arrived for the next {@link HistoryFile}s, from the oldest on. */
 final class FileDraft {
   final Range range;
   final boolean throttled;
@@ -22,6 +22,19 @@ final class FileDraft {
 
   long bytes() {
     return bytes;
+  }
+
+  /** What has arrived, newest first, in drafts that each end once they have {@code fileBytes}. */
+  List<FileDraft> split(long fileBytes) {
+    List<FileDraft> files = new ArrayList<>();
+    for (int i = 0; i < entries.size(); i++) {
+      if (files.isEmpty() || files.get(0).bytes >= fileBytes) {
+        files.add(0, new FileDraft(new Range(range.after() + i, range.upTo()), throttled));
+      }
+      files.get(0).entries.add(entries.get(i));
+      files.get(0).bytes += entries.get(i).length();
+    }
+    return files;
   }
 
   /**

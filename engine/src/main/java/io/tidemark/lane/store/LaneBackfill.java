@@ -2,12 +2,15 @@ package io.tidemark.lane.store;
 
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
+import io.tidemark.host.Size;
 import io.tidemark.time.Micros;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -216,7 +219,7 @@ final class LaneBackfill {
     Sources.Offer offer = sources.newestWithin(draft.rest());
     if (offer != null
         && offer.range().after() == draft.rest().after()
-        && draft.bytes() < shared.fileBytes()
+        && draft.bytes() < draftBytes()
         && (!outranked || draft.entries.isEmpty())) {
       ask(offer.source(), offer.range(), draft.throttled);
       return true;
@@ -242,7 +245,7 @@ final class LaneBackfill {
       if (offer != null) {
         boolean recent = isRecent(gap);
         long most = recent ? RECENT_FILE_ENTRIES : HistoryFile.MOST_ENTRIES;
-        long count = Math.max(1, Math.min(most, shared.fileBytes() * 3 / 4 / bytesPerEntry));
+        long count = Math.max(1, Math.min(most, draftBytes() * 3 / 4 / bytesPerEntry));
         long upTo = offer.range().upTo();
         draft =
             new FileDraft(new Range(Math.max(offer.range().after(), upTo - count), upTo), !recent);
@@ -254,6 +257,11 @@ final class LaneBackfill {
       }
     }
     return false;
+  }
+
+  /** Each draft takes at least one round trip, so small files must not make for small drafts. */
+  private long draftBytes() {
+    return Math.max(shared.fileBytes(), host.tuning().get(Size.HISTORY_REPLY_BYTES));
   }
 
   /**
@@ -314,19 +322,20 @@ final class LaneBackfill {
   private void write(FileDraft done) {
     bytesPerEntry = done.bytes() / done.entries.size();
     writing = true;
-    shared
-        .files()
-        .write(
-            lane,
-            done.range.after(),
-            done.entries,
-            written -> {
-              writing = false;
-              if (written) {
-                host.counters().add(Counter.HISTORY_BYTES_COPIED, done.bytes());
-                advance();
-              }
-            });
+    List<FileDraft> files = done.split(shared.fileBytes());
+    List<Boolean> outcomes = new ArrayList<>();
+    for (FileDraft file : files) {
+      Consumer<Boolean> onWritten =
+          written -> {
+            host.counters().add(Counter.HISTORY_BYTES_COPIED, written ? file.bytes() : 0);
+            outcomes.add(written);
+            writing = outcomes.size() < files.size();
+            if (!writing && !outcomes.contains(false)) {
+              advance();
+            }
+          };
+      shared.files().write(lane, file.range.after(), file.entries, onWritten);
+    }
   }
 
   private boolean mend(long after, List<StoredEntry> entries) {

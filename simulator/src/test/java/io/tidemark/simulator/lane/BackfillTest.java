@@ -43,13 +43,14 @@ class BackfillTest {
   private final int second = holders[1];
   private final int third = holders[2];
   private final int standIn = world.layout().holders(0, node -> node != third)[2];
+  private long segmentBytes = 1 << 20;
   private IntPredicate isAway = node -> false;
 
   BackfillTest() {
     world.machines().forEach(machine -> machine.setMemoryBudget(32 << 10));
     world.boot(
         host -> {
-          Journal journal = Journal.open(host, 1 << 20);
+          Journal journal = Journal.open(host, segmentBytes);
           journal.takeHints(() -> Micros.BEGINNING, node -> isAway.test(node));
           journals[host.self()] = journal;
           return (from, message) ->
@@ -74,6 +75,19 @@ class BackfillTest {
     world.runFor(5 * SECOND);
     restart(third);
     assertWhole(third);
+  }
+
+  @Test
+  void smallFilesDoNotCostARoundTripEach() {
+    replicate(LAST, first, second);
+    segmentBytes = ENTRY_BYTES;
+    restart(third);
+    world.runFor(SECOND);
+    skip(third, first);
+
+    world.runFor(8 * SECOND);
+    assertWhole(third);
+    assertThat(copiedFiles(third)).hasSize(LAST);
   }
 
   @Test
