@@ -259,9 +259,13 @@ public final class Fleet {
             });
   }
 
-  /** A stand-in whose disk was emptied does not itself know which lanes count on it. */
+  /**
+   * A stand-in whose disk was emptied does not itself know which lanes count on it. The lane of a
+   * node that was removed while it was joining has saved nothing, and counts on nobody.
+   */
   private boolean votesWhereItShould(int node, Lanes lanes) {
     return IntStream.range(0, world.layout().cluster().size())
+        .filter(lane -> world.layout().holders(lane).length > 0 || !ledger.events(lane).isEmpty())
         .filter(
             lane ->
                 IntStream.concat(
