@@ -107,3 +107,8 @@
 | A start cut a torn tail off an archive, and dropped from the list of gaps what only the seals in that tail said `keep` had removed. After a second start the unlisted gap was reported as damage. No answer was wrong | the simulation, seed 107615 at "Pace a replay by how busy the lanes were, and recent copies by the lane" | a gap stays listed until a surviving seal has passed it; `OwnerStorageTest` |
 | An owner with broken links to both other owners could not copy stored finals, and waited 10 s before each range that it computed again. That also delayed the removal of other nodes | the simulation, seeds 106814, 114499 and 120179 at the same commit | an unanswered request is [repeated through another node](stand-in-owners.md#filling-a-gap); `StandInOwnersTest` |
 | The only founder of a cluster that had grown came back with an empty or old disk, took itself for the whole cluster, and gave receipts and wrong finals alone | a review of why the simulation spared such disks | [it first hears from the nodes that its file or its disk names](finding-the-members.md#a-founder-whose-disk-does-not-know-that-the-cluster-has-grown); `ChangingMembersTest`, `MembersTest` |
+| A holder whose disk failed some of its reads fed relays more slowly than the lane grew, yet passed for sound after each good read. Finals waited for as long as that lasted, 7 s in one story | the simulation, seeds 108933 and 111799 at 3c4a22c | while it is behind, it tells relays to ask another holder for 1 s after each failed read; `DiskTroubleTest` |
+| A leader that was itself slow dropped the healthy holder that it had heard least lately. The lane then needed the slow node for every commit | the simulation, seed 111307 at 3c4a22c, where holders are dropped after 300 ms and not 30 s | a holder's silence counts only beyond a quorum's silence and delay; `ShrinkingTest` |
+| History was copied at one file for each round trip, so with small journal segments an emptied node gained only about 35 entries a second in each lane | the simulation, seed 120174 at 3c4a22c | a request fetches a full reply, which is then split into files; `BackfillTest` |
+| The simulation itself waited for the former holders of a lane to catch up, though its node had been removed while joining, and nobody runs such a lane | the simulation, seed 113791 at 3c4a22c | it does not wait for a lane that has neither holders nor events |
+| The simulation breaks two links for good among five nodes, and may then remove a node. In seed 119618 at 3c4a22c, both links led from one node, which restarted and reached only two of the four regions that were left. It rightly refused events, since it could not check its clock. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among four nodes, and need a starting node to reach most regions directly | the simulation | open, in the simulation: `BrokenLinks` does not count removals, so such a seed reports `RECOVERY` |
