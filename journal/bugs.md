@@ -112,3 +112,4 @@
 | History was copied at one file for each round trip, so with small journal segments an emptied node gained only about 35 entries a second in each lane | the simulation, seed 120174 at 3c4a22c | a request fetches a full reply, which is then split into files; `BackfillTest` |
 | The simulation itself waited for the former holders of a lane to catch up, though its node had been removed while joining, and nobody runs such a lane | the simulation, seed 113791 at 3c4a22c | it does not wait for a lane that has neither holders nor events |
 | The simulation breaks two links for good among five nodes, and may then remove a node. In seed 119618 at 3c4a22c, both links led from one node, which restarted and reached only two of the four regions that were left. It rightly refused events, since it could not check its clock. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among four nodes, and need a starting node to reach most regions directly | the simulation | open, in the simulation: `BrokenLinks` does not count removals, so such a seed reports `RECOVERY` |
+| A few simulation seeds, whose journal segments are tiny, ran for many minutes: the checker copied a whole disk and read its whole journal for each committed entry that had already been packed | thousands of seeds | `SyncedJournal` reads only the newest segments, while the older ones are unchanged since it last read them; `SyncedJournalTest` |

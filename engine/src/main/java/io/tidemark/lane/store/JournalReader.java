@@ -23,6 +23,7 @@ public final class JournalReader {
   private final Disk disk;
   private final SavedCluster saved;
   private final long firstSegment;
+  private final long lastSegment;
   private final Map<Integer, LaneCopy> lanes;
   private final ColdReader cold;
   private final List<String> damage = new ArrayList<>();
@@ -53,6 +54,7 @@ public final class JournalReader {
     Replay replay = new Replay(disk);
     lanes = LaneCopy.load(disk, replay.lanes(), redundant -> {});
     firstSegment = replay.first();
+    lastSegment = replay.tail();
     for (LaneIndex lane : replay.lanes().values()) {
       if (lane.last() - lane.unbrokenAfter() > replay.tail() * Summary.MOST_HEADERS) {
         throw new UnusableFolderException(
@@ -87,6 +89,11 @@ public final class JournalReader {
   /** The number of the node that wrote the folder. */
   public int node() {
     return saved.node();
+  }
+
+  /** The segment in which the journal ends. Every segment before it was closed and readable. */
+  public long lastSegment() {
+    return lastSegment;
   }
 
   public int[] lanes() {

@@ -7,15 +7,11 @@ import io.tidemark.host.Host;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
-import io.tidemark.lane.store.JournalReader;
 import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +31,7 @@ public final class Ledger {
   private final Excuses excuses;
   private final List<LaneHistory> histories = new ArrayList<>();
   private final Map<Long, Long> closedAt = new HashMap<>();
+  private final Map<SimulatedDisk, SyncedJournal> journals = new HashMap<>();
 
   public Ledger(World world, Excuses excuses) {
     this.world = world;
@@ -139,25 +136,14 @@ public final class Ledger {
         Math.max(leastCopies(), holders / 2 + 1),
         List.of(
             disk -> disk.hasSyncedLately(entry.bytes()),
-            disk -> hasPacked(disk, lane, number, entry),
+            disk -> journal(disk).hasPackedLately(lane, number, entry),
+            disk -> journal(disk).hasPacked(lane, number, entry),
             disk -> disk.hasSynced(entry.bytes())),
         "entry " + number);
   }
 
-  private static boolean hasPacked(SimulatedDisk disk, int lane, long number, Entry entry) {
-    if (entry.bytes().length > Entry.HEADER_BYTES
-        || disk.paths().stream().noneMatch(path -> path.endsWith(".idle"))) {
-      return false;
-    }
-    try {
-      JournalReader.Cursor cursor = JournalReader.open(disk.snapshot()).entries(lane, number - 1);
-      return cursor.next()
-          && cursor.number() == number
-          && cursor.entry() != null
-          && Arrays.equals(cursor.entry().bytes(), entry.bytes());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private SyncedJournal journal(SimulatedDisk disk) {
+    return journals.computeIfAbsent(disk, SyncedJournal::new);
   }
 
   /** A cluster that was founded with too few nodes gains its further copies only by and by. */

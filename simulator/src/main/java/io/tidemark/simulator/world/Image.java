@@ -10,6 +10,13 @@ final class Image {
   /** All bytes from here on are zero. Searches skip them, as a log is filled with zeros ahead. */
   private int zerosFrom;
 
+  private long version;
+
+  /** Grows with every change. */
+  long version() {
+    return version;
+  }
+
   int size() {
     return size;
   }
@@ -29,6 +36,7 @@ final class Image {
   }
 
   void resize(int newSize) {
+    version++;
     if (newSize > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(newSize, bytes.length * 2));
     } else if (newSize < size) {
@@ -40,6 +48,7 @@ final class Image {
 
   void flip(int position, int mask) {
     if (position < size) {
+      version++;
       bytes[position] ^= (byte) mask;
       zerosFrom = Math.max(zerosFrom, position + 1);
     }

@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /** A data folder in memory, with the ways in which a disk goes wrong. */
 public final class SimulatedDisk implements Disk {
@@ -40,6 +41,9 @@ public final class SimulatedDisk implements Disk {
     /** A job that calls the disk has its effect, and does not return. */
     INSIDE_JOBS
   }
+
+  /** Two are equal only if they are of one file, whose synced bytes did not change in between. */
+  public record FileVersion(String path, Object identity, long version) {}
 
   public static final long USUAL_DELAY = Micros.MILLI;
 
@@ -228,15 +232,40 @@ public final class SimulatedDisk implements Disk {
 
   /** A separate disk with just what has been synced: a backup, or evidence for a check. */
   public SimulatedDisk snapshot() {
+    return snapshot(any -> true);
+  }
+
+  /** A {@link #snapshot()} of only the files with these paths. */
+  public SimulatedDisk snapshot(Predicate<String> paths) {
     SimulatedDisk copy = new SimulatedDisk(0);
-    copy.rollBackTo(this);
+    copy.copySynced(this, paths);
     return copy;
+  }
+
+  /** While this list stays equal, so does a snapshot of these paths. */
+  public List<FileVersion> syncedVersions(Predicate<String> paths) {
+    List<FileVersion> versions = new ArrayList<>();
+    files.forEach(
+        (path, file) -> {
+          if (paths.test(path)) {
+            versions.add(new FileVersion(path, file, file.platter().version()));
+          }
+        });
+    return versions;
   }
 
   public void rollBackTo(SimulatedDisk snapshot) {
     files.clear();
-    snapshot.files.forEach(
-        (path, file) -> files.put(path, new SimulatedFile(this, file.platter().copy())));
+    copySynced(snapshot, any -> true);
+  }
+
+  private void copySynced(SimulatedDisk from, Predicate<String> paths) {
+    from.files.forEach(
+        (path, file) -> {
+          if (paths.test(path)) {
+            files.put(path, new SimulatedFile(this, file.platter().copy()));
+          }
+        });
   }
 
   /** Flips some bits of one byte. */
