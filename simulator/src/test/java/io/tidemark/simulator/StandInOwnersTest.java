@@ -203,6 +203,67 @@ class StandInOwnersTest {
     assertThat(microsToCatchUpWithoutArchives(owners)).isLessThan(4 * SECOND);
   }
 
+  @Test
+  @Tag("slow")
+  void noNodeOfARegionThatRestartsComputesAnotherNodesPartition() {
+    boot(24, Map.of("away_after", "5s"));
+    // By now each node has run for long enough to stand in for others.
+    world.runFor(12 * SECOND);
+    int[] region = world.layout().nodesIn(world.layout().cluster().region(owners[0]));
+    for (int node : region) {
+      fleet.shutDown(world.machine(node));
+    }
+    assertComputeOnlyTheirOwnPartitions(region, 6 * SECOND);
+    assertThat(IntStream.of(region)).noneMatch(node -> world.machine(node).isUp());
+
+    IntStream.of(region).forEach(node -> world.machine(node).start());
+    assertComputeOnlyTheirOwnPartitions(region, 14 * SECOND);
+    assertThat(fleet.computing(PARTITION)).containsExactlyInAnyOrder(owners);
+    reckon();
+  }
+
+  @Test
+  @Tag("slow")
+  void aStandInThatHasNotCaughtUpStopsAsSoonAsTheOwnerIsBack() {
+    // With a long horizon and small reads, the stand-in's replay takes several seconds.
+    boot(8, Map.of("horizon", "30s"));
+    world
+        .machines()
+        .forEach(
+            machine ->
+                machine.setTuning(size -> size == Size.LANE_READ_BYTES ? 1_000 : size.usual()));
+    world.runFor(65 * SECOND);
+    world.machine(owners[0]).crash();
+    assertThat(world.runUntil(() -> standIns(PARTITION).length > 0, 5 * SECOND)).isTrue();
+
+    // The owner counts as back after half a second. A stand-in that had caught up would go on
+    // until the owner had caught up too, and for 3 s more.
+    world.machine(owners[0]).start();
+    world.runFor(1_500 * Micros.MILLI);
+    assertThat(standIns(PARTITION)).isEmpty();
+    reckon();
+  }
+
+  /** Runs for that long, and looks every 10 ms. A node decides what to compute every 250 ms. */
+  private void assertComputeOnlyTheirOwnPartitions(int[] nodes, long micros) {
+    for (long end = world.now() + micros; world.now() < end; ) {
+      world.runFor(10 * Micros.MILLI);
+      for (int partition = 0; partition < world.layout().partitions(); partition++) {
+        assertThat(standIns(partition))
+            .as("stand-ins for partition %d, %d us before the end", partition, end - world.now())
+            .doesNotContain(nodes);
+      }
+    }
+  }
+
+  /** The nodes that compute a partition without being its owners. */
+  private int[] standIns(int partition) {
+    int[] own = world.layout().owners(partition);
+    return IntStream.of(fleet.computing(partition))
+        .filter(node -> IntStream.of(own).noneMatch(owner -> owner == node))
+        .toArray();
+  }
+
   private void breakLink(int from, int to) {
     fleet.excuses().broke(from, to);
     world.network().cutOneWay(from, to);
