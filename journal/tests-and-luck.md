@@ -44,6 +44,8 @@ asked whether it was as strict as before. Where an excuse was wider than its rea
 **One excuse hid a bug.** The simulation never damaged a disk in a cluster that was founded with one node, even after
 it had grown. So we tried it. The founder came back with an empty or an old disk, and took itself for the whole cluster,
 in 3 of 3 stories. On real processes it gave receipts alone, and a final sum of 7 became a final sum of 0.
+Such a founder now waits for a peer, within [stated limits](../docs/guarantees.md#nodes), and the simulation damages those
+clusters too once they are whole. We tried the fix on real processes with an empty disk and with an old one, and on 300 seeds of one founder.
 
 **Made stricter.**
 
@@ -86,4 +88,7 @@ since a receipt may follow a change of holders. Its entry gets the stricter chec
 | `bench`, for a copy without a receipt | Its stamp, sums and pairs are checked as before. Its true time was only ever worked out from its stamp, and a narrowed stamp does not give it. So such copies now never count as misfiled |
 | The fuzzer's `PeerMessages` | It damages the oldest log that is left, since the first is packed, and it plays more topics for longer |
 | Plants that have moved to stories, and a search of 10,000 seeds | Each must still be found. But `holders-change-at-once` shows that chance alone does not reach every rule |
-| Rare plants, 200 seeds and the outside check are slow tests | They are unchanged, and CI runs them. A plain `mvn verify` no longer does |
+| Rare plants, 200 seeds, the outside check, `DeploymentTest` and `ConnectorsTest` are slow tests | They are unchanged, and CI runs them. A plain `mvn verify` no longer does |
+| A simulated sole founder with an empty disk knows the first additions | A real one has them in its cluster file, and waits for a peer. The simulation does not run that waiting; `MembersTest` and the outside check do |
+| No wait for the lane of a node that was removed while joining | Only if the layout gives it no holders and it has saved no event |
+| `SyncedJournal` reads only the newest segments | It leaves out only those that it has read before and that have not changed since, and still compares the entry's bytes |
