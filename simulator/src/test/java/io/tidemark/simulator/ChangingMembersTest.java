@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +65,37 @@ class ChangingMembersTest {
       assertThat(subscriber.lag(end)).as("the window ending at %d", end - start).isLessThan(SECOND);
     }
     reckon();
+  }
+
+  @Test
+  void aLeavingNodePassesMessagesOnBetweenTheLastThreeHolders() {
+    boot(5);
+    assertThat(decide(0, new Change.Leave(List.of(1, 4))))
+        .isInstanceOf(ChangeOutcome.Accepted.class);
+    world.runUntil(() -> IntStream.of(fleet.ledger().holders(0)).allMatch(this::stays), 9 * SECOND);
+    assertThat(fleet.ledger().holders(0)).containsExactlyInAnyOrder(0, 2, 3);
+    assertThat(world.layout().nodes(MemberState.LEAVING)).containsExactly(1, 4);
+
+    // A node that starts must hear from node 3, which now only the leaving nodes can reach.
+    List<Cancellable> cuts = new ArrayList<>();
+    for (int node : List.of(0, 2)) {
+      cuts.add(world.network().cutOneWay(node, 3));
+      cuts.add(world.network().cutOneWay(3, node));
+      world.machine(node).crash();
+      world.machine(node).start();
+    }
+    long after = world.now() + SECOND;
+    world.runUntil(() -> fleet.status(0).frontier() > after, 15 * SECOND);
+    assertThat(fleet.status(0).frontier()).isGreaterThan(after);
+
+    cuts.forEach(Cancellable::cancel);
+    await(1, MemberState.REMOVED);
+    await(4, MemberState.REMOVED);
+    reckon();
+  }
+
+  private boolean stays(int node) {
+    return world.layout().state(node) == MemberState.ACTIVE;
   }
 
   @Test
