@@ -113,3 +113,8 @@
 | The simulation itself waited for the former holders of a lane to catch up, though its node had been removed while joining, and nobody runs such a lane | the simulation, seed 113791 at 3c4a22c | it does not wait for a lane that has neither holders nor events |
 | The simulation breaks two links for good among five nodes, and may then remove a node. In seed 119618 at 3c4a22c, both links led from one node, which restarted and reached only two of the four regions that were left. It rightly refused events, since it could not check its clock. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among four nodes, and need a starting node to reach most regions directly | the simulation | open, in the simulation: `BrokenLinks` does not count removals, so such a seed reports `RECOVERY` |
 | A few simulation seeds, whose journal segments are tiny, ran for many minutes: the checker copied a whole disk and read its whole journal for each committed entry that had already been packed | thousands of seeds | `SyncedJournal` reads only the newest segments, while the older ones are unchanged since it last read them; `SyncedJournalTest` |
+| Once removals had left only three active nodes, no fourth node passed their lane messages on, though a leaving node was still running. With two broken links at one holder, no lane started again after restarts, so finals and the removal waited for good | the simulation, seed 201593 at 05105ea | a leaving node passes them on; `ChangingMembersTest` |
+| With that fix, seed 201593 at 05105ea ends its removal and still reports `RECOVERY`: three nodes are left, both broken links end at one of them, and it can neither check its clock nor hear from the other holders. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among three nodes | the simulation | open, in the simulation: as for seed 119618, `BrokenLinks` does not count removals |
+| Owners whose links to another owner were broken computed their archives' gaps from the lanes, range by range, and were not whole within 30 s | the simulation, seeds 216507 and 220368 at 05105ea | both pass at that commit with only "Copy stored finals through another node when a link is broken" added |
+| All three owners of some keys lost their archives, had to replay about 70 s of the lanes, and were not ready within 30 s. The replay never stopped, but ran at only 1 to 2 times real time, because the seed cuts each read of a lane from 1 MiB to 72 bytes and a stream's credit to 25 kB. `ReplayPace` did not hold it back: the seed also fails without any pacing, and passes with reads of the usual size | the simulation, seed 205982 at 05105ea | open: a holder has one read under way for each stream, and the simulation's 30 s take no account of tiny reads. No answer was found wrong before the run stopped |
+| `ReplayPace` saves up the allowance that a replay does not use, also while the replay is not paced at all. In one replay the limit was 650 s ahead of the frontier, so the rest of it was not paced. That can only make a replay faster than intended | tracing seed 205982 at 05105ea | open: the limit should stay within a few seconds of the frontier |
