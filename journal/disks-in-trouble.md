@@ -29,6 +29,11 @@ one-way cut, which the protocol already survives: it steps down, takes nothing m
 without a free byte looks the same, since its write is repeated for ever. Before the 5 s are over, ingest refuses
 events while 64 MB are unwritten. A disk that is always slow doubles the limit from its own last two writes.
 
+The 5 s count only while a write is under way, and lanes that wait for other nodes write nothing. So a journal that has
+been idle for 2 s writes a record that repeats how far one lane is committed. A running lane writes more often than
+that, so a healthy cluster pays nothing. A full disk is spared, since its node is not ready anyway. We did not use a bare
+sync or the look at free space as the probe, because a file system may answer both without the device.
+
 ## Idle entries take almost no room
 
 Three lanes append ten entries a second each, of 86 bytes, and a summary repeats 62 of those.

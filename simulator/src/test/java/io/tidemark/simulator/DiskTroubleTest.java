@@ -55,6 +55,22 @@ class DiskTroubleTest {
   }
 
   @Test
+  void aHangIsNoticedThoughNoLaneHasAnythingToWrite() {
+    boot(Map.of());
+    disk(1).hang(SimulatedDisk.Hang.BEFORE_JOBS);
+    disk(2).hang(SimulatedDisk.Hang.BEFORE_JOBS);
+    world.runFor(12 * Micros.SECOND);
+    assertThat(nodes[0].status().notReady()).noneMatch(why -> why.contains("finishing writes"));
+
+    disk(0).hang(SimulatedDisk.Hang.BEFORE_JOBS);
+    world.runFor(8 * Micros.SECOND);
+    assertThat(nodes[0].status().notReady()).anyMatch(why -> why.contains("finishing writes"));
+
+    world.machines().forEach(machine -> machine.disk().respond());
+    awaitReady();
+  }
+
+  @Test
   void relaysLeaveAHolderThatCannotReadTheEntriesThatItHasCommitted() {
     world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
     world.machine(0).setTuning(size -> size == Size.JOURNAL_CACHE_BYTES ? 1 : size.usual());

@@ -35,6 +35,7 @@ public final class Journal implements LaneStore {
   private static final long ROOMY_ABOVE_BYTES = 320 << 20;
   private static final long LOOK_AFTER_BYTES = 8 << 20;
   private static final long TEND_PERIOD = 500 * Micros.MILLI;
+  private static final long PROBE_AFTER_IDLE_MICROS = 2 * Micros.SECOND;
 
   private final Host host;
   private final Worker upkeep;
@@ -50,6 +51,7 @@ public final class Journal implements LaneStore {
   private long firstSegment;
   private long removalSavedBefore;
   private long addedAtLastTend;
+  private long idleMicros;
   private long freedBefore;
   private long bytesAtLastLook;
   private boolean looking;
@@ -266,11 +268,24 @@ public final class Journal implements LaneStore {
     if (appender.added() == addedAtLastTend) {
       logs.values().forEach(JournalLog::saveMark);
     }
+    probeIfIdle();
     if (appender.synced() < appender.added() && !appender.busy()) {
       sync(() -> {});
     }
     addedAtLastTend = appender.added();
     lookAtFreeSpace();
+  }
+
+  /**
+   * A hang shows only in a write, and lanes that wait for other nodes write nothing. So an idle
+   * journal repeats a committed mark, unless its disk has no room to spare.
+   */
+  private void probeIfIdle() {
+    boolean idle = appender.added() == addedAtLastTend && !appender.busy();
+    idleMicros = idle ? idleMicros + TEND_PERIOD : 0;
+    if (idleMicros >= PROBE_AFTER_IDLE_MICROS && !diskFull) {
+      IntStream.of(lanes()).limit(1).forEach(lane -> logs.get(lane).writeMark());
+    }
   }
 
   private void lookAtFreeSpace() {

@@ -299,8 +299,12 @@ final class JournalLog implements LaneLog {
   /** The committed mark rides on every record. This is for a lane that has gone quiet. */
   void saveMark() {
     if (savedMark != committed()) {
-      recordAt(Header.Type.MARK, last());
+      writeMark();
     }
+  }
+
+  void writeMark() {
+    recordAt(Header.Type.MARK, last());
   }
 
   /** The oldest segment with an entry that must outlast {@code time}. */
