@@ -121,3 +121,4 @@
 | A disk hung while its node's lanes waited for other nodes. Nothing was written for 7 s, so the hang went unnoticed, and the node then began to lead a lane. No answer was wrong | the simulation, seed 202675 at 05105ea | [an idle journal probes its disk with a write](disks-in-trouble.md#a-stalled-node-goes-deaf); `DiskTroubleTest` |
 | A leader that could send but not hear dropped one of its two healthy holders, and then stepped down. The holder that was left was no majority, so finals waited for the cut to end, 4.8 s in one story | the simulation, seeds 202953 and 210626 at 05105ea, where holders are dropped after far less than the usual 30 s | the same as for a slow leader: a holder's silence counts only beyond a quorum's. With it, both seeds pass under the same cuts |
 | A holder that had been cut off copied the entries that it had missed at about 50 a second, and was not whole 30 s after the network had healed | the simulation, seed 217119 at 05105ea | the same as for an emptied node: a request for history fetches a full reply. With that change alone, the seed passes under the same faults |
+| **Safety.** In a cluster of two nodes, node 1 hung and was replaced. Once it was whole, node 0 was replaced too, and so forgot that. Node 1's old process woke, admitted the empty node 0, and the two committed a second entry 23 in a lane that had reached 31. The faults were within what the guarantees then promised. Scripted runs of the lanes alone, 5 seeds each, split a lane every time with two nodes (empty disk or backup), and with three nodes if the third had been dropped at the replacement, even after its return. They never did with three holders throughout, or with the old process ended first. The model had never been run with two holders, two lost disks and a replaced process; it finds the split in 476 states | the simulation, seed 301092 at 4a21367 (`LOGS_AGREE`) | open: [the two can't tell this from a pause and one lost disk](../docs/lane-protocol.md#a-replaced-process-and-two-holders). [The guarantees](../docs/guarantees.md#nodes) now state the hole, and that the old machine must be off first. The simulation is unchanged, so such seeds still fail |
