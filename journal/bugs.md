@@ -122,3 +122,5 @@
 | A leader that could send but not hear dropped one of its two healthy holders, and then stepped down. The holder that was left was no majority, so finals waited for the cut to end, 4.8 s in one story | the simulation, seeds 202953 and 210626 at 05105ea, where holders are dropped after far less than the usual 30 s | the same as for a slow leader: a holder's silence counts only beyond a quorum's. With it, both seeds pass under the same cuts |
 | A holder that had been cut off copied the entries that it had missed at about 50 a second, and was not whole 30 s after the network had healed | the simulation, seed 217119 at 05105ea | the same as for an emptied node: a request for history fetches a full reply. With that change alone, the seed passes under the same faults |
 | **Safety.** In a cluster of two nodes, node 1 hung and was replaced. Once it was whole, node 0 was replaced too, and so forgot that. Node 1's old process woke, admitted the empty node 0, and the two committed a second entry 23 in a lane that had reached 31. The faults were within what the guarantees then promised. Scripted runs of the lanes alone, 5 seeds each, split a lane every time with two nodes (empty disk or backup), and with three nodes if the third had been dropped at the replacement, even after its return. They never did with three holders throughout, or with the old process ended first. The model had never been run with two holders, two lost disks and a replaced process; it finds the split in 476 states | the simulation, seed 301092 at 4a21367 (`LOGS_AGREE`) | open: [the two can't tell this from a pause and one lost disk](../docs/lane-protocol.md#a-replaced-process-and-two-holders). [The guarantees](../docs/guarantees.md#nodes) now state the hole, and that the old machine must be off first. The simulation is unchanged, so such seeds still fail |
+| **Safety.** The split of seed 301092 again, with a wiped disk. In a cluster of two nodes, node 0 hung and was replaced, and the new process caught up. Node 1 then lost its disk. The old process woke and admitted it, and the two went on from the old log, which lacked the committed entries 196 to 201. The check was right: their entry 202 was not on the new machine's disk | the simulation, seed 306305 at 4a21367 (`SAVED_IS_SYNCED`) | open: it is [the same hole](../docs/lane-protocol.md#a-replaced-process-and-two-holders), which [the guarantees](../docs/guarantees.md#nodes) state |
+| A leader was paused for 11 s just after its entry 1869 had been synced on two holders and committed by the follower. With `keep=1s`, the other holders had rightly removed that entry when the leader woke and gave its receipt. The check looks for an event's bytes at the time of the receipt, and found them on only one disk. The receipt was true, and nothing was lost | the simulation, seed 304312 at 4a21367 (`SAVED_IS_SYNCED`) | open, in the simulation: `Ledger.requireSynced` makes no allowance for `keep`. For an entry that `keep` has removed, it should require instead that this copy was in an entry that was found synced when it was first committed |
