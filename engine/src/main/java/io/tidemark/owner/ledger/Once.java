@@ -151,7 +151,7 @@ public final class Once {
     others.forEach(other -> settle(copy, other));
     for (int locator : matches) {
       PageSlot there = ledger.pages.find(locator);
-      boolean matters = mayCount(copy) || there.window >= slot.window;
+      boolean matters = (mayCount(copy) || there.window >= slot.window) && !isTooOld(there, copy);
       if (there.page == null && there.window >= ledger.expiredBefore && matters) {
         waiting.add(new Doubt(copy, there, PageSlot.indexOf(locator)));
         waitingFrom = Math.min(waitingFrom, copy.earliest());
@@ -163,6 +163,15 @@ public final class Once {
     }
     others.add(copy);
     forgetMiddles(others, arrivals.tableIdentities[arrival]);
+  }
+
+  /**
+   * Whether all of a page precedes the copy by more than two horizons. It can't drop the copy, and
+   * must not be read for it: a doubt holds the frontier only at the copy, so {@code keep} may
+   * delete such a page's file before the read.
+   */
+  private boolean isTooOld(PageSlot there, Copy copy) {
+    return there.window + ledger.reach.window() <= copy.earliest() - ledger.reach.repeats();
   }
 
   private List<Copy> inMemory(Event event, IntArrayList locators) {
