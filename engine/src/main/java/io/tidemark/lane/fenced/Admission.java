@@ -69,6 +69,16 @@ final class Admission {
     holders.reincarnateAbove(rival);
   }
 
+  /**
+   * Gives up a claim that another process has overtaken. That process may be this one's
+   * replacement, so the next claim must not rest on answers from before it started.
+   */
+  void discoverAgain() {
+    witnesses.clear();
+    phase = Phase.DISCOVERING;
+    holders.withdrawClaim();
+  }
+
   /** After a forced change of holders, nobody waits for entries that only the others had. */
   void forgetFormerVoters() {
     witnesses.removeIf(peer -> !holders.configuration().hasVoter(peer.node));

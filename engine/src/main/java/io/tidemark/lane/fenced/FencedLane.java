@@ -454,7 +454,11 @@ final class FencedLane implements Lane {
         return false;
       }
       role = Role.Starting.STARTING;
-      admission.claimAbove(rival);
+      if (admission.admitted() || rival.isGone()) {
+        admission.claimAbove(rival);
+      } else {
+        admission.discoverAgain();
+      }
     }
     Configuration before = holders.configuration();
     dropWhatWasLost(before.loss(), theirs.configuration());

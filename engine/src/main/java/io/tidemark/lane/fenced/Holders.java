@@ -26,7 +26,7 @@ final class Holders {
   private final AwakeClock clock;
   private final Replica replica;
   private final Map<Integer, Peer> peers = new TreeMap<>();
-  private final long helloNonce;
+  private long helloNonce;
   private Incarnation own = Incarnation.NONE;
 
   Holders(Host host, AwakeClock clock, Replica replica, int lane) {
@@ -62,6 +62,17 @@ final class Holders {
     own = known.incarnationOf(self).next(host.random());
     peers.values().forEach(Peer::endSession);
     adopt(known.with(self, own));
+  }
+
+  /** Gives up its incarnation and every session. Replies to earlier hellos no longer count. */
+  void withdrawClaim() {
+    own = Incarnation.NONE;
+    // It stays odd, and so differs from the 0 of a reply that nobody asked for.
+    helloNonce += 2;
+    for (Peer peer : peers.values()) {
+      peer.endSession();
+      peer.forgetHelloReply();
+    }
   }
 
   /** Whether this process's incarnation is on its disk, so that it may send reports. */

@@ -115,6 +115,10 @@ final class Peer {
     noteAnswer();
   }
 
+  void forgetHelloReply() {
+    answeredHello = false;
+  }
+
   /** Whether it has told this process what it knows of the lane's membership. */
   boolean answeredHello() {
     return answeredHello;

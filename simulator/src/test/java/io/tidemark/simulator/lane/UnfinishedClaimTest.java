@@ -1,0 +1,57 @@
+package io.tidemark.simulator.lane;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Cancellable;
+import org.junit.jupiter.api.Test;
+
+/** A process hangs after it has claimed an incarnation, and before it is admitted. */
+class UnfinishedClaimTest {
+  private final LaneRig rig = new LaneRig(1, 3, 3, FencedLanes.LONG_ABSENCE);
+  private final World world = rig.world;
+  private final Machine machine = world.machine(1);
+
+  UnfinishedClaimTest() {
+    rig.assertRecovers();
+    Cancellable noReports =
+        world
+            .network()
+            .drop(
+                (from, to, message) ->
+                    LaneRig.isReport(message) && LaneRig.receiverOf(message) == 1);
+    machine.crash();
+    machine.start();
+    world.runFor(SECOND);
+    machine.replace();
+    noReports.cancel();
+    machine.start();
+    rig.assertRecovers();
+  }
+
+  @Test
+  void itDoesNotOustItsReplacementOnTheWordOfOneHolder() {
+    Cancellable noDetours =
+        world.network().drop((from, to, message) -> LaneRig.senderOf(message) != from);
+    machine.wakeReplaced(other -> other == 2);
+    world.runFor(2 * SECOND);
+    machine.endReplaced();
+    noDetours.cancel();
+    world.runFor(SECOND);
+    assertThat(machine.isUp()).as("the replacement runs").isTrue();
+    rig.assertRecovers();
+  }
+
+  @Test
+  void itGoesOnOnceAllHoldersHaveAnsweredItAgain() {
+    machine.crash();
+    machine.wakeReplaced(other -> true);
+    world.runFor(3 * SECOND);
+    world.network().isolate(2);
+    world.runFor(SECOND);
+    assertThat(rig.confirmsWithin(0, 3 * SECOND)).as("it makes a quorum with node 0").isTrue();
+  }
+}
