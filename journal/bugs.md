@@ -124,3 +124,10 @@
 | **Safety.** In a cluster of two nodes, node 1 hung and was replaced. Once it was whole, node 0 was replaced too, and so forgot that. Node 1's old process woke, admitted the empty node 0, and the two committed a second entry 23 in a lane that had reached 31. The faults were within what the guarantees then promised. Scripted runs of the lanes alone, 5 seeds each, split a lane every time with two nodes (empty disk or backup), and with three nodes if the third had been dropped at the replacement, even after its return. They never did with three holders throughout, or with the old process ended first. The model had never been run with two holders, two lost disks and a replaced process; it finds the split in 476 states | the simulation, seed 301092 at 4a21367 (`LOGS_AGREE`) | open: [the two can't tell this from a pause and one lost disk](../docs/lane-protocol.md#a-replaced-process-and-two-holders). [The guarantees](../docs/guarantees.md#nodes) now state the hole, and that the old machine must be off first. The simulation is unchanged, so such seeds still fail |
 | **Safety.** The split of seed 301092 again, with a wiped disk. In a cluster of two nodes, node 0 hung and was replaced, and the new process caught up. Node 1 then lost its disk. The old process woke and admitted it, and the two went on from the old log, which lacked the committed entries 196 to 201. The check was right: their entry 202 was not on the new machine's disk | the simulation, seed 306305 at 4a21367 (`SAVED_IS_SYNCED`) | open: it is [the same hole](../docs/lane-protocol.md#a-replaced-process-and-two-holders), which [the guarantees](../docs/guarantees.md#nodes) state |
 | A leader was paused for 11 s just after its entry 1869 had been synced on two holders and committed by the follower. With `keep=1s`, the other holders had rightly removed that entry when the leader woke and gave its receipt. The check looks for an event's bytes at the time of the receipt, and found them on only one disk. The receipt was true, and nothing was lost | the simulation, seed 304312 at 4a21367 (`SAVED_IS_SYNCED`) | open, in the simulation: `Ledger.requireSynced` makes no allowance for `keep`. For an entry that `keep` has removed, it should require instead that this copy was in an entry that was found synced when it was first committed |
+| A process hung after it had claimed an incarnation in a lane where it was to stand in, and its machine was replaced. It woke, heard of its replacement from one holder, and at once claimed a higher number in that lane. It was then told in another lane that it had been replaced, and the replacement was told so in the first, so both exited | the simulation, seed 310057 at 4a21367 (`NO_HALTS`) | a claim that was overtaken is given up, and every holder must answer again before the next; `UnfinishedClaimTest`. Still open: an old process that gets its last answers before any lane tells it to stop can do the same, as [the guarantees](../docs/guarantees.md#nodes) say |
+| During a replay, an owner read a stored copy of an id that lay more than two horizons before the new copy, and so could not matter. That read did not hold the frontier back far enough, and `keep` deleted the file first. The owner took that for damage, and computed the partition again. No answer was wrong | the simulation, seed 319084 at 4a21367 (`DAMAGE_IS_REAL`) | such a copy is not read; `OnceTest` |
+| The only active node of a cluster started while its clock was an hour behind. Its three peers were running, but were still joining and so had no say about the time. It believed its clock without waiting for them, took the clock's return for a jump, and waited for `clock accept`. Finals and the joins waited with it | the simulation, seed 307582 at 4a21367 (`RECOVERY`) | open: a starting node could wait for joining nodes too. [The guarantees](../docs/guarantees.md#clocks) said that it waits for every region, and now name this limit. The simulation's `ClockWatch` counts joining nodes, so its operator does not accept the jump |
+| Two links into one node were broken for good among six nodes, and three other nodes were then removed. That node heard neither of the two that were left, so its finals waited. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among three nodes | the simulation, seed 319345 at 4a21367 (`RECOVERY`) | open, in the simulation: as for seed 119618, `BrokenLinks` does not count removals |
+| Two links of one node were broken for good among six nodes, two other nodes were removed, and the node restarted. With its own, it reached two of the four regions that were left, so it could not check its clock and refused events. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among four nodes, and need a starting node to reach most regions directly | the simulation, seed 300155 at 4a21367 (`RECOVERY`) | open, in the simulation: the same cause as seed 119618 |
+| A stand-in had copied 35 entries of a joining node's lane, and that node was removed before it became active. The stand-in kept the file: it deletes copies once the lane's usual holders have everything, and such a lane has none. This only wastes a little disk space | the simulation, seed 318235 at 4a21367 (`RECOVERY`) | open: `LaneBackfill` should delete the files of a lane that has no holders in the layout, and not fetch them again |
+| The simulation reported a node that was ready, or led a lane, after its disk had hung for 9 s. The disk had in fact hung for 8 s, during which the node stepped aside, then worked for 16 ms, and had then hung for only 1 s more. The node has 5 s to notice | the simulation, seed 316806 at 4a21367 (`HUNG_DISK_STEPS_ASIDE`) | open, in the simulation: `DiskTrouble` looks at the disk every 100 ms, missed the break, and added the two hangs up. It should count from the start of the present hang |
