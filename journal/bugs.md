@@ -117,7 +117,7 @@
 | With that fix, seed 201593 at 05105ea ends its removal and still reports `RECOVERY`: three nodes are left, both broken links end at one of them, and it can neither check its clock nor hear from the other holders. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among three nodes | the simulation | open, in the simulation: as for seed 119618, `BrokenLinks` does not count removals |
 | Owners whose links to another owner were broken computed their archives' gaps from the lanes, range by range, and were not whole within 30 s | the simulation, seeds 216507 and 220368 at 05105ea | both pass at that commit with only "Copy stored finals through another node when a link is broken" added |
 | All three owners of some keys lost their archives, had to replay about 70 s of the lanes, and were not ready within 30 s. The replay never stopped, but ran at only 1 to 2 times real time, because the seed cuts each read of a lane from 1 MiB to 72 bytes and a stream's credit to 25 kB. `ReplayPace` did not hold it back: the seed also fails without any pacing, and passes with reads of the usual size | the simulation, seed 205982 at 05105ea | open: a holder has one read under way for each stream, and the simulation's 30 s take no account of tiny reads. No answer was found wrong before the run stopped |
-| `ReplayPace` saves up the allowance that a replay does not use, also while the replay is not paced at all. In one replay the limit was 650 s ahead of the frontier, so the rest of it was not paced. That can only make a replay faster than intended | tracing seed 205982 at 05105ea | open: the limit should stay within a few seconds of the frontier |
+| `ReplayPace` saves up the allowance that a replay does not use, also while the replay is not paced at all. In one replay the limit was 650 s ahead of the frontier, so the rest of it was not paced. That can only make a replay faster than intended | tracing seed 205982 at 05105ea | on busy lanes the limit stays within 3 s of the frontier; `ReplayPaceTest` |
 | A disk hung while its node's lanes waited for other nodes. Nothing was written for 7 s, so the hang went unnoticed, and the node then began to lead a lane. No answer was wrong | the simulation, seed 202675 at 05105ea | [an idle journal probes its disk with a write](disks-in-trouble.md#a-stalled-node-goes-deaf); `DiskTroubleTest` |
 | A leader that could send but not hear dropped one of its two healthy holders, and then stepped down. The holder that was left was no majority, so finals waited for the cut to end, 4.8 s in one story | the simulation, seeds 202953 and 210626 at 05105ea, where holders are dropped after far less than the usual 30 s | the same as for a slow leader: a holder's silence counts only beyond a quorum's. With it, both seeds pass under the same cuts |
 | A holder that had been cut off copied the entries that it had missed at about 50 a second, and was not whole 30 s after the network had healed | the simulation, seed 217119 at 05105ea | the same as for an emptied node: a request for history fetches a full reply. With that change alone, the seed passes under the same faults |

@@ -28,7 +28,7 @@ final class ReplayPace {
 
   private static final double FASTEST = 10;
 
-  /** So much is let out at once, before anything is known of the lanes' size. */
+  /** So much is let out at first. A replay of busy lanes that falls behind saves up no more. */
   private static final long BURST_MICROS = 3 * Micros.SECOND;
 
   /** Lanes are read in batches that may pass the limit. No more than this is made up for later. */
@@ -59,7 +59,9 @@ final class ReplayPace {
     double replayedSeconds = Math.max(1, (double) (frontier - firstFrontier) / Micros.SECOND);
     double affordable = urgency.bytesPerSecond * replayedSeconds / Math.max(1, bytesRead);
     double speed = Math.max(urgency.leastSpeed, Math.min(FASTEST, affordable));
-    limit = Math.max(limit, frontier - MOST_DEBT_MICROS) + (long) (speed * (loop.now() - raisedAt));
+    long raised =
+        Math.max(limit, frontier - MOST_DEBT_MICROS) + (long) (speed * (loop.now() - raisedAt));
+    limit = speed < FASTEST ? Math.max(limit, Math.min(raised, frontier + BURST_MICROS)) : raised;
     raisedAt = loop.now();
     return limit;
   }

@@ -44,6 +44,13 @@ class ReplayPaceTest {
     assertThat(speed(urgency, 8e6)).isCloseTo(expected, within(0.001));
   }
 
+  @Test
+  void aReplayOfBusyLanesThatFallsBehindSavesUpOnlyThreeSeconds() {
+    readUpToTheLimit(Urgency.USUAL, 100e6);
+    clock.now += 60 * Micros.SECOND;
+    assertThat(pace.limit(frontier, Urgency.USUAL)).isEqualTo(frontier + 3 * Micros.SECOND);
+  }
+
   /** Replays lanes that took so many bytes a second, and measures from after the first burst. */
   private double speed(Urgency urgency, double laneBytesPerSecond) {
     readUpToTheLimit(urgency, laneBytesPerSecond);
