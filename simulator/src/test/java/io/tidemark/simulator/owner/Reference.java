@@ -19,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Assumptions;
 
 /**
  * Runs {@code reference/results.py}, and gives each of its results with its list of pairs as a
@@ -43,7 +44,12 @@ final class Reference {
     ProcessBuilder python =
         new ProcessBuilder("python3", "-B", "-c", DRIVER, matchDevice ? "--match-device" : "");
     python.environment().put("PYTHONPATH", "../reference");
-    Process process = python.redirectErrorStream(true).start();
+    Process process;
+    try {
+      process = python.redirectErrorStream(true).start();
+    } catch (IOException e) {
+      return Assumptions.abort("python3 is not installed");
+    }
     ObjectMapper json = new ObjectMapper();
     try (OutputStream in = process.getOutputStream()) {
       for (Event event : events) {
