@@ -32,6 +32,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [overload.md](overload.md) | What happens when more is sent than the cluster can take? |
 | [stalls-and-memory.md](stalls-and-memory.md) | Does memory stay bounded in a long stall, a long run and under a hot merchant? |
 | [stand-in-owners.md](stand-in-owners.md) | How does another node take over a key, and get its history? |
+| [catching-up-under-load.md](catching-up-under-load.md) | Why did catching up stall a busy cluster, and when does it still? |
 | [reads-by-long-poll.md](reads-by-long-poll.md) | How does a subscriber get each final once while owners fail? |
 | [http.md](http.md) | How can a result stream resume on any node? |
 | [saying-no.md](saying-no.md) | When may a node say that an event, a window or a difference does not exist? |

@@ -83,3 +83,15 @@ took 336 CPU seconds and 6 GB.
 - "A provisional result can't exceed the saved copies" looked too weak to fail. It found a bug.
 - Subscribers that asked through a node made that node a peer of every other. The Java client asks
   owners directly, and so do the calm run's.
+
+## Three sweeps after members could change
+
+Each had about 20,000 new seeds, on 12 virtual machines of 8 cores, and took 9 to 12 minutes. **None was clean.** The failures have rows in [bugs.md](bugs.md).
+
+| commit | seeds | failed | of those, safety |
+|---|---|---|---|
+| 3c4a22c | 100001..120400; about 1,300 did not finish, because the check of synced entries was slow | 10 | none |
+| 05105ea | 200001..220400 | 8 | none |
+| 4a21367, with stricter checks | 300001..320400 | 10 | two, with one cause: a replaced process wakes after its lane's only other holder has lost its disk |
+
+The third sweep found what the first two had not, so one sweep of this size does not exhaust the simulator.

@@ -56,7 +56,7 @@ The first version ("Let stand-ins and new owners compute a partition, and fill t
 In `attrition.json` on 24 nodes at 50,000 events/s, all answers were right. But nodes refused events as `overloaded` from 0.8 s after four stand-ins
 started at once, and again when twelve nodes came back, and the slowest window took 4.5 s. Other work had the machine at a load of 36 to 134 on 32 cores then, so that run does not show that the
 catch-up was the cause. It is a likely one, since every holder of every lane works for each catch-up, on the loop that takes events.
-So a replay is now held to ten times real time while another owner has caught up.
+So a replay was held to ten times real time while another owner has caught up. That proved [too fast for busy lanes](catching-up-under-load.md).
 
 All of these runs had 50,000 events/s and `--wan`, on the same crowded machine, and every answer was right. One run each:
 
