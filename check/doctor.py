@@ -124,7 +124,7 @@ FORGERIES = [
     (20, "closed a window without a lane", *fails("finals wait")),
     (21, "trusted a bad clock", *fails("clock-untrusted")),
     (22, "lost a node", *fails("survived")),
-    (23, "failed without saying why", "result", lambda line: line["status"] == 421, lambda line: line.update(body="")),
+    (23, "failed without saying why", "result", lambda line: (line["status"] or 0) >= 400, lambda line: line.update(body="")),
     (24, "replayed another sum", "audit", bool, lambda line: add(("totals", "sum"), 1)(next(r for r in line["results"] if not is_flood(r["key"])))),
     (27, "lost a batch", "poured", lambda line: line["saved"], None),
     (27, "doubled a batch", "poured", lambda line: line["saved"], remove),
@@ -172,6 +172,10 @@ def forgeries_are_caught(lines, honest, checked):
             yield False, f"No line could be altered to show a cluster that {crime}."
             continue
         forged = json.loads(json.dumps(lines[at]))
+        if kind == "poured":  # a batch in doubt may count or not, so the forged one must outweigh all of those
+            outweigh = sum(not batch["saved"] for batch in honest.of["poured"])
+            if outweigh:
+                alter = add(("amount",), (1 if alter is None else -1) * (outweigh + 1) * 10**9)
         if alter:
             alter(forged)
         history = History([*lines[:at], forged, *lines[at + bool(alter):]])
