@@ -1,6 +1,8 @@
 # The final check
 
-On commit f8f8e20, after the last change to the code. Each command ran once, all four side by side on
+This is the check of the cluster whose members were fixed. [A later run](independent-check.md#the-latest-run) covers the present code.
+
+On commit f8f8e20, after what was then the last change to the code. Each command ran once, all four side by side on
 24 cores of a busy machine. **Every promise that was checked was kept.**
 [check/PROMISES.md](../check/PROMISES.md) says how each is checked, and which are not.
 

@@ -44,6 +44,39 @@ other settings. So there are five *trials*, and all have the same load and are j
 
 Without 74, which demands that one liar too many does harm, 73 would have passed on lies that tested nothing.
 
+Clause 40 and its like also expected exactly three nodes to answer `?local=true` while a stand-in was still leaving. They now
+require three right answers at once, no wrong one, and exactly three once the stand-in has gone, which it must. Clause 76 came
+from a bug that a review found, and failed until that was fixed. With `--set away_after=60s`, 62 fails on real nodes, as it should.
+
+## The latest run
+
+On the commit "Record four findings of the simulation, and what stays open". Each command ran once. **All 75 promises and clauses
+that are enforced were kept,** and all 279 forged histories were caught. Promise 26 is only reported, and no window was over its 2 s.
+
+All ten commands ran side by side on 32 cores that had other work too, and the load average passed 200, so the times are noisy.
+To fit, the trials ran with `--seed 31 --rate 1000 --flood 20000`, which is half of the usual rate and a fifth of the usual flood.
+The faults of `failures` were split between two clusters, and the first had `--flood 100000`.
+
+| trial | faults | copies sent | saved with a receipt; without | the flood's events | slowest window |
+|---|---|---|---|---|---|
+| `failures`, first half | 16 | 562,101 | 435,968; 18,243 | 50,200,000 | 1.07 s |
+| `failures`, second half | 16 | 526,082 | 350,472; 22,014 | 9,540,000 | 0.93 s |
+| `machines` | 9 | 509,568 | 365,737; 9,823 | 9,410,000 | 1.46 s |
+| `members` | 11 | 826,960 | 576,029; 11,425 | 13,755,000 | 0.77 s |
+| `fleet`, with `--wan` | 5 | 229,189 | 177,379; 4,334 | 6,495,000 | 1.21 s |
+| `no-spare` | 7 | 1,084,879 | 444,775; 52,228 | 10,800,000 | 1.17 s |
+
+The slowest window leaves out faults that must stall finals, and most restarts. The trials judged 1,453,692 finals against the
+reference, 45,986 answers to look-ups and 32,018 readings of narrowed clocks. The contract's clauses made 3,200 comparisons.
+A few promises rest on little: 19 on two observations, 25 on one, and 61 on one cut.
+
+Later changes to the engine have had only `check/run --short`. After "Probe an idle journal's disk with a write, so that a hang is
+noticed", all was kept, with 20,518 copies saved.
+
+Not run at all: `--timed`, `replicas = 5` under faults, and the
+[known hole](../docs/guarantees.md#nodes) in which a replaced process splits a lane that had two holders. This check does not draw that
+sequence of faults, so its passing says nothing about it.
+
 ## A review of changed tests
 
 Someone who wrote none of these changes asked of each whether it is as strict as before.
