@@ -71,7 +71,7 @@ reference, 45,986 answers to look-ups and 32,018 readings of narrowed clocks. Th
 A few promises rest on little: 19 on two observations, 25 on one, and 61 on one cut.
 
 Later changes to the engine have had only `check/run --short`. After "Probe an idle journal's disk with a write, so that a hang is
-noticed", all was kept, with 20,518 copies saved.
+noticed", all was kept, with 20,518 copies saved. So it was at "Record the latest run of the outside check", with 15,280.
 
 Not run at all: `--timed`, `replicas = 5` under faults, and the
 [known hole](../docs/guarantees.md#nodes) in which a replaced process splits a lane that had two holders. This check does not draw that
