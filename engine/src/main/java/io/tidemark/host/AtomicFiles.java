@@ -1,12 +1,41 @@
 package io.tidemark.host;
 
+import io.tidemark.cluster.Keys;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Small files that are written and read whole. These calls block, as those of {@link Disk} do. */
 public final class AtomicFiles {
+  private static final int MOST_CHECKED_BYTES = 64 << 20;
+
   private AtomicFiles() {}
+
+  /** As {@link #replace}, with a checksum before the content. */
+  public static void replaceChecked(Disk disk, String path, Writer content) throws IOException {
+    byte[] body = content.toBytes();
+    replace(disk, path, new Writer().int64(Keys.hash(body, 0, body.length)).raw(body));
+  }
+
+  /** Decodes what {@link #replaceChecked} wrote. Empty if the file is missing or damaged. */
+  public static <T> Optional<T> readChecked(Disk disk, String path, Function<Reader, T> decoder)
+      throws IOException {
+    Optional<byte[]> content = read(disk, path, MOST_CHECKED_BYTES);
+    try {
+      return content.flatMap(
+          bytes -> {
+            Reader in = new Reader(bytes);
+            return in.int64() == Keys.hash(bytes, Long.BYTES, in.remaining())
+                ? Optional.of(decoder.apply(in))
+                : Optional.empty();
+          });
+    } catch (MalformedException e) {
+      return Optional.empty();
+    }
+  }
 
   /** After a crash the file has its old content or its new. */
   public static void replace(Disk disk, String path, Writer content) throws IOException {

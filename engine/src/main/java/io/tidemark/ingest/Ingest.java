@@ -41,10 +41,6 @@ public final class Ingest {
   private static final Receipt.Refused LEAVING =
       new Receipt.Refused(
           Refusal.UNAVAILABLE, "This node is leaving the cluster. Send to another node.");
-  private static final Receipt.Refused TOO_FEW_HOLDERS =
-      new Receipt.Refused(
-          Refusal.UNAVAILABLE,
-          "This node's lane has too few holders to save events safely. Send to another node, or add one.");
   private static final Receipt.Refused OVERLOADED =
       new Receipt.Refused(
           Refusal.OVERLOADED,
@@ -214,9 +210,6 @@ public final class Ingest {
     }
     if (home.promised() > now.narrowed().earliest() && !vouchesForFrontier(now)) {
       return FRONTIER_AHEAD;
-    }
-    if (home.hasTooFewHolders()) {
-      return TOO_FEW_HOLDERS;
     }
     return lanes.diskFull() ? DISK_FULL : null;
   }

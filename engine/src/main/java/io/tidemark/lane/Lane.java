@@ -41,9 +41,6 @@ public interface Lane {
   /** Whether this copy can never catch up by itself, because most of the lane's disks are lost. */
   boolean stranded();
 
-  /** Whether an entry would be saved on fewer disks than is promised, after an operator's word. */
-  boolean hasTooFewHolders();
-
   Loss loss();
 
   /** While leading: the frontier of the log's last entry, committed or not. */

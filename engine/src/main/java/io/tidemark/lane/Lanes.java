@@ -3,6 +3,7 @@ package io.tidemark.lane;
 import io.tidemark.host.Topic;
 import io.tidemark.wire.Reader;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -49,6 +50,15 @@ public interface Lanes {
 
   /** The entries that this node should have and does not, in words; empty if there are none. */
   List<String> missingHistory();
+
+  /**
+   * Says so, in words, until this node has learnt and saved who holds every lane. It does that
+   * after each start, and is not whole before.
+   */
+  Optional<String> missingMemberships();
+
+  /** What keeps lanes from going on after an operator has accepted a loss, in words. */
+  List<String> obstaclesToForcing();
 
   /** True while too much waits in memory for this node's own disk, even if others have saved it. */
   boolean diskBackedUp();

@@ -1,6 +1,5 @@
 package io.tidemark.membership;
 
-import io.tidemark.cluster.Keys;
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.AtomicFiles;
 import io.tidemark.host.Disk;
@@ -20,32 +19,25 @@ import java.util.Optional;
 public record SavedChanges(Layout layout, long knownBeforeMicros) {
   private static final String PATH = "members/layout";
   private static final int FORMAT = 1;
-  private static final int MOST_BYTES = 64 << 20;
 
   /** Empty if the file is missing or damaged. */
   public static Optional<SavedChanges> read(Disk disk) throws IOException {
-    return AtomicFiles.read(disk, PATH, MOST_BYTES).flatMap(SavedChanges::decode);
+    return AtomicFiles.readChecked(disk, PATH, SavedChanges::decode);
   }
 
-  private static Optional<SavedChanges> decode(byte[] bytes) {
-    try {
-      Reader in = new Reader(bytes);
-      if (in.int64() != Keys.hash(bytes, Long.BYTES, in.remaining()) || in.int8() != FORMAT) {
-        return Optional.empty();
-      }
-      long knownBeforeMicros = in.int64();
-      return Micros.isTime(knownBeforeMicros)
-          ? Optional.of(new SavedChanges(Layout.read(in), knownBeforeMicros))
-          : Optional.empty();
-    } catch (MalformedException e) {
-      return Optional.empty();
+  private static SavedChanges decode(Reader in) {
+    int format = in.int8();
+    long knownBeforeMicros = in.int64();
+    if (format != FORMAT || !Micros.isTime(knownBeforeMicros)) {
+      throw new MalformedException("The saved layout has another format.");
     }
+    return new SavedChanges(Layout.read(in), knownBeforeMicros);
   }
 
   /** After a crash the file has its old content or its new. */
   SavedChanges write(Disk disk) throws IOException {
-    byte[] body = layout.writeTo(new Writer().int8(FORMAT).int64(knownBeforeMicros)).toBytes();
-    AtomicFiles.replace(disk, PATH, new Writer().int64(Keys.hash(body, 0, body.length)).raw(body));
+    AtomicFiles.replaceChecked(
+        disk, PATH, layout.writeTo(new Writer().int8(FORMAT).int64(knownBeforeMicros)));
     return this;
   }
 }

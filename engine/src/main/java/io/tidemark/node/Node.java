@@ -75,19 +75,15 @@ public final class Node implements Service {
 
   /** Reads the disk, and starts. Call it on the node's loop. */
   public static Node open(Host host) throws IOException {
-    return new Node(host, Journal.open(host), FencedLanes.LONG_ABSENCE);
+    return new Node(host, Journal.open(host));
   }
 
   /** With small segments, a short run rolls and removes them. */
   public static Node open(Host host, long segmentBytes) throws IOException {
-    return new Node(host, Journal.open(host, segmentBytes), FencedLanes.LONG_ABSENCE);
+    return new Node(host, Journal.open(host, segmentBytes));
   }
 
-  /**
-   * As {@link #open}, on a store that is already open, and with any {@link
-   * FencedLanes#LONG_ABSENCE}.
-   */
-  public Node(Host host, LaneStore store, long longAbsence) throws IOException {
+  private Node(Host host, LaneStore store) throws IOException {
     this.host = host;
     this.store = store;
     changes = new ChangeLog(host);
@@ -99,11 +95,7 @@ public final class Node implements Service {
     gossip.liveness().countAsAwayWhile(store::isStalled);
     lanes =
         new FencedLanes(
-            PacedHost.of(host),
-            store,
-            this::knowsTheTime,
-            gossip.liveness()::isAvailable,
-            longAbsence);
+            PacedHost.of(host), store, this::knowsTheTime, gossip.liveness()::isAvailable);
     store.takeHints(progress::storedBefore, gossip.liveness()::isAway);
     routes = new Routes(PacedHost.of(host), clock, lanes, progress, gossip.liveness(), changes);
 
@@ -325,6 +317,7 @@ public final class Node implements Service {
     if (store.isStalled()) {
       reasons.add("Its own disk has stopped finishing writes.");
     }
+    reasons.addAll(lanes.obstaclesToForcing());
     for (Lane lane : lanes.all()) {
       if (lane.stranded()) {
         reasons.add(
@@ -351,6 +344,7 @@ public final class Node implements Service {
         reasons.add("It does not yet hold " + name(lane) + "'s lane.");
       }
     }
+    lanes.missingMemberships().ifPresent(reasons::add);
     reasons.addAll(lanes.missingHistory());
     for (Lane lane : lanes.all()) {
       for (int holder : lane.laggingHolders()) {

@@ -9,7 +9,6 @@ import io.tidemark.event.Receipt;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Topic;
-import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
@@ -126,7 +125,7 @@ final class CalmRun {
 
   /** Returns the end of the first window that is worth measuring. */
   private long boot() {
-    fleet.boot(Scenario.AMPLE, FencedLanes.LONG_ABSENCE);
+    fleet.boot(Scenario.AMPLE);
     new Recovery(fleet).awaitReady();
     Settings settings = world.layout().settings();
     return settings.windowOf(world.now() + WARM_UP) + settings.window();

@@ -5,7 +5,6 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Size;
-import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.simulator.fault.Dice;
 import io.tidemark.simulator.fault.Fault;
 import io.tidemark.time.Micros;
@@ -22,7 +21,6 @@ import java.util.stream.Stream;
  * @param tolerable whether the faults come one at a time in one region, so that finals must go on
  * @param memoryBudget of each node's owner
  * @param batchGap the mean time between batches, over the whole cluster
- * @param longAbsence after which a lane that has no spare goes on with fewer holders
  */
 record Scenario(
     Cluster cluster,
@@ -32,8 +30,7 @@ record Scenario(
     long memoryBudget,
     long segmentBytes,
     int merchants,
-    long batchGap,
-    long longAbsence) {
+    long batchGap) {
 
   /** More bytes of memory, or of a segment, than any run needs. */
   static final long AMPLE = 64 << 20;
@@ -69,8 +66,7 @@ record Scenario(
           AMPLE,
           AMPLE,
           size,
-          10 * Micros.MILLI,
-          FencedLanes.LONG_ABSENCE);
+          10 * Micros.MILLI);
     }
     boolean tolerable = size >= 3 && dice.oneIn(4);
     return new Scenario(
@@ -81,8 +77,7 @@ record Scenario(
         dice.oneIn(4) ? dice.roughly(1 << 10, 1 << 20) : AMPLE,
         dice.oneIn(3) ? AMPLE : dice.roughly(1 << 10, 1 << 16),
         (int) dice.roughly(2, 100),
-        dice.roughly(25 * Micros.MILLI, 250 * Micros.MILLI),
-        dice.pick(300, 1_000, 1_000, 2_000, 30_000) * Micros.MILLI);
+        dice.roughly(25 * Micros.MILLI, 250 * Micros.MILLI));
   }
 
   /**

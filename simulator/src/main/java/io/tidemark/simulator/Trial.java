@@ -54,7 +54,7 @@ final class Trial {
     fleet = new Fleet(world);
     merchants = new Merchants(world, scenario.merchants(), dice.split());
     inquirer = new Inquirer(fleet, merchants, dice.split());
-    nemesis = new Nemesis(fleet, dice.split(), scenario.longAbsence());
+    nemesis = new Nemesis(fleet, dice.split());
     recovery = new Recovery(fleet);
   }
 
@@ -108,7 +108,7 @@ final class Trial {
       machine.setMemoryBudget(scenario.memoryBudget());
       machine.setTuning(size -> sizes.getOrDefault(size, size.usual()));
     }
-    fleet.boot(scenario.segmentBytes(), scenario.longAbsence());
+    fleet.boot(scenario.segmentBytes());
   }
 
   private void addRoamingSubscriber() {

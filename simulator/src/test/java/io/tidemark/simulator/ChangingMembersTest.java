@@ -8,7 +8,6 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Disk;
-import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.query.Interest;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
@@ -276,7 +275,7 @@ class ChangingMembersTest {
     Dice dice = new Dice(world.random());
     fleet = new Fleet(world);
     fleet.excuses().changeAskedFor();
-    fleet.boot(Scenario.AMPLE, FencedLanes.LONG_ABSENCE);
+    fleet.boot(Scenario.AMPLE);
     new Recovery(fleet).awaitReady();
     world.runFor(SECOND);
     merchants = new Merchants(world, 40, dice.split());

@@ -6,7 +6,6 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Size;
-import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Query;
@@ -290,7 +289,7 @@ class StandInOwnersTest {
     settings.putAll(overrides);
     world = new World(1, Cluster.standard(nodes, Settings.of(settings)));
     fleet = new Fleet(world);
-    fleet.boot(Scenario.AMPLE, FencedLanes.LONG_ABSENCE);
+    fleet.boot(Scenario.AMPLE);
     owners = world.layout().owners(PARTITION);
     bystander = IntStream.range(0, nodes).filter(node -> !owns(node)).max().orElse(1);
     merchants = new Merchants(world, 20, dice.split());

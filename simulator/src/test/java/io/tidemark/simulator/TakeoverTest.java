@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
-import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.simulator.check.Fleet;
 import io.tidemark.simulator.world.World;
 import java.util.function.ToLongFunction;
@@ -20,7 +19,7 @@ class TakeoverTest {
 
   TakeoverTest() {
     world.machines().forEach(machine -> machine.setClock(0, MILLI, 0));
-    fleet.boot(Scenario.AMPLE, FencedLanes.LONG_ABSENCE);
+    fleet.boot(Scenario.AMPLE);
     new Recovery(fleet).awaitReady();
     world.runFor(4 * SECOND - world.now() % SECOND);
   }

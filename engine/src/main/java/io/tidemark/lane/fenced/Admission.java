@@ -2,13 +2,14 @@ package io.tidemark.lane.fenced;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
- * The rule for a disk that may be old or empty, which is every disk at every start. A process takes
+ * The rule for a disk that may be old or empty, which is every disk at every start. A voter takes
  * no part until every other voter, in the newest configuration that any of them knows, has saved
- * its incarnation and reported. Their best log is its floor: until it has caught up, it backs no
- * log below that.
+ * its incarnation and reported. A node that is no voter needs that of a quorum. Their best log is
+ * its floor: until it has caught up, it backs no log below that.
  *
  * <p>The rule covers one lost disk. If a majority is blank while the lane has a history, entries
  * that only they held are gone, so the blank ones stay out until an operator accepts the loss.
@@ -27,13 +28,34 @@ final class Admission {
 
   private final Holders holders;
   private final Replica replica;
+  private final Guard guard;
 
   /** The voters whose reports admitted this process. */
   private final List<Peer> witnesses = new ArrayList<>();
 
   private Phase phase = Phase.DISCOVERING;
 
-  Admission(Holders holders, Replica replica) {
+  /** The last forced change that this process saw before it had a leader, or 0. */
+  private int forcedGeneration;
+
+  /** Keeps a process that has been replaced out of lanes in which its replacement has no part. */
+  interface Guard {
+    /** The node's own lane needs none, since every process takes part in it. */
+    Guard NONE = new Guard() {};
+
+    /** Whether this process may now claim above that incarnation of its node. */
+    default boolean mayOvertake(Incarnation rival) {
+      return true;
+    }
+
+    /** Whether it may now be admitted as a learner, whose claim a quorum has saved. */
+    default boolean mayLearn(Incarnation own) {
+      return true;
+    }
+  }
+
+  Admission(Holders holders, Replica replica, Guard guard) {
+    this.guard = guard;
     this.holders = holders;
     this.replica = replica;
   }
@@ -45,16 +67,21 @@ final class Admission {
   /** Whether every node that must be asked has said what it knows of the membership. */
   boolean hasDiscovered() {
     return phase != Phase.DISCOVERING
-        || holders.configuration().exists() && asked().allMatch(Peer::answeredHello);
+        || holders.configuration().exists() && hasHeard(Peer::answeredHello);
   }
 
   /** For a voter or a learner, when the copy, the membership or a peer's report has changed. */
   void review() {
-    if (phase == Phase.DISCOVERING && hasDiscovered()) {
+    if (phase == Phase.DISCOVERING
+        && hasDiscovered()
+        && guard.mayOvertake(replica.membership().incarnationOf(holders.self))) {
       claimAbove(Incarnation.NONE);
     }
-    if (phase == Phase.CLAIMING && holders.maySpeak() && allHaveReported()) {
-      witnesses.addAll(awaited());
+    if (phase == Phase.CLAIMING
+        && holders.maySpeak()
+        && hasHeard(peer -> peer.current() != null)
+        && (holders.isVoter() || guard.mayLearn(holders.own()))) {
+      holders.otherVoters().stream().filter(peer -> peer.current() != null).forEach(witnesses::add);
       phase = Phase.CATCHING_UP;
     }
     if (phase == Phase.CATCHING_UP || phase == Phase.STRANDED) {
@@ -103,25 +130,27 @@ final class Admission {
     return floor;
   }
 
-  private boolean allHaveReported() {
-    return awaited().stream().allMatch(peer -> peer.current() != null);
+  /** A voter hears from all the others, since its own lost vote could have made any quorum. */
+  private boolean hasHeard(Predicate<Peer> heard) {
+    IntPredicate test = node -> heard.test(holders.peer(node));
+    return holders.isVoter() ? holders.hasHeardAll(test) : holders.configuration().isQuorum(test);
   }
 
-  private Stream<Peer> asked() {
-    return holders.askedAtStart().stream()
-        .filter(node -> node != holders.self && !holders.isGone(node))
-        .map(holders::peer);
-  }
-
-  private List<Peer> awaited() {
-    return holders.otherVoters().stream().filter(peer -> !holders.isGone(peer.node)).toList();
+  /** Blank voters that a forced change has brought in catch up from its survivor, if that lasts. */
+  private boolean isStranded() {
+    Configuration configuration = holders.configuration();
+    if (configuration.isForced()) {
+      forcedGeneration = configuration.generation();
+    }
+    if (forcedGeneration > 0 && forcedGeneration == configuration.generation()) {
+      return configuration.voters().stream().allMatch(holders::isLost);
+    }
+    return configuration.mayHaveLostEntries(holders::isLost, holders.lane) && holders.hasLived();
   }
 
   private Phase progress() {
     boolean blank = replica.state().blank();
-    if (blank
-        && holders.configuration().mayHaveLostEntries(holders::isLost, holders.lane)
-        && holders.hasLived()) {
+    if (blank && isStranded()) {
       return Phase.STRANDED;
     }
     if (!replica.end().covers(floor())) {

@@ -70,6 +70,16 @@ record Configuration(
     return !holders.isEmpty();
   }
 
+  /** If no node has heard of the lane, it was with its usual holders, or will be. */
+  Configuration orFounding(int[] usualHolders) {
+    return exists() ? this : founding(listOf(usualHolders));
+  }
+
+  /** Whether an operator's word made it, and no leader has stamped it yet. */
+  boolean isForced() {
+    return generation > 0 && term == 0;
+  }
+
   boolean isJoint() {
     return !next.isEmpty();
   }
@@ -87,8 +97,8 @@ record Configuration(
     return new Configuration(generation, term, version + 1, next, List.of(), loss);
   }
 
-  Configuration forcedTo(List<Integer> survivors, Loss lastLoss) {
-    return new Configuration(generation + 1, 0, 1, survivors, List.of(), lastLoss);
+  Configuration forcedTo(List<Integer> voters, Loss lastLoss) {
+    return new Configuration(generation + 1, 0, 1, voters, List.of(), lastLoss);
   }
 
   /** All whose votes count: the holders, and the next ones. */
@@ -115,12 +125,6 @@ record Configuration(
             && (!hasVoter(Terms.ownerOf(term, lane)) || lost.test(Terms.ownerOf(term, lane)));
   }
 
-  /** The highest value that so many voters have reached, or all of them if there are fewer. */
-  long reachedBy(int count, IntToLongFunction value) {
-    List<Integer> voters = voters();
-    return reachedBy(Math.min(count, voters.size()), voters, value);
-  }
-
   /** The highest value that a quorum has reached. */
   long reachedByQuorum(IntToLongFunction value) {
     long reached = reachedByMajority(holders, value);
@@ -144,13 +148,9 @@ record Configuration(
   }
 
   private static long reachedByMajority(List<Integer> nodes, IntToLongFunction value) {
-    return reachedBy(nodes.size() / 2 + 1, nodes, value);
-  }
-
-  private static long reachedBy(int count, List<Integer> nodes, IntToLongFunction value) {
     long[] values = new long[nodes.size()];
     Arrays.setAll(values, i -> value.applyAsLong(nodes.get(i)));
     Arrays.sort(values);
-    return values.length == 0 ? 0 : values[values.length - count];
+    return values.length == 0 ? 0 : values[(values.length - 1) / 2];
   }
 }

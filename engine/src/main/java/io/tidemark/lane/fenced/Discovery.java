@@ -26,7 +26,7 @@ final class Discovery {
   /** For a process that is starting: asks those that must answer before it can go on. */
   void askUnanswered(long periodMicros) {
     List<Integer> nodes =
-        holders.configuration().exists() ? holders.askedAtStart() : likelyHolders();
+        holders.configuration().exists() ? holders.configuration().voters() : likelyHolders();
     ask(nodes.stream().filter(node -> !hasAnswered(node)), periodMicros);
   }
 
@@ -40,19 +40,19 @@ final class Discovery {
     ask(everyLead(), IDLE_PERIOD_MICROS);
   }
 
-  /** Whether every node that may know of the lane has answered, or has long been asked in vain. */
-  boolean hasAskedAround() {
-    return everyLead().allMatch(node -> hasAnswered(node) || holders.isGone(node) || isAway(node));
-  }
-
   /**
    * The home founds its lane once all who would know of an earlier life have denied one. The usual
-   * holders must answer. Stand-ins are waited for only until they count as away.
+   * holders must answer. Stand-ins are waited for only until they count as away. The denial of a
+   * node that has set data aside is worth nothing, since the lane may be in that data.
    */
-  void foundIfNew() {
+  void foundIfNew(boolean ownDataIsUnreadable) {
     Layout layout = host.layout();
     // A change to the members is accepted only once every lane that is counted has run.
-    boolean mayBeNew = layout.version() == 0 || layout.state(holders.lane) == MemberState.JOINING;
+    boolean mayBeNew =
+        layout.state(holders.lane) == MemberState.JOINING
+            || layout.version() == 0
+                && !ownDataIsUnreadable
+                && holders.peers().stream().noneMatch(Peer::hasUnreadableData);
     if (holders.self == holders.lane
         && !holders.configuration().exists()
         && mayBeNew

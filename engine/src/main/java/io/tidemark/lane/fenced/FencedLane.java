@@ -42,7 +42,6 @@ final class FencedLane implements Lane {
   private static final long MOST_NOTICE_MICROS = 80 * Micros.MILLI;
 
   private static final long SEARCH_AFTER_MICROS = Micros.SECOND;
-  private static final long FORCE_AFTER_MICROS = 2 * Micros.SECOND;
 
   /** What all of a node's lanes have in common. */
   record Shared(
@@ -51,7 +50,16 @@ final class FencedLane implements Lane {
       AwakeClock clock,
       BooleanSupplier knowsTime,
       IntPredicate available,
-      long longAbsenceMicros) {}
+      MembershipPolls polls,
+      LaneDirectory directory) {
+
+    /** What this node answers about a lane. Its log may know less than the directory does. */
+    Hello reply(long nonce, int lane, LaneMembership inLog, boolean blank, long committed) {
+      Hello.Copy missing = store.hasSetAsideData() ? Hello.Copy.UNREADABLE : Hello.Copy.BLANK;
+      return new Hello(
+          nonce, inLog.merge(directory.get(lane)), blank ? missing : Hello.Copy.PRESENT, committed);
+    }
+  }
 
   /**
    * Until the successor has its term, no other is told, or the news could overtake the last
@@ -95,7 +103,10 @@ final class FencedLane implements Lane {
   private boolean stopping;
   private long warnAt;
 
-  FencedLane(Shared shared, int id) {
+  /**
+   * @param home this node's own lane, or empty if this is that lane
+   */
+  FencedLane(Shared shared, int id, Optional<FencedLane> home) {
     this.shared = shared;
     this.id = id;
     host = shared.host();
@@ -103,18 +114,37 @@ final class FencedLane implements Lane {
     patience = new Patience(clock);
     replica = new Replica(shared.store(), id, clock, this::settleSoon);
     log = replica.log;
+    Incarnation onOwnDisk = replica.membership().incarnationOf(host.self());
+    catchUpWith(shared.directory().get(id));
     holders = new Holders(host, clock, replica, id);
-    admission = new Admission(holders, replica);
+    Admission.Guard guard =
+        home.<Admission.Guard>map(
+                own ->
+                    new ReplacementCheck(
+                        shared.polls(), own.holders, own.admission, onOwnDisk, this::settleSoon))
+            .orElse(Admission.Guard.NONE);
+    admission = new Admission(holders, replica, guard);
     discovery = new Discovery(host, holders, shared.available());
-    steering =
-        new Steering(host, holders, patience, shared.available(), shared.longAbsenceMicros());
-    forcedChange = new ForcedChange(host, holders, replica, clock);
+    steering = new Steering(host, holders, patience, shared.available());
+    forcedChange = new ForcedChange(host, holders, replica, shared.polls());
     unconfirmed = new Unconfirmed(clock);
     replica.onCommit(() -> unconfirmed.confirm(log));
     leaderSeenAt = clock.now();
     tellStore();
     host.loop().execute(this::discover);
     settleSoon();
+  }
+
+  /** Unlike {@link #learn}, this keeps a membership that is ahead of the layout. */
+  private void catchUpWith(LaneMembership directory) {
+    LaneMembership merged = replica.membership().merge(directory);
+    if (merged != replica.membership()) {
+      replica.dropWhatWasLost(merged.configuration(), host.self());
+      replica.save(merged);
+      if (merged.configuration().term() > log.term()) {
+        replica.fence(merged.configuration().term());
+      }
+    }
   }
 
   @Override
@@ -162,11 +192,6 @@ final class FencedLane implements Lane {
   @Override
   public boolean stranded() {
     return admission.phase() == Phase.STRANDED && holders.isVoter();
-  }
-
-  @Override
-  public boolean hasTooFewHolders() {
-    return holders.configuration().holders().size() < holders.promisedCopies();
   }
 
   @Override
@@ -222,7 +247,7 @@ final class FencedLane implements Lane {
     return log.seek(time);
   }
 
-  /** Whether the lane needs this node: it votes, or may yet turn out to, or no other stands in. */
+  /** Whether the lane needs this node: it votes, or may yet turn out to, or is its home. */
   boolean isHeld() {
     List<Integer> usual = holders.usual();
     if (holders.isVoter() || !usual.contains(host.self())) {
@@ -231,9 +256,7 @@ final class FencedLane implements Lane {
     if (!holders.configuration().exists()) {
       return id == host.self() || host.layout().state(id) != MemberState.JOINING;
     }
-    return id == host.self()
-        || !admission.hasDiscovered()
-        || holders.configuration().holders().size() < usual.size();
+    return id == host.self() || !admission.hasDiscovered();
   }
 
   /** After a crash, the saved membership may name nodes that the saved layout does not yet have. */
@@ -292,7 +315,7 @@ final class FencedLane implements Lane {
     if (!leads() && unconfirmed.longestWait() > patience.contact() + holders.longestRoundTrip()) {
       unconfirmed.abandon();
     }
-    forceIfDue();
+    forcedChange.tick().ifPresent(this::force);
     if (!takesPart()) {
       return;
     }
@@ -369,7 +392,7 @@ final class FencedLane implements Lane {
       return;
     }
     if (!admission.hasDiscovered()) {
-      discovery.foundIfNew();
+      discovery.foundIfNew(shared.store().hasSetAsideData());
       discovery.askUnanswered(REPORT_PERIOD_MICROS);
     }
     if (clock.now() - leaderSeenAt > SEARCH_AFTER_MICROS) {
@@ -377,25 +400,32 @@ final class FencedLane implements Lane {
     }
   }
 
-  private void forceIfDue() {
-    boolean informed =
-        holders.isVoter() ? admission.admitted() || stranded() : discovery.hasAskedAround();
-    if (clock.now() - leaderSeenAt < FORCE_AFTER_MICROS || !informed) {
-      return;
-    }
-    Configuration forced = forcedChange.due();
-    if (forced.exists()) {
-      LOG.warn("Lane {} has no quorum left, and goes on with its survivors.", name());
+  private void force(Configuration forced) {
+    if (forced.holders().get(0) == host.self()) {
+      // It is the best survivor, or there is none.
       replica.markWhole();
-      learn(LaneMembership.NONE.with(forced));
     }
+    learn(LaneMembership.NONE.with(forced));
+  }
+
+  boolean isAdmitted() {
+    return admission.admitted();
+  }
+
+  Incarnation ownIncarnation() {
+    return holders.own();
+  }
+
+  private Hello reply(long nonce) {
+    return shared.reply(
+        nonce, id, replica.saved().membership(), replica.saved().blank(), log.committed());
   }
 
   Optional<byte[]> incarnationNotice(int node) {
     LaneMembership saved = replica.saved().membership();
     return saved.incarnationOf(node).number() == 0
         ? Optional.empty()
-        : Optional.of(new Hello(0, saved).toBytes(holders.address(node, Address.Kind.HELLO_REPLY)));
+        : Optional.of(reply(0).toBytes(holders.address(node, Address.Kind.HELLO_REPLY)));
   }
 
   private void onHello(Address address, int hop, Hello hello) {
@@ -403,9 +433,9 @@ final class FencedLane implements Lane {
       return;
     }
     if (address.kind() != Address.Kind.HELLO_REPLY) {
-      new Hello(hello.nonce(), replica.saved().membership()).replyTo(address, hop, host);
+      reply(hello.nonce()).replyTo(address, hop, host);
     } else if (holders.answers(hello)) {
-      holders.peer(address.sender()).noteHelloReply();
+      holders.peer(address.sender()).noteHelloReply(hello);
     }
     if (address.kind() == Address.Kind.INVITATION) {
       invitedUntil = clock.now() + INVITED_FOR_MICROS;
@@ -428,7 +458,7 @@ final class FencedLane implements Lane {
     }
     if (replaced || !takesPart()) {
       // The sender is out of date. This tells it that it was replaced, or who holds the lane now.
-      new Hello(0, replica.saved().membership()).replyTo(address, hop, host);
+      reply(0).replyTo(address, hop, host);
       return;
     }
     Peer peer = holders.peer(sender);
@@ -442,46 +472,42 @@ final class FencedLane implements Lane {
   }
 
   /** Merges what another node knows of the membership. Returns false to drop its message. */
-  private boolean learn(LaneMembership theirs) {
+  boolean learn(LaneMembership theirs) {
     if (theirs.namesNodeBeyond(host.layout().cluster().size()) || isAheadOfLayout()) {
       return false;
     }
     Incarnation own = holders.own();
     Incarnation rival = theirs.incarnationOf(host.self());
     if (own.number() > 0 && rival.number() >= own.number() && !rival.equals(own)) {
-      if (admission.admitted() && rival.supersedes(own)) {
+      // A fence may be the work of an earlier process, so whether this one is replaced is asked
+      // anew.
+      boolean fenced = rival.isFenced() && id != host.self();
+      if (admission.admitted() && rival.supersedes(own) && !fenced) {
         haltAsReplaced(rival);
         return false;
       }
       role = Role.Starting.STARTING;
-      if (admission.admitted() || rival.isGone()) {
+      if (admission.admitted() && !fenced || rival.isGone()) {
         admission.claimAbove(rival);
       } else {
         admission.discoverAgain();
       }
     }
     Configuration before = holders.configuration();
-    dropWhatWasLost(before.loss(), theirs.configuration());
-    holders.adopt(replica.membership().merge(theirs));
+    LaneMembership merged = replica.membership().merge(theirs);
+    replica.dropWhatWasLost(merged.configuration(), host.self());
+    holders.adopt(merged);
     if (holders.configuration() != before) {
       onForeignConfiguration(before, holders.configuration());
     }
     return true;
   }
 
-  /** After an accepted loss, this copy may have entries that the lane has gone on without. */
-  private void dropWhatWasLost(Loss before, Configuration now) {
-    int missed = now.loss().count() - before.count();
-    if (missed > 0 && !now.hasVoter(host.self())) {
-      replica.dropAfter(missed == 1 ? now.loss().keptEntries() : 0);
-    }
-  }
-
   private void onForeignConfiguration(Configuration before, Configuration now) {
     if (now.generation() > before.generation()) {
       admission.forgetFormerVoters();
+      forcedChange.lapse();
     }
-
     if (now.term() > log.term()) {
       fence(now.term());
     } else if (leads()) {

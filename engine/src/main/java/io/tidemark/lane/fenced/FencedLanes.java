@@ -1,6 +1,7 @@
 package io.tidemark.lane.fenced;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Topic;
@@ -11,21 +12,21 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A node's lane copies. All of it runs on the node's loop. */
 public final class FencedLanes implements Lanes {
-  /** How long a holder is away before a lane that has no spare goes on with fewer holders. */
-  public static final long LONG_ABSENCE = 30 * Micros.SECOND;
-
   private static final long HAND_OVER_LIMIT_MICROS = 3 * Micros.SECOND;
   private static final long HAND_OVER_POLL_MICROS = 10 * Micros.MILLI;
 
@@ -40,19 +41,19 @@ public final class FencedLanes implements Lanes {
   private boolean stopping;
 
   /**
+   * Reads the disk.
+   *
    * @param knowsTime whether this node could move a frontier. Once true, it stays so
    * @param available the failure detector's verdict on a node, for choosing stand-ins
    */
-  public FencedLanes(
-      Host host,
-      LaneStore store,
-      BooleanSupplier knowsTime,
-      IntPredicate available,
-      long longAbsenceMicros) {
+  public FencedLanes(Host host, LaneStore store, BooleanSupplier knowsTime, IntPredicate available)
+      throws IOException {
     this.host = host;
     this.store = store;
     AwakeClock clock = new AwakeClock(host.loop());
-    shared = new FencedLane.Shared(host, store, clock, knowsTime, available, longAbsenceMicros);
+    MembershipPolls polls = new MembershipPolls(host, clock);
+    LaneDirectory directory = new LaneDirectory(host, polls, available, new OpenLanes());
+    shared = new FencedLane.Shared(host, store, clock, knowsTime, available, polls, directory);
     home = open(host.self());
     followLayout();
     host.loop().every(AwakeClock.TICK, this::tick);
@@ -99,10 +100,19 @@ public final class FencedLanes implements Lanes {
     }
     if (address.receiver() != host.self()) {
       passOn(from, address, message);
+    } else if (address.kind() == Address.Kind.HELLO_REPLY) {
+      Hello reply = peekHello(message);
+      // The lane comes first: it halts a process that has been replaced before a poll can end.
+      if (byNumber.containsKey(address.lane())) {
+        byNumber.get(address.lane()).receive(address, from, message);
+      }
+      shared.polls().take(address, reply);
     } else if (byNumber.containsKey(address.lane()) || concernsThisNode(address, message)) {
       open(address.lane()).receive(address, from, message);
-    } else if (address.kind() == Address.Kind.HELLO) {
-      new Hello(Hello.read(message).nonce(), LaneMembership.NONE).replyTo(address, from, host);
+    } else {
+      shared
+          .reply(Hello.read(message).nonce(), address.lane(), LaneMembership.NONE, true, 0)
+          .replyTo(address, from, host);
     }
   }
 
@@ -120,6 +130,28 @@ public final class FencedLanes implements Lanes {
   @Override
   public List<String> missingHistory() {
     return store.missingHistory();
+  }
+
+  @Override
+  public Optional<String> missingMemberships() {
+    int[] unlearnt = shared.directory().unlearnt().toArray();
+    if (unlearnt.length > 0) {
+      return Optional.of(
+          "Since it started, it has not learnt who holds %s's lane%s."
+              .formatted(
+                  host.layout().cluster().name(unlearnt[0]),
+                  unlearnt.length > 1 ? " and " + (unlearnt.length - 1) + " more" : ""));
+    }
+    return shared.directory().isSaved()
+        ? Optional.empty()
+        : Optional.of("It has not yet saved who holds each lane.");
+  }
+
+  @Override
+  public List<String> obstaclesToForcing() {
+    return byNumber.values().stream()
+        .flatMap(lane -> lane.forcedChange.obstacle().stream())
+        .toList();
   }
 
   @Override
@@ -145,11 +177,7 @@ public final class FencedLanes implements Lanes {
   public List<String> atRiskWithout(Set<Integer> nodes) {
     Layout layout = host.layout();
     for (int lane = 0; lane < layout.cluster().size(); lane++) {
-      // If all of a lane's holders are gone, its first stand-in answers for it.
-      int[] left = layout.holders(lane, node -> !nodes.contains(node));
-      if (IntStream.of(layout.holders(lane)).allMatch(nodes::contains)
-          && left.length > 0
-          && left[0] == host.self()) {
+      if (!isAbandoned(lane) && ForcedChange.forcer(layout, lane, nodes) == host.self()) {
         open(lane);
       }
     }
@@ -175,7 +203,7 @@ public final class FencedLanes implements Lanes {
 
   private void awaitHandOver(long deadline, Runnable done) {
     if (host.loop().now() >= deadline
-        || host.layout().settings().replicas() == 1
+        || host.layout().cluster().size() == 1
         || byNumber.values().stream().allMatch(FencedLane::isHandedOver)) {
       done.run();
     } else {
@@ -185,15 +213,12 @@ public final class FencedLanes implements Lanes {
 
   /** For a lane that is not open here: only its voters and learners are sent more than hellos. */
   private boolean concernsThisNode(Address address, Reader message) {
-    return switch (address.kind()) {
-      case REPORT, APPEND, INVITATION -> true;
-      case HELLO_REPLY -> false;
-      case HELLO ->
-          Hello.read(new Reader(message.array(), message.position(), message.remaining()))
-              .membership()
-              .configuration()
-              .hasVoter(host.self());
-    };
+    return address.kind() != Address.Kind.HELLO
+        || peekHello(message).membership().configuration().hasVoter(host.self());
+  }
+
+  private static Hello peekHello(Reader message) {
+    return Hello.read(new Reader(message.array(), message.position(), message.remaining()));
   }
 
   /** The lane of a node that was removed while it was joining. It has nothing that anyone needs. */
@@ -204,7 +229,7 @@ public final class FencedLanes implements Lanes {
   private FencedLane open(int number) {
     FencedLane lane = byNumber.get(number);
     if (lane == null) {
-      lane = new FencedLane(shared, number);
+      lane = new FencedLane(shared, number, Optional.ofNullable(byNumber.get(host.self())));
       byNumber.put(number, lane);
       for (Consumer<Lane> listener : openListeners) {
         listener.accept(lane);
@@ -220,7 +245,11 @@ public final class FencedLanes implements Lanes {
     Layout layout = host.layout();
     if (layout.version() != layoutVersion) {
       layoutVersion = layout.version();
-      IntStream.concat(IntStream.of(layout.lanesHeldBy(host.self())), IntStream.of(store.lanes()))
+      Stream.of(
+              IntStream.of(layout.lanesHeldBy(host.self())),
+              IntStream.of(store.lanes()),
+              shared.directory().lanesWithThisVoter())
+          .flatMapToInt(lanes -> lanes)
           .filter(lane -> lane < layout.cluster().size())
           .forEach(this::open);
     }
@@ -249,5 +278,31 @@ public final class FencedLanes implements Lanes {
       }
     }
     replicaDiskFull = home.peerDiskFull();
+  }
+
+  private final class OpenLanes implements LaneDirectory.OpenLanes {
+    @Override
+    public boolean hasCaughtUp(int lane) {
+      return byNumber.containsKey(lane) && byNumber.get(lane).caughtUp();
+    }
+
+    @Override
+    public Incarnation own(int lane) {
+      return byNumber.containsKey(lane) ? byNumber.get(lane).ownIncarnation() : Incarnation.NONE;
+    }
+
+    /** A node that is leaving may have left its own lane already, and becomes a learner nowhere. */
+    @Override
+    public boolean isKnownAtHome() {
+      return home.isAdmitted() || host.layout().state(host.self()) == MemberState.LEAVING;
+    }
+
+    /** This is how a stand-in whose disk was emptied finds out that a lane misses it. */
+    @Override
+    public void learn(int lane, LaneMembership membership) {
+      if (byNumber.containsKey(lane) || membership.configuration().hasVoter(host.self())) {
+        open(lane).learn(membership);
+      }
+    }
   }
 }

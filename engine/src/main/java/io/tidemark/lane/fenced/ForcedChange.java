@@ -1,144 +1,259 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Lane.Loss;
+import io.tidemark.lane.fenced.MembershipPolls.Poll;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Acts on an operator's word that some nodes' disks are lost. Nobody waits for those nodes any
- * more. If the lane has no quorum without them, its survivors become its only holders, and take on
- * others in the usual way.
+ * Acts on an operator's word that some nodes' disks are lost. No start waits for those nodes any
+ * more, but they keep their seats until they are swapped.
+ *
+ * <p>If the lane can't go on without them and the operator has accepted the loss, one node forces a
+ * new configuration on it. It first hears from every member that was not named, since any of them
+ * may know that the lane has moved to other holders and is well.
  */
 final class ForcedChange {
   private static final Logger LOG = LoggerFactory.getLogger(ForcedChange.class);
 
-  /** A node that answered this lately is running, whatever has become of its earlier disk. */
+  /** A node that answers within this time is running, whatever has become of its earlier disk. */
   private static final long RUNNING_MICROS = Micros.SECOND;
 
-  /** An accepted loss covers what is lost now, and not what is lost later. */
-  private static final long ACCEPTANCE_MICROS = 10 * Micros.SECOND;
-
-  /** Every quorum of so few is all of them, so their election finds the best log. */
-  private static final int UNANIMOUS = 2;
+  /**
+   * An operator's acceptance of a loss, at the lane's forcer. It lapses if the lane needs no force.
+   *
+   * @param named the nodes that the operator named
+   * @param covered those, and the voters that turned out to be blank in the first seconds. It
+   *     covers no later loss
+   */
+  private record Acceptance(Set<Integer> named, Set<Integer> covered, Poll poll) {}
 
   private final Host host;
   private final Holders holders;
   private final Replica replica;
-  private final AwakeClock clock;
-  private Set<Integer> declared = Set.of();
-  private long lossAcceptedUntil = Micros.BEGINNING;
+  private final MembershipPolls polls;
+  private Optional<Acceptance> acceptance = Optional.empty();
 
-  ForcedChange(Host host, Holders holders, Replica replica, AwakeClock clock) {
+  ForcedChange(Host host, Holders holders, Replica replica, MembershipPolls polls) {
     this.host = host;
     this.holders = holders;
     this.replica = replica;
-    this.clock = clock;
+    this.polls = polls;
+    replica.onCommit(this::lapse);
   }
 
-  /** Whether going on without those nodes could lose committed entries. */
+  /** Whether the lane could go on without those nodes only by force, which may lose entries. */
   boolean risksLossWithout(Set<Integer> nodes) {
-    return (holders.isVoter() || isHeir(nodes))
-        && risksLoss(node -> holders.isGone(node) || nodes.contains(node) && !isRunning(node));
+    if (!holders.isVoter()) {
+      return nodes.containsAll(configuration().voters()) && isForcer(nodes);
+    }
+    IntPredicate gone = node -> holders.isGone(node) || nodes.contains(node) && !isRunning(node);
+    return needsForce(gone, holders::isLost);
   }
 
   void declareGone(Set<Integer> nodes, boolean acceptLoss) {
-    declared = nodes;
-    if (acceptLoss && risksLossWithout(nodes)) {
-      lossAcceptedUntil = clock.now() + ACCEPTANCE_MICROS;
+    if (acceptLoss && isForcer(nodes)) {
+      accept(Set.copyOf(nodes));
     }
-    for (int node :
-        holders.configuration().exists() ? holders.askedAtStart() : configuration().voters()) {
-      if (nodes.contains(node) && !isRunning(node) && (holders.isVoter() || isHeir(nodes))) {
+    for (int node : holders.isVoter() ? configuration().voters() : List.<Integer>of()) {
+      if (nodes.contains(node) && !isRunning(node)) {
         LaneMembership membership = replica.membership();
         holders.adopt(membership.with(node, membership.incarnationOf(node).gone()));
       }
     }
   }
 
-  /**
-   * For a process that has heard from every voter that is not gone, and has looked in vain for a
-   * leader. Returns the configuration that it should force, or {@code NONE}.
-   */
-  Configuration due() {
-    if (!holders.isVoter() && !isHeir(declared)) {
-      return Configuration.NONE;
-    }
-    Configuration configuration = configuration();
-    boolean loses = risksLoss(holders::isGone);
-    if (loses ? clock.now() >= lossAcceptedUntil : hasQuorum(holders::isGone)) {
-      return Configuration.NONE;
-    }
-    List<Integer> survivors = survivors(holders::isGone);
-    int first =
-        Stream.of(survivors, configuration.voters(), holders.placed(n -> !declared.contains(n)))
-            .flatMap(List::stream)
-            .filter(node -> !holders.isGone(node))
-            .findFirst()
-            .orElse(-1);
-    Stamp now = host.clock().read();
-    if (first != holders.self || loses && now == null) {
-      return Configuration.NONE;
-    }
-    lossAcceptedUntil = Micros.BEGINNING;
-    return configuration.forcedTo(
-        survivors.isEmpty() ? List.of(first) : survivors,
-        loses ? acceptLoss(now) : configuration.loss());
+  void lapse() {
+    acceptance.ifPresent(accepted -> accepted.poll().close());
+    acceptance = Optional.empty();
   }
 
-  private Loss acceptLoss(Stamp now) {
-    long kept = replica.log.committed();
+  /** At every tick. Returns the configuration that this node should force now, if any. */
+  Optional<Configuration> tick() {
+    if (acceptance.isEmpty()) {
+      return Optional.empty();
+    }
+    Acceptance accepted = acceptance.get();
+    Poll poll = accepted.poll();
+    List<Integer> voters = configuration().voters();
+    // The voters are asked again and again, since a disk may come back or be lost meanwhile.
+    voters.forEach(poll::ask);
+    if (poll.ageMicros() < RUNNING_MICROS) {
+      return Optional.empty();
+    }
+    List<Integer> lost = voters.stream().filter(node -> !hasCopy(poll, node)).toList();
+    if (!lost.isEmpty()) {
+      members().filter(node -> !poll.hasAnswer(node)).forEach(poll::ask);
+    }
+    IntPredicate blank = node -> answers(poll, node) && !hasCopy(poll, node);
+    if (poll.ageMicros() < 2 * RUNNING_MICROS) {
+      voters.stream().filter(blank.or(holders::isGone)::test).forEach(accepted.covered()::add);
+      return Optional.empty();
+    }
+    IntPredicate gone =
+        node -> !answers(poll, node) && (accepted.named().contains(node) || holders.isGone(node));
+    if (!needsForce(gone, blank)) {
+      lapse();
+      return Optional.empty();
+    }
+    List<Integer> next = nextVoters(poll);
+    Stamp now = host.clock().read();
+    if (unheard(accepted).isEmpty() && !accepted.covered().containsAll(lost)) {
+      lapse();
+      return Optional.empty();
+    }
+    if (!unheard(accepted).isEmpty() || next.size() < holders.usual().size() || now == null) {
+      return Optional.empty();
+    }
+    lapse();
+    long kept = next.stream().mapToLong(node -> committedOn(poll, node)).max().orElseThrow();
+    return Optional.of(configuration().forcedTo(next, acceptLoss(kept, now)));
+  }
+
+  /** What an accepted loss still waits for, in words for an operator. */
+  Optional<String> obstacle() {
+    return acceptance
+        .filter(accepted -> accepted.poll().ageMicros() > 2 * RUNNING_MICROS)
+        .flatMap(
+            accepted -> {
+              List<String> unheard = unheard(accepted).stream().map(this::name).toList();
+              int lacking = holders.usual().size() - nextVoters(accepted.poll()).size();
+              String start =
+                  name(holders.lane) + "'s lane can go on without its lost disks only once ";
+              if (!unheard.isEmpty()) {
+                return Optional.of(
+                    start
+                        + "every other member has answered. Start %s, or name them as gone too."
+                            .formatted(String.join(", ", unheard)));
+              }
+              return lacking > 0
+                  ? Optional.of(
+                      start
+                          + "it has %d holders. Start %d more of the named nodes, with empty disks."
+                              .formatted(holders.usual().size(), lacking))
+                  : Optional.empty();
+            });
+  }
+
+  /** An operator may repeat the word. The answers to it so far then still count. */
+  private void accept(Set<Integer> named) {
+    if (acceptance.isPresent() && !acceptance.get().named().equals(named)) {
+      lapse();
+    }
+    if (acceptance.isEmpty()) {
+      acceptance =
+          Optional.of(
+              new Acceptance(named, new HashSet<>(named), polls.open(holders.lane, () -> {})));
+    }
+  }
+
+  /**
+   * @param gone the nodes that will never vote
+   * @param blank the nodes that have lost what they acknowledged
+   */
+  private boolean needsForce(IntPredicate gone, IntPredicate blank) {
+    Configuration configuration = configuration();
+    IntPredicate lost = gone.or(blank);
+    if (!configuration.isQuorum(gone.negate())) {
+      return true;
+    }
+    if (configuration.isForced()) {
+      return configuration.voters().stream().allMatch(lost::test);
+    }
+    return configuration.mayHaveLostEntries(lost, holders.lane)
+        && (holders.hasLived() || !holders.configuration().exists());
+  }
+
+  /**
+   * The one node that may force a lane. It does not depend on the lane's state, so that two nodes
+   * which know different states can't both force it.
+   */
+  static int forcer(Layout layout, int lane, Set<Integer> named) {
+    return IntStream.concat(
+            IntStream.of(layout.holders(lane, node -> !named.contains(node))),
+            IntStream.of(layout.holders(lane)))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private boolean isForcer(Set<Integer> named) {
+    return forcer(host.layout(), holders.lane, named) == holders.self;
+  }
+
+  /** The survivors, best first; this node; and then spares or emptied nodes. All of them answer. */
+  private List<Integer> nextVoters(Poll poll) {
+    int seats = holders.usual().size();
+    return Stream.of(
+            configuration().voters().stream()
+                .filter(node -> hasCopy(poll, node))
+                .sorted(Comparator.comparingLong(node -> -committedOn(poll, node)))
+                .limit(seats - 1),
+            Stream.of(holders.self),
+            holders.placed(node -> answers(poll, node)).stream(),
+            members().boxed().filter(node -> answers(poll, node)))
+        .flatMap(nodes -> nodes)
+        .distinct()
+        .limit(seats)
+        .toList();
+  }
+
+  private long committedOn(Poll poll, int node) {
+    return node == holders.self ? replica.log.committed() : poll.answer(node).committed();
+  }
+
+  private Loss acceptLoss(long kept, Stamp now) {
     // No promise was ahead of true time when it was made. The margin is for this node's clock.
     long resumeAt = now.latest() + 2 * host.layout().settings().maxUncertainty();
     LOG.warn(
-        "Lane {} goes on without most of its disks. Events that it saved with an earliest from {} on may be lost. Its frontier resumes at {}.",
-        host.layout().cluster().name(holders.lane),
-        Math.max(0, replica.log.frontierAt(kept)),
+        "Lane {} goes on without most of its disks. Its entries after number {} may be lost. Its frontier resumes at {}.",
+        name(holders.lane),
+        kept,
         resumeAt);
     return new Loss(configuration().loss().count() + 1, kept, resumeAt);
   }
 
-  /** Whether this node would have to go on with the lane, because every voter is gone. */
-  private boolean isHeir(Set<Integer> gone) {
-    return !gone.isEmpty()
-        && gone.containsAll(configuration().voters())
-        && holders.placed(node -> !gone.contains(node)).indexOf(holders.self) == 0;
-  }
-
-  private boolean risksLoss(IntPredicate gone) {
-    if (!holders.configuration().exists()) {
-      return configuration().voters().stream().allMatch(gone::test);
-    }
-    boolean majorityLost =
-        configuration()
-            .mayHaveLostEntries(node -> gone.test(node) || holders.isLost(node), holders.lane);
-    return majorityLost && (holders.hasLived() || !hasQuorum(gone))
-        || !hasQuorum(gone) && survivors(gone).size() > UNANIMOUS;
-  }
-
-  private boolean hasQuorum(IntPredicate gone) {
-    return configuration().isQuorum(gone.negate());
-  }
-
-  private List<Integer> survivors(IntPredicate gone) {
-    return configuration().voters().stream()
-        .filter(node -> !gone.test(node) && !holders.isLost(node))
+  private List<Integer> unheard(Acceptance accepted) {
+    return members()
+        .filter(node -> !accepted.named().contains(node) && !answers(accepted.poll(), node))
+        .boxed()
         .toList();
   }
 
-  /** If no node that is left has heard of the lane, it was with its usual holders. */
+  private boolean answers(Poll poll, int node) {
+    return node == holders.self || poll.hasAnswer(node);
+  }
+
+  private boolean hasCopy(Poll poll, int node) {
+    return node == holders.self
+        ? !replica.state().blank()
+        : poll.hasAnswer(node) && poll.answer(node).copy() == Hello.Copy.PRESENT;
+  }
+
   private Configuration configuration() {
-    Configuration known = holders.configuration();
-    return known.exists() ? known : Configuration.founding(holders.usual());
+    return holders.configuration().orFounding(host.layout().holders(holders.lane));
+  }
+
+  private IntStream members() {
+    return IntStream.of(host.layout().members());
   }
 
   private boolean isRunning(int node) {
     return node == holders.self || holders.peer(node).sinceHeard() < RUNNING_MICROS;
+  }
+
+  private String name(int node) {
+    return host.layout().cluster().name(node);
   }
 }

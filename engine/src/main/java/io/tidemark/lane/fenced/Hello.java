@@ -6,16 +6,36 @@ import io.tidemark.wire.Reader;
 /**
  * Swaps what two nodes know of a lane's membership. It needs no session, and any node answers it.
  *
- * @param nonce of the process that asks, which the reply repeats; 0 in a reply that nobody asked
- *     for
+ * @param nonce of the process or the poll that asks, which the reply repeats; 0 in a reply that
+ *     nobody asked for
+ * @param copy in a reply, what the sender has of the lane
+ * @param committed in a reply, the last entry that the sender has and knows to be committed
  */
-record Hello(long nonce, LaneMembership membership) {
+record Hello(long nonce, LaneMembership membership, Copy copy, long committed) {
+  enum Copy {
+    /** It has never held the whole log, as on an empty disk. */
+    BLANK,
+    /** It is blank, and the node has set aside data that it could not read, perhaps this lane's. */
+    UNREADABLE,
+    PRESENT
+  }
+
+  private static final Copy[] COPIES = Copy.values();
+
+  static Hello request(long nonce, LaneMembership membership) {
+    return new Hello(nonce, membership, Copy.BLANK, 0);
+  }
+
   static Hello read(Reader in) {
-    return new Hello(in.int64(), LaneMembership.read(in));
+    return new Hello(in.int64(), LaneMembership.read(in), in.oneOf(COPIES), Position.natural(in));
   }
 
   byte[] toBytes(Address address) {
-    return membership.writeTo(address.message(96).int64(nonce)).toBytes();
+    return membership
+        .writeTo(address.message(96).int64(nonce))
+        .varint(copy.ordinal())
+        .varint(committed)
+        .toBytes();
   }
 
   /** Sends this as the reply to a message, both directly and by the way that the message came. */

@@ -117,19 +117,10 @@ final class Holders {
     return others;
   }
 
-  /**
-   * The nodes that a starting process asks whether its configuration is still the newest: the
-   * voters. In a cluster that was founded with one node, the first configuration has no other voter
-   * who would know, so all members are asked.
-   */
-  List<Integer> askedAtStart() {
-    Layout layout = host.layout();
-    List<Integer> voters = configuration().voters();
-    boolean firstOfOne =
-        voters.size() == 1 && layout.founding().size() == 1 && configuration().generation() == 0;
-    return firstOfOne && layout.settings().replicas() > 1
-        ? Configuration.listOf(layout.members())
-        : voters;
+  /** Whether those nodes are all of the voters that are not gone. */
+  boolean hasHeardAll(IntPredicate heard) {
+    return configuration().voters().stream()
+        .allMatch(node -> node == self || isGone(node) || heard.test(node));
   }
 
   boolean isVoter() {
@@ -152,14 +143,10 @@ final class Holders {
   /** Whether the lane has ever had a leader, as far as is known here. */
   boolean hasLived() {
     return configuration().term() > 0
+        || configuration().generation() > 0
         || replica.end().number() > 0
         || otherVoters().stream()
             .anyMatch(peer -> peer.lastKnown() != null && peer.lastKnown().end().number() > 0);
-  }
-
-  /** On how many disks an entry is committed, even while the lane has fewer holders than usual. */
-  int promisedCopies() {
-    return host.layout().holders(lane).length / 2 + 1;
   }
 
   /** The holders that the layout gives when all are well. */
@@ -178,7 +165,7 @@ final class Holders {
   }
 
   Hello hello() {
-    return new Hello(helloNonce, saved().membership());
+    return Hello.request(helloNonce, saved().membership());
   }
 
   boolean answers(Hello reply) {
@@ -233,7 +220,10 @@ final class Holders {
         };
     // A holder that missed a lane's birth would later pass for a lost disk, and use up the slack.
     boolean premature = own.end().number() == 0 && !otherVoters().stream().allMatch(this::isBorn);
-    return isVoter() && backs.test(self) && configuration().isQuorum(backs) && !premature;
+    // After a forced change, any one voter may have the only copy of the last entries.
+    boolean enough =
+        configuration().isQuorum(backs) && (!configuration().isForced() || hasHeardAll(backs));
+    return isVoter() && backs.test(self) && enough && !premature;
   }
 
   /**

@@ -16,6 +16,9 @@ record Incarnation(int number, int nonce) {
   /** The nonce that stands for an operator's word that the node's disk is lost. */
   private static final int GONE = -1;
 
+  /** The nonce by which a newer process silences this incarnation without taking part itself. */
+  private static final int FENCED = -2;
+
   static Incarnation read(Reader in) {
     return new Incarnation(in.below(Integer.MAX_VALUE - 1), in.int32());
   }
@@ -37,8 +40,21 @@ record Incarnation(int number, int nonce) {
     return nonce == GONE;
   }
 
+  /** Silences this incarnation. Unlike one that is gone, the node is still waited for. */
+  Incarnation fenced() {
+    return isGone() ? this : new Incarnation(number, FENCED);
+  }
+
+  boolean isFenced() {
+    return nonce == FENCED;
+  }
+
   /** Of two processes with one number, a holder keeps to the first that it heard of. */
   boolean supersedes(Incarnation other) {
-    return number > other.number || number == other.number && isGone() && !other.isGone();
+    return number > other.number || number == other.number && rank() > other.rank();
+  }
+
+  private int rank() {
+    return isGone() ? 2 : isFenced() ? 1 : 0;
   }
 }

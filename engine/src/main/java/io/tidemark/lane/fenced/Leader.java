@@ -111,11 +111,14 @@ final class Leader implements Role {
     }
   }
 
-  /** Whether a quorum has saved the configuration, and all entries from before it. */
+  /**
+   * Whether a quorum has saved the configuration, and all entries from before it. Each node of that
+   * quorum must have both: what a learner reported before it knew that it votes may since be lost.
+   */
   boolean isSettled() {
     Configuration configuration = holders.configuration();
-    return syncedByQuorum() >= barrier
-        && configuration.isQuorum(node -> installedOn(node) == configuration.version());
+    return configuration.isQuorum(
+        node -> installedOn(node) == configuration.version() && syncedOn(node) >= barrier);
   }
 
   /** Starts a change of holders. The present configuration must be settled, and not joint. */
@@ -221,10 +224,7 @@ final class Leader implements Role {
   }
 
   private long syncedByQuorum() {
-    Configuration configuration = holders.configuration();
-    return Math.min(
-        configuration.reachedByQuorum(this::syncedOn),
-        configuration.reachedBy(holders.promisedCopies(), this::syncedOn));
+    return holders.configuration().reachedByQuorum(this::syncedOn);
   }
 
   private long syncedOn(int node) {

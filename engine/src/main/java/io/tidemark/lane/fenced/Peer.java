@@ -28,7 +28,7 @@ final class Peer {
   private long heardAt = Micros.BEGINNING;
   private long delay;
   private boolean newest;
-  private boolean answeredHello;
+  private Hello helloReply;
   private Report report;
   private boolean reportIsCurrent;
   private Position firstEnd = Position.START;
@@ -110,18 +110,23 @@ final class Peer {
     return newest;
   }
 
-  void noteHelloReply() {
-    answeredHello = true;
+  void noteHelloReply(Hello reply) {
+    helloReply = reply;
     noteAnswer();
   }
 
   void forgetHelloReply() {
-    answeredHello = false;
+    helloReply = null;
   }
 
   /** Whether it has told this process what it knows of the lane's membership. */
   boolean answeredHello() {
-    return answeredHello;
+    return helloReply != null;
+  }
+
+  /** Whether it has said that it has set aside data that it could not read. */
+  boolean hasUnreadableData() {
+    return helloReply != null && helloReply.copy() == Hello.Copy.UNREADABLE;
   }
 
   /** Its latest report in this session, or null. */

@@ -30,6 +30,7 @@ final class Pipe {
   private final AwakeClock clock;
   private final Tuning tuning;
   private final long term;
+  private final long openedAt;
   private final Deque<Sent> inFlight = new ArrayDeque<>();
   private long inFlightBytes;
   private long sent;
@@ -54,6 +55,7 @@ final class Pipe {
     this.log = replica.log;
     this.clock = clock;
     term = log.term();
+    openedAt = clock.stamp();
     sent = firstGuess();
     sentAt = clock.now();
     awaited = log.last();
@@ -73,10 +75,15 @@ final class Pipe {
     return nearlyAll && log.termAt(end.number()) == end.term() ? end.number() : log.last();
   }
 
-  /** How much the follower has on its disk. It is 0 again when the follower restarts. */
+  /**
+   * How much the follower has on its disk. It is 0 again when the follower restarts. A report from
+   * before this pipe does not count: a former holder's is old, and its disk may since have gone.
+   */
   long synced() {
     Report report = peer.current();
-    return report != null && report.term() == term ? report.synced() : 0;
+    return report != null && report.term() == term && peer.echoed() > openedAt
+        ? report.synced()
+        : 0;
   }
 
   /** How long the follower has been taking over entries that the leader has. */
@@ -126,8 +133,7 @@ final class Pipe {
   }
 
   private boolean isQuorumWithLeader() {
-    return holders.promisedCopies() <= 2
-        && holders.configuration().isQuorum(node -> node == holders.self || node == peer.node);
+    return holders.configuration().isQuorum(node -> node == holders.self || node == peer.node);
   }
 
   void pump() {

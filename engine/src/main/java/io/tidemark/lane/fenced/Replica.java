@@ -84,11 +84,19 @@ final class Replica {
     save();
   }
 
-  /** After an accepted loss, for a copy that had more than the one that the lane goes on from. */
-  void dropAfter(long number) {
-    log.truncateAfter(Math.max(number, log.removed()));
-    matched = log.committed();
-    save();
+  /**
+   * Call it before adopting a configuration. After an accepted loss, this copy may have entries
+   * that the lane has gone on without. Only the voters of the forced change itself keep theirs,
+   * since its first leader will have the best of their logs.
+   */
+  void dropWhatWasLost(Configuration newer, int self) {
+    int missed = newer.loss().count() - membership.configuration().loss().count();
+    if (missed > 1 || missed == 1 && !(newer.isForced() && newer.hasVoter(self))) {
+      long kept = missed == 1 ? newer.loss().keptEntries() : 0;
+      log.truncateAfter(Math.max(kept, log.removed()));
+      matched = log.committed();
+      save();
+    }
   }
 
   boolean hasGap() {

@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
  * Decides which nodes a leader should have as holders: those that the layout gives, with stand-ins
  * for any that are away. Safety does not depend on anything here.
  *
- * <p>A holder that is away is dropped first, because a learner must hear from every voter. One that
- * is present stays until its successor has caught up.
+ * <p>A lane never has fewer holders than usual. One that is away keeps its seat until its successor
+ * has caught up, and the two are then swapped in one change.
  */
 final class Steering {
   private static final Logger LOG = LoggerFactory.getLogger(Steering.class);
@@ -35,19 +35,12 @@ final class Steering {
   private final Holders holders;
   private final Patience patience;
   private final IntPredicate available;
-  private final long longAbsenceMicros;
 
-  Steering(
-      Host host,
-      Holders holders,
-      Patience patience,
-      IntPredicate available,
-      long longAbsenceMicros) {
+  Steering(Host host, Holders holders, Patience patience, IntPredicate available) {
     this.host = host;
     this.holders = holders;
     this.patience = patience;
     this.available = available;
-    this.longAbsenceMicros = longAbsenceMicros;
   }
 
   void steer(Leader leader) {
@@ -72,10 +65,12 @@ final class Steering {
             .distinct()
             .toList());
     List<Integer> next = nextHolders(leader, wanted, usual.size());
-    if (!Set.copyOf(next).equals(Set.copyOf(configuration.holders()))
-        && (next.size() >= holders.promisedCopies() || next.size() > configuration.holders().size())
-        && Configuration.isMajority(next, this::isInTouch)
-        && leader.isSettled()) {
+    // The order is only a preference, and is put right only once the usual holders are back.
+    boolean differs =
+        next.equals(usual)
+            ? !next.equals(configuration.holders())
+            : !Set.copyOf(next).equals(Set.copyOf(configuration.holders()));
+    if (differs && Configuration.isMajority(next, this::isInTouch) && leader.isSettled()) {
       LOG.info(
           "Lane {} changes its holders from {} to {}.",
           host.layout().cluster().name(holders.lane),
@@ -93,12 +88,10 @@ final class Steering {
     List<Integer> present = holders.configuration().holders();
     List<Integer> next = new ArrayList<>(wanted);
     next.removeIf(node -> !present.contains(node) && (isAbsent(node) || !leader.keepsUp(node)));
-    boolean hasSpare = wanted.stream().anyMatch(node -> !present.contains(node) && answers(node));
     Cluster cluster = host.layout().cluster();
     List<Integer> regions = next.stream().map(cluster::region).toList();
     present.stream()
         .filter(node -> !wanted.contains(node))
-        .filter(node -> !isAbsent(node) || !hasSpare && !isLongGone(node))
         .sorted(
             Comparator.comparing(this::isAbsent)
                 .thenComparing(node -> regions.contains(cluster.region(node))))
@@ -145,19 +138,14 @@ final class Steering {
   }
 
   private boolean isAbsent(int holder) {
-    return isLongGone(holder) || absenceMicros(holder) > host.layout().settings().awayAfter();
-  }
-
-  /** Without a spare, a holder is dropped only so that the others can restart without it. */
-  private boolean isLongGone(int holder) {
     return holders.isGone(holder)
         || !host.layout().isMember(holder)
-        || absenceMicros(holder) > longAbsenceMicros;
+        || absenceMicros(holder) > host.layout().settings().awayAfter();
   }
 
   /**
    * How much longer a holder has been silent than a quorum takes to answer. A leader that is itself
-   * slow or cut off hears everyone late, and must not drop the holders that could replace it.
+   * slow or cut off hears everyone late, and must not swap out the holders that could replace it.
    */
   private long absenceMicros(int holder) {
     long quorumSilence = -holders.configuration().reachedByQuorum(node -> -silenceMicros(node));
@@ -170,10 +158,6 @@ final class Steering {
 
   private boolean ignoresInvitations(int node) {
     return holders.peer(node).unansweredFor() > INVITATION_MICROS;
-  }
-
-  private boolean answers(int node) {
-    return holders.peer(node).answeredHello() && silenceMicros(node) < INVITATION_MICROS;
   }
 
   private boolean isInTouch(int node) {

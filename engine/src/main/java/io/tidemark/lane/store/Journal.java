@@ -178,6 +178,11 @@ public final class Journal implements LaneStore {
   }
 
   @Override
+  public boolean hasSetAsideData() {
+    return false;
+  }
+
+  @Override
   public boolean isStalled() {
     return stalls.isStalled();
   }

@@ -14,6 +14,9 @@ public interface LaneStore {
   /** The lanes of which this node has saved anything, in ascending order. */
   int[] lanes();
 
+  /** Whether the folder has data that was set aside because it could not be read. */
+  boolean hasSetAsideData();
+
   /** As {@link Lanes#missingHistory}. */
   List<String> missingHistory();
 

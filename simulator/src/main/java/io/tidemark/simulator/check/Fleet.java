@@ -12,7 +12,6 @@ import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
 import io.tidemark.lane.store.BeyondRepairException;
-import io.tidemark.lane.store.Journal;
 import io.tidemark.node.Node;
 import io.tidemark.node.Service;
 import io.tidemark.node.Status;
@@ -65,8 +64,8 @@ public final class Fleet {
   }
 
   /** Short segments and absences let a short run come to what would take a long one. */
-  public void boot(long segmentBytes, long longAbsence) {
-    world.boot(host -> open(host, segmentBytes, longAbsence));
+  public void boot(long segmentBytes) {
+    world.boot(host -> open(host, segmentBytes));
   }
 
   public World world() {
@@ -299,14 +298,14 @@ public final class Fleet {
     }
   }
 
-  private Program.Receiver open(Host host, long segmentBytes, long longAbsence) throws IOException {
+  private Program.Receiver open(Host host, long segmentBytes) throws IOException {
     int self = host.self();
 
     processes.add(host);
     opening = true;
     nodes.remove(self);
     clockWatch.look();
-    nodes.put(self, new Node(host, Journal.open(host, segmentBytes), longAbsence));
+    nodes.put(self, Node.open(host, segmentBytes));
     opening = false;
     ledger.watch(host, nodes.get(self).lanes());
     if (excuses.isDamaged(self)) {

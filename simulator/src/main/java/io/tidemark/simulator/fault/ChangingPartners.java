@@ -29,7 +29,7 @@ final class ChangingPartners {
   }
 
   /** Returns what stops the story. */
-  Runnable start(int node, long longAbsence) {
+  Runnable start(int node) {
     int[] held = world.layout().lanesHeldBy(node);
     int[] holders = held.length == 0 ? held : world.layout().holders(dice.pick(held));
     int[] others = Arrays.stream(holders).filter(holder -> holder != node).toArray();
@@ -41,7 +41,7 @@ final class ChangingPartners {
     int rival = others[1 - first];
     damage.backUp(node);
     cutOff(rival);
-    long healAt = Math.min(longAbsence, 2 * Micros.SECOND) + dice.between(0, Micros.SECOND);
+    long healAt = 2 * Micros.SECOND + dice.between(0, Micros.SECOND);
     long swapAt = healAt + dice.pick(0, 1) * dice.between(0, Micros.SECOND);
     long backAt = swapAt + 1 + dice.between(Micros.SECOND, 2 * Micros.SECOND);
     Runnable goBack =

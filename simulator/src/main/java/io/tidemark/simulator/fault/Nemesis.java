@@ -26,14 +26,12 @@ public final class Nemesis {
   private final ClockLies lies;
   private final List<Runnable> cures = new ArrayList<>();
   private final Operators operators;
-  private final long longAbsence;
   private int strikes;
 
-  public Nemesis(Fleet fleet, Dice dice, long longAbsence) {
+  public Nemesis(Fleet fleet, Dice dice) {
     this.fleet = fleet;
     this.world = fleet.world();
     this.dice = dice;
-    this.longAbsence = longAbsence;
     power = new Power(world);
     damage = new DiskDamage(fleet, power, dice);
     trouble = new DiskTrouble(fleet, dice);
@@ -135,7 +133,7 @@ public final class Nemesis {
       case SLEWED_CLOCK -> lies.slew(machine);
       case DAYS_PASS -> apply(lies::letDaysPass, () -> {});
       case FAST_STAND_IN -> standInFast(machine);
-      case CHANGING_PARTNERS -> new ChangingPartners(world, damage, dice).start(node, longAbsence);
+      case CHANGING_PARTNERS -> new ChangingPartners(world, damage, dice).start(node);
       case PLANNED_RESTART -> restartAsPlanned(node);
       case PLANNED_REGION_RESTART -> restartAsPlanned(region);
       case REPLACED_MACHINE -> new ReplacedMachine(fleet, damage, dice).start(node);

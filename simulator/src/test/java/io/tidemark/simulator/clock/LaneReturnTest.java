@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
-import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.query.Interest;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
@@ -29,7 +28,7 @@ class LaneReturnTest {
     world.machines().forEach(machine -> machine.setClock(0, 0, 0));
     world.machine(HOME).setClock(-100 * MILLI, 100 * MILLI, 0);
     fleet = new Fleet(world);
-    fleet.boot(64 << 20, FencedLanes.LONG_ABSENCE);
+    fleet.boot(64 << 20);
     world.runFor(2 * SECOND);
   }
 

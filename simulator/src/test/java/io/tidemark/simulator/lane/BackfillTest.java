@@ -278,7 +278,7 @@ class BackfillTest {
 
   @Test
   void aFormerHolderRejoinsAfterKeepTookItsUncommittedEntries() {
-    LaneRig rig = new LaneRig(1, 6, Map.of("away_after", "1s"), 30 * SECOND);
+    LaneRig rig = new LaneRig(1, 6, Map.of("away_after", "1s"));
     rig.assertRecovers();
     int[] usual = rig.world.layout().holders(0);
     int farthest = usual[2];

@@ -5,7 +5,6 @@ import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Cancellable;
@@ -22,7 +21,7 @@ class BrokenLinksTest {
   private World world;
 
   private void start(int nodes, int replicas) {
-    rig = new LaneRig(1, nodes, replicas, FencedLanes.LONG_ABSENCE);
+    rig = new LaneRig(1, nodes, replicas);
     world = rig.world;
     rig.assertRecovers();
   }
@@ -106,7 +105,7 @@ class BrokenLinksTest {
   @Test
   void aLaneGoesHomeByALongWayRoundWhenPathsAreAsymmetric() {
     for (int seed = 0; seed < 12; seed++) {
-      rig = new LaneRig(seed, 5, 3, FencedLanes.LONG_ABSENCE);
+      rig = new LaneRig(seed, 5, 3);
       world = rig.world;
       world.network().makePathsAsymmetric();
       world.network().cutOneWay(3, 2);
@@ -149,7 +148,7 @@ class BrokenLinksTest {
   @Test
   void nothingConfirmedIsLostUnderRandomFaultsBesideABrokenLink() {
     for (int seed = 0; seed < SEEDS; seed++) {
-      rig = new LaneRig(seed, 3, 3, SECOND);
+      rig = new LaneRig(seed, 3, 3);
       world = rig.world;
       rig.assertRecovers();
       int node = seed % 3;

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tidemark.host.Counter;
-import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
@@ -26,7 +25,7 @@ class FencedLanesTest {
   private final World world = rig.world;
 
   private static LaneRig started(long seed, int holders) {
-    LaneRig rig = new LaneRig(seed, holders, holders, FencedLanes.LONG_ABSENCE);
+    LaneRig rig = new LaneRig(seed, holders, holders);
     rig.assertRecovers();
     return rig;
   }
@@ -238,7 +237,7 @@ class FencedLanesTest {
   /** A lane that began without one holder would take it for a second lost disk. */
   @Test
   void aHolderThatMissesALanesBirthDoesNotCountAsALostDisk() {
-    LaneRig young = new LaneRig(1, 3, 3, FencedLanes.LONG_ABSENCE);
+    LaneRig young = new LaneRig(1, 3, 3);
     young
         .world
         .network()
@@ -258,7 +257,7 @@ class FencedLanesTest {
    */
   @Test
   void aHolderDiesAtALanesBirthAndAnotherIsEmptiedTwice() {
-    LaneRig young = new LaneRig(1, 3, 3, 300 * MILLI);
+    LaneRig young = new LaneRig(1, 3, 3);
     young.world.runFor(111 * MILLI);
     young.world.machine(1).kill();
     young.world.runFor(3 * SECOND);

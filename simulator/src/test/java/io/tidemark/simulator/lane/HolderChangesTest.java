@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tidemark.host.Counter;
 import io.tidemark.lane.Lane;
-import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
@@ -28,7 +27,7 @@ class HolderChangesTest {
   private static final int SEEDS = Integer.getInteger("seeds", 2);
   private static final Map<String, String> SETTINGS = Map.of("away_after", "1s");
 
-  private final LaneRig rig = new LaneRig(1, 6, SETTINGS, FencedLanes.LONG_ABSENCE);
+  private final LaneRig rig = new LaneRig(1, 6, SETTINGS);
   private final World world = rig.world;
   private final int[] usual = world.layout().holders(0);
   private final int[] spares =
@@ -108,7 +107,7 @@ class HolderChangesTest {
   }
 
   @Test
-  void aHolderWithAnOldDiskDoesNotGoOnWithOneThatWasDropped() {
+  void aHolderWithAnOldDiskDoesNotGoOnWithOneThatWasSwappedOut() {
     int dropped = usual[2];
     int rolledBack = usual[1];
     SimulatedDisk backup = world.machine(rolledBack).disk().snapshot();
@@ -151,16 +150,18 @@ class HolderChangesTest {
   void aHolderAndTheNodeThatIsBeingAddedAreEmptiedAndNothingIsLost() {
     world.machine(usual[1]).crash();
     rig.away.add(usual[1]);
-    assertThat(world.runUntil(() -> rig.lane(0, 0).holders().length == 2, 3 * SECOND)).isTrue();
-    assertThat(world.runUntil(() -> rig.lane(0, 0).holders().length == 3, 3 * SECOND)).isTrue();
+    awaitJointConfiguration();
     for (int node : rig.lane(0, 0).holders()) {
-      if (node != 0) {
+      if (node != 0 && node != usual[1]) {
         world.machine(node).crash();
         world.machine(node).disk().wipe();
         world.machine(node).start();
       }
     }
     world.runFor(200 * MILLI);
+    assertThat(rig.confirmsWithin(0, 3 * SECOND)).as("while a voter is away").isFalse();
+    world.machine(usual[1]).start();
+    rig.away.clear();
     assertThat(rig.confirmsWithin(0, 3 * SECOND)).isTrue();
   }
 
@@ -169,8 +170,7 @@ class HolderChangesTest {
   void aLeaderThatIsEmptiedDuringAChangeLosesNothing() {
     world.machine(usual[1]).crash();
     rig.away.add(usual[1]);
-    assertThat(world.runUntil(() -> rig.lane(0, 0).holders().length == 2, 3 * SECOND)).isTrue();
-    assertThat(world.runUntil(() -> rig.lane(0, 0).holders().length == 3, 3 * SECOND)).isTrue();
+    awaitJointConfiguration();
     int added =
         IntStream.of(rig.lane(0, 0).holders()).filter(this::isSpare).findAny().orElseThrow();
     world.network().isolate(usual[2]);
@@ -262,7 +262,7 @@ class HolderChangesTest {
   @Test
   void nothingConfirmedIsLostUnderRandomFaultsWhileLanesMove() {
     for (long seed = 0; seed < SEEDS; seed++) {
-      LaneRig hasty = new LaneRig(seed, 4 + (int) (seed % 2), SETTINGS, 2 * SECOND);
+      LaneRig hasty = new LaneRig(seed, 4 + (int) (seed % 2), SETTINGS);
       hasty.assertRecovers();
       assertThatCode(new Torment(hasty)::run).as("seed %d", seed).doesNotThrowAnyException();
     }
@@ -274,6 +274,10 @@ class HolderChangesTest {
       assertThat(rig.confirmsWithin(0, 300 * MILLI)).isTrue();
     }
     assertThat(rig.lane(spares[0], 0).holders()).containsExactlyInAnyOrder(spares);
+  }
+
+  private void awaitJointConfiguration() {
+    assertThat(world.runUntil(() -> rig.lane(0, 0).holders().length == 4, 3 * SECOND)).isTrue();
   }
 
   private void fail(int node) {

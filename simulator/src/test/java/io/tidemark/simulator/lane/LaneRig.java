@@ -53,7 +53,6 @@ final class LaneRig {
   /** How many appends have been answered with false. */
   int unconfirmed;
 
-  private final long longAbsence;
   private final Lanes[] lanes;
   private final long[][] checked;
   private final List<Map<Long, byte[]>> history = new ArrayList<>();
@@ -61,12 +60,11 @@ final class LaneRig {
   private long serial;
   private boolean removing;
 
-  LaneRig(long seed, int nodes, int replicas, long longAbsence) {
-    this(seed, nodes, Map.of("replicas", "" + replicas), longAbsence);
+  LaneRig(long seed, int nodes, int replicas) {
+    this(seed, nodes, Map.of("replicas", "" + replicas));
   }
 
-  LaneRig(long seed, int nodes, Map<String, String> settings, long longAbsence) {
-    this.longAbsence = longAbsence;
+  LaneRig(long seed, int nodes, Map<String, String> settings) {
     world = new World(seed, Cluster.standard(nodes, Settings.of(settings)));
     lanes = new Lanes[nodes];
     checked = new long[nodes][nodes];
@@ -173,8 +171,7 @@ final class LaneRig {
             host,
             Journal.open(host, SEGMENT_BYTES),
             () -> !timeless.contains(host.self()),
-            node -> !away.contains(node),
-            longAbsence);
+            node -> !away.contains(node));
     lanes[host.self()] = opened;
     long[] checkedHere = new long[lanes.length];
     checked[host.self()] = checkedHere;

@@ -4,7 +4,6 @@ import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Cancellable;
@@ -14,7 +13,7 @@ import org.junit.jupiter.api.Test;
  * Two live processes with one name. Lane 0 is held by nodes 0, 1 and 2. All times are simulated.
  */
 class ReplacedProcessTest {
-  private final LaneRig rig = new LaneRig(1, 3, 3, FencedLanes.LONG_ABSENCE);
+  private final LaneRig rig = new LaneRig(1, 3, 3);
   private final World world = rig.world;
   private final Machine replaced = world.machine(1);
 

@@ -3,7 +3,6 @@ package io.tidemark.simulator.lane;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Cancellable;
@@ -11,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** A process hangs after it has claimed an incarnation, and before it is admitted. */
 class UnfinishedClaimTest {
-  private final LaneRig rig = new LaneRig(1, 3, 3, FencedLanes.LONG_ABSENCE);
+  private final LaneRig rig = new LaneRig(1, 3, 3);
   private final World world = rig.world;
   private final Machine machine = world.machine(1);
 

@@ -10,6 +10,8 @@ import io.tidemark.host.Counters;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,26 +20,38 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Restarts while a holder is away and there is no spare. Lane 0 is held by nodes 0, 1 and 2. All
  * times are simulated.
  */
-class ShrinkingTest {
+class AbsentHolderTest {
   private static final int SEEDS = Integer.getInteger("seeds", 6);
+  private static final Map<String, String> HASTY = Map.of("away_after", "1s");
+
+  /** Several times {@code away_after}. */
   private static final long LONG_ABSENCE = 4 * SECOND;
 
-  private final LaneRig rig = new LaneRig(1, 3, 3, LONG_ABSENCE);
+  private final LaneRig rig = new LaneRig(1, 3, HASTY);
   private final World world = rig.world;
 
-  ShrinkingTest() {
+  AbsentHolderTest() {
     rig.assertRecovers();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void whileOneIsLongGoneTheOthersRestartInTurnWithAnyDisk(int gone) {
+  void aHolderThatIsAwayKeepsItsSeat(int away) {
+    world.machine(away).crash();
+    world.runFor(60 * SECOND);
+    assertThat(confirmsWithin(SECOND)).isTrue();
+    assertThat(rig.lane((away + 1) % 3, 0).holders()).containsExactlyInAnyOrder(0, 1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aSecondRestartWithAnyDiskWaitsForTheHolderThatIsAway(int away) {
     SimulatedDisk[] backups =
         world.machines().stream().map(one -> one.disk().snapshot()).toArray(SimulatedDisk[]::new);
-    world.machine(gone).crash();
-    world.runFor(LONG_ABSENCE + SECOND);
     for (int turn = 0; turn < 6; turn++) {
-      Machine machine = world.machine((gone + 1 + turn % 2) % 3);
+      world.machine(away).crash();
+      world.runFor(LONG_ABSENCE + SECOND);
+      Machine machine = world.machine((away + 1 + turn % 2) % 3);
       machine.crash();
       if (turn >= 4) {
         machine.disk().wipe();
@@ -46,23 +60,26 @@ class ShrinkingTest {
       }
       world.runFor(SECOND);
       machine.start();
+      assertThat(confirmsWithin(3 * SECOND)).as("turn %d, while one is away", turn).isFalse();
+      world.machine(away).start();
       assertThat(confirmsWithin(3 * SECOND)).as("turn %d", turn).isTrue();
-      world.runFor(2 * SECOND);
+      rig.assertRecovers();
     }
-    world.machine(gone).start();
-    rig.assertRecovers();
   }
 
   @Test
-  void theOthersGoOnAfterStartsThatFail() {
+  void onTheOperatorsWordTheOthersGoOnAfterStartsThatFail() {
     world.machine(2).crash();
     world.runFor(LONG_ABSENCE + SECOND);
+    assertThat(rig.lanes(0).declareGone(Set.of(2), false)).isEmpty();
     for (long life = 0; life < 600 * MILLI; life += 50 * MILLI) {
       world.machine(1).crash();
       world.machine(1).start();
       world.runFor(life);
     }
     assertThat(confirmsWithin(2 * SECOND)).isTrue();
+    assertThat(rig.lane(0, 0).holders()).containsExactlyInAnyOrder(0, 1, 2);
+    assertThat(rig.lane(0, 0).laggingHolders()).as("so it is not whole").containsExactly(2);
   }
 
   /**
@@ -83,32 +100,27 @@ class ShrinkingTest {
     goOnWithoutNodeTwo();
   }
 
-  /** The price of going on with two holders. */
   @Test
-  void oneOfTwoHoldersDoesNotGoOnWithTheFormerThird() {
+  void theThirdMakesAQuorumAsSoonAsItIsBack() {
     world.network().isolate(2);
     world.runFor(LONG_ABSENCE + SECOND);
     world.network().heal();
     world.network().isolate(0);
     world.runFor(200 * MILLI);
-    assertThat(confirmsWithin(3 * SECOND)).isFalse();
+    assertThat(confirmsWithin(3 * SECOND)).isTrue();
     world.network().heal();
     rig.assertRecovers();
   }
 
   @Test
-  void norDoesItAfterARestart() {
+  void aRestartThatHearsFromOnlyOneOfTheOthersDoesNotVote() {
     world.network().isolate(2);
     world.runFor(LONG_ABSENCE + SECOND);
     world.machine(0).kill();
     world.network().heal();
-    world.machine(0).start();
-
-    // It hears both, but the other holder does not hear it again.
-    world.runFor(100 * MILLI);
-    world.network().cutOneWay(0, 1);
-    world.runFor(100 * MILLI);
     world.network().isolate(1);
+    world.machine(0).start();
+    world.runFor(200 * MILLI);
     assertThat(confirmsWithin(3 * SECOND)).isFalse();
     world.network().heal();
     rig.assertRecovers();
@@ -129,7 +141,7 @@ class ShrinkingTest {
   }
 
   @Test
-  void aHolderThatLacksEntriesDoesNotDropOneThatHasThem() {
+  void aHolderThatLacksEntriesDoesNotGoOnWithoutOneThatHasThem() {
     // Node 2 gets reports and no entries, so the last ones are only on nodes 0 and 1.
     world.network().drop((from, to, message) -> to == 2 && LaneRig.isAppend(message));
     world.runFor(SECOND);
@@ -147,8 +159,8 @@ class ShrinkingTest {
 
   /** Its followers fall silent at nearly the same time, which says nothing against either. */
   @Test
-  void aLeaderThatIsItselfCutOffDropsNoHolder() {
-    LaneRig hasty = new LaneRig(1, 3, 3, 300 * MILLI);
+  void aLeaderThatIsItselfCutOffSwapsNoHolder() {
+    LaneRig hasty = new LaneRig(1, 4, HASTY);
     for (int phase = 0; phase < 6; phase++) {
       hasty.assertRecovers();
       hasty.world.runFor(5 * SECOND + phase * 10 * MILLI);
@@ -156,7 +168,8 @@ class ShrinkingTest {
       long changes = counters.get(Counter.LANE_HOLDER_CHANGES);
       hasty.world.network().cutOneWay(2, 0);
       hasty.world.network().cutOneWay(2, 1);
-      hasty.world.runFor(SECOND);
+      hasty.world.network().cutOneWay(2, 3);
+      hasty.world.runFor(2 * SECOND);
       assertThat(counters.get(Counter.LANE_HOLDER_CHANGES))
           .as("phase %d", phase)
           .isEqualTo(changes);
@@ -165,9 +178,9 @@ class ShrinkingTest {
   }
 
   @Test
-  void nothingConfirmedIsLostUnderRandomFaultsWhenHoldersAreDroppedHastily() {
+  void nothingConfirmedIsLostUnderRandomFaultsWhenHoldersCountAsAwaySoon() {
     for (long seed = 0; seed < SEEDS; seed++) {
-      LaneRig hasty = new LaneRig(seed, 3, 3, 300 * MILLI);
+      LaneRig hasty = new LaneRig(seed, 3, HASTY);
       hasty.assertRecovers();
       assertThatCode(new Torment(hasty)::run).as("seed %d", seed).doesNotThrowAnyException();
     }

@@ -1,0 +1,192 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.host.AtomicFiles;
+import io.tidemark.host.Disk;
+import io.tidemark.host.Host;
+import io.tidemark.host.Worker;
+import io.tidemark.lane.fenced.MembershipPolls.Poll;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * What a node knows of the membership of every lane, those that it does not hold included.
+ *
+ * <p>A node that is restored from a backup believes an old configuration, and asks that
+ * configuration's voters whether it is still the newest. They may have left the lane long ago, and
+ * lost their own disks since. So after each start a node learns every lane's membership again, from
+ * a quorum of that lane's voters, and saves it. It is not whole before that.
+ *
+ * <p>In the same exchange it fences off the node's earlier processes. One that was replaced while
+ * it was a learner could otherwise become a voter later, with a disk that the cluster has written
+ * off.
+ */
+final class LaneDirectory {
+  private static final String PATH = "members/lanes";
+
+  /**
+   * So many lanes are asked about in each period, so that a start opens few connections at once.
+   */
+  private static final int LANES_PER_PERIOD = 16;
+
+  /** The node's open lanes, which know more than the directory does. */
+  interface OpenLanes {
+    /** Whether this process has caught up as a voter, for which it heard from all the others. */
+    boolean hasCaughtUp(int lane);
+
+    /** This process's incarnation in that lane, or {@code NONE}. */
+    Incarnation own(int lane);
+
+    /**
+     * Whether the voters of the node's own lane know of this process. From then on, no earlier one
+     * can be admitted as a learner, so the directory will find all that were.
+     */
+    boolean isKnownAtHome();
+
+    void learn(int lane, LaneMembership membership);
+  }
+
+  private final Host host;
+  private final MembershipPolls polls;
+  private final IntPredicate available;
+  private final OpenLanes openLanes;
+  private final Worker worker;
+  private final Map<Integer, Poll> pollsByLane = new HashMap<>();
+  private final SortedMap<Integer, LaneMembership> known;
+  private final BitSet learnt = new BitSet();
+  private boolean unsaved;
+  private boolean saving;
+  private int nextLane;
+
+  /** Reads the disk. A file that is missing or damaged counts as empty. */
+  LaneDirectory(Host host, MembershipPolls polls, IntPredicate available, OpenLanes openLanes)
+      throws IOException {
+    this.host = host;
+    this.polls = polls;
+    this.available = available;
+    this.openLanes = openLanes;
+    worker = host.worker("lane-directory", host.loop());
+    known = AtomicFiles.readChecked(host.disk(), PATH, LaneDirectory::read).orElseGet(TreeMap::new);
+    nextLane = host.self();
+    host.loop().every(MembershipPolls.PERIOD_MICROS + AwakeClock.TICK, this::askAboutNextLanes);
+  }
+
+  LaneMembership get(int lane) {
+    return known.getOrDefault(lane, LaneMembership.NONE);
+  }
+
+  /** The lanes that it knows this node to vote in. */
+  IntStream lanesWithThisVoter() {
+    return known.keySet().stream()
+        .mapToInt(lane -> lane)
+        .filter(lane -> get(lane).configuration().hasVoter(host.self()));
+  }
+
+  /** The lanes that it has not learnt since the node started. */
+  IntStream unlearnt() {
+    Layout layout = host.layout();
+    return IntStream.range(0, layout.cluster().size())
+        .filter(lane -> !learnt.get(lane) && layout.holders(lane).length > 0);
+  }
+
+  boolean isSaved() {
+    return !unsaved && !saving;
+  }
+
+  private void askAboutNextLanes() {
+    int lanes = host.layout().cluster().size();
+    if (learnt.cardinality() < lanes && openLanes.isKnownAtHome()) {
+      int asked = 0;
+      for (int seen = 0; seen < lanes && asked < LANES_PER_PERIOD; seen++) {
+        int lane = nextLane % lanes;
+        nextLane = lane + 1;
+        if (!learnt.get(lane) && host.layout().holders(lane).length > 0) {
+          pollsByLane.computeIfAbsent(lane, key -> polls.open(lane, () -> review(lane, false)));
+          review(lane, true);
+          asked++;
+        }
+      }
+    }
+    saveIfComplete();
+  }
+
+  /** An answer may name new voters, who are asked at once. The rest wait for their lane's turn. */
+  private void review(int lane, boolean laneHasItsTurn) {
+    Poll poll = pollsByLane.get(lane);
+    LaneMembership before = get(lane);
+    LaneMembership now = withEarlierProcessesFenced(lane, before.merge(poll.membership()));
+    if (now != before) {
+      known.put(lane, now);
+      unsaved = true;
+      openLanes.learn(lane, now);
+    }
+    IntPredicate told =
+        node -> poll.hasAnswer(node) && counts(lane, node, poll.answer(node).membership());
+    Configuration configuration = now.configuration().orFounding(host.layout().holders(lane));
+    if (configuration.isQuorum(told) || openLanes.hasCaughtUp(lane)) {
+      pollsByLane.remove(lane).close();
+      learnt.set(lane);
+      saveIfComplete();
+    } else if (laneHasItsTurn || now.configuration() != before.configuration()) {
+      IntStream.concat(
+              configuration.voters().stream().mapToInt(node -> node),
+              IntStream.of(host.layout().holders(lane, available)))
+          .filter(told.negate())
+          .forEach(node -> poll.ask(node, now));
+    }
+  }
+
+  /** This process's own claim fences them too, where it has made one. */
+  private LaneMembership withEarlierProcessesFenced(int lane, LaneMembership membership) {
+    Incarnation newest = membership.incarnationOf(host.self());
+    Incarnation own = openLanes.own(lane);
+    return membership.with(host.self(), newest.number() > own.number() ? newest.fenced() : own);
+  }
+
+  /**
+   * An answer counts if its sender knows the lane, is not a replaced process, and has saved what
+   * silences this node's earlier ones. The lane of a joining node may not have been founded yet.
+   */
+  private boolean counts(int lane, int sender, LaneMembership answer) {
+    Incarnation needed = get(lane).incarnationOf(host.self());
+    return (answer.configuration().exists() || host.layout().state(lane) == MemberState.JOINING)
+        && answer.incarnationOf(sender).number() == get(lane).incarnationOf(sender).number()
+        && !needed.supersedes(answer.incarnationOf(host.self()));
+  }
+
+  private void saveIfComplete() {
+    if (unsaved && !saving && unlearnt().findAny().isEmpty()) {
+      unsaved = false;
+      saving = true;
+      Writer content = new Writer().varint(known.size());
+      known.forEach((lane, membership) -> membership.writeTo(content.varint(lane)));
+      Disk disk = host.disk();
+      worker.submit(
+          () -> {
+            AtomicFiles.replaceChecked(disk, PATH, content);
+            return content;
+          },
+          written -> {
+            saving = false;
+            saveIfComplete();
+          });
+    }
+  }
+
+  private static SortedMap<Integer, LaneMembership> read(Reader in) {
+    SortedMap<Integer, LaneMembership> memberships = new TreeMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      memberships.put(in.natural(), LaneMembership.read(in));
+    }
+    return memberships;
+  }
+}

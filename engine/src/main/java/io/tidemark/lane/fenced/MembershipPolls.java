@@ -1,0 +1,111 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.host.Host;
+import io.tidemark.time.Micros;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Asks other nodes what they know of a lane, for a decision that must rest on answers given after
+ * some moment. Each poll has a nonce of its own, so no earlier answer can pass for one of its.
+ */
+final class MembershipPolls {
+  /** A poll asks one node at most this often. */
+  static final long PERIOD_MICROS = 300 * Micros.MILLI;
+
+  private final Host host;
+  private final AwakeClock clock;
+  private final Map<Long, Poll> openByNonce = new HashMap<>();
+
+  MembershipPolls(Host host, AwakeClock clock) {
+    this.host = host;
+    this.clock = clock;
+  }
+
+  /** The listener is called after each answer, until the poll is closed. */
+  Poll open(int lane, Runnable onAnswer) {
+    Poll poll = new Poll(lane, onAnswer);
+    openByNonce.put(poll.nonce, poll);
+    return poll;
+  }
+
+  void take(Address address, Hello reply) {
+    Poll poll = openByNonce.get(reply.nonce());
+    if (poll != null
+        && poll.lane == address.lane()
+        && !reply.membership().namesNodeBeyond(host.layout().cluster().size())) {
+      poll.answers.put(address.sender(), reply);
+      poll.merged = poll.merged.merge(reply.membership());
+      poll.onAnswer.run();
+    }
+  }
+
+  final class Poll {
+    private record Asked(int times, long atMicros) {}
+
+    private final int lane;
+    private final Runnable onAnswer;
+    private final long nonce = host.random().nextLong() | 1;
+    private final long openedAtMicros = clock.now();
+    private final Map<Integer, Asked> asked = new HashMap<>();
+    private final Map<Integer, Hello> answers = new HashMap<>();
+    private LaneMembership merged = LaneMembership.NONE;
+
+    private Poll(int lane, Runnable onAnswer) {
+      this.lane = lane;
+      this.onAnswer = onAnswer;
+    }
+
+    /**
+     * May be called at any rate. From the second time on, the question also goes through each other
+     * member in turn, in case the link is broken.
+     */
+    void ask(int node) {
+      ask(node, LaneMembership.NONE);
+    }
+
+    /** As {@link #ask(int)}, and tells the node that membership. */
+    void ask(int node, LaneMembership news) {
+      Asked before = asked.getOrDefault(node, new Asked(0, Micros.BEGINNING));
+      if (node == host.self()
+          || !host.layout().isMember(node)
+          || clock.now() - before.atMicros() < PERIOD_MICROS) {
+        return;
+      }
+      asked.put(node, new Asked(before.times() + 1, clock.now()));
+      byte[] question =
+          Hello.request(nonce, news)
+              .toBytes(new Address(lane, host.self(), node, Address.Kind.HELLO));
+      host.network().send(node, question, 0);
+      if (before.times() > 0) {
+        int[] members = host.layout().members();
+        int hop = members[(node + before.times()) % members.length];
+        if (hop != node && hop != host.self()) {
+          host.network().send(hop, question, 0);
+        }
+      }
+    }
+
+    boolean hasAnswer(int node) {
+      return answers.containsKey(node);
+    }
+
+    /** That node's latest answer, or null. */
+    Hello answer(int node) {
+      return answers.get(node);
+    }
+
+    /** All that the answers have told. */
+    LaneMembership membership() {
+      return merged;
+    }
+
+    long ageMicros() {
+      return clock.now() - openedAtMicros;
+    }
+
+    void close() {
+      openByNonce.remove(nonce);
+    }
+  }
+}
