@@ -67,14 +67,15 @@ final class Admission {
   /** Whether every node that must be asked has said what it knows of the membership. */
   boolean hasDiscovered() {
     return phase != Phase.DISCOVERING
-        || holders.configuration().exists() && hasHeard(Peer::answeredHello);
+        || holders.configuration().exists() && hasHeard(holders::hasInformed);
   }
 
   /** For a voter or a learner, when the copy, the membership or a peer's report has changed. */
   void review() {
     if (phase == Phase.DISCOVERING
         && hasDiscovered()
-        && guard.mayOvertake(replica.membership().incarnationOf(holders.self))) {
+        && (holders.configuration().isForced()
+            || guard.mayOvertake(replica.membership().incarnationOf(holders.self)))) {
       claimAbove(Incarnation.NONE);
     }
     if (phase == Phase.CLAIMING

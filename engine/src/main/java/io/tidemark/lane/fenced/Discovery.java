@@ -82,7 +82,7 @@ final class Discovery {
   }
 
   private boolean hasAnswered(int node) {
-    return node == holders.self || holders.peer(node).answeredHello();
+    return node == holders.self || holders.hasInformed(holders.peer(node));
   }
 
   private boolean isAway(int node) {

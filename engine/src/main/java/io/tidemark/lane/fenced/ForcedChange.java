@@ -51,7 +51,6 @@ final class ForcedChange {
     this.holders = holders;
     this.replica = replica;
     this.polls = polls;
-    replica.onCommit(this::lapse);
   }
 
   /** Whether the lane could go on without those nodes only by force, which may lose entries. */

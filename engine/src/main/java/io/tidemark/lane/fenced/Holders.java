@@ -117,6 +117,14 @@ final class Holders {
     return others;
   }
 
+  /**
+   * Whether a starting process has had that node's answer. A voter needs one that names it as such:
+   * then either it sees a later process's fence, or that process sees that it is a voter.
+   */
+  boolean hasInformed(Peer peer) {
+    return isVoter() ? peer.namesThisVoter() : peer.answeredHello();
+  }
+
   /** Whether those nodes are all of the voters that are not gone. */
   boolean hasHeardAll(IntPredicate heard) {
     return configuration().voters().stream()

@@ -124,6 +124,11 @@ final class Peer {
     return helloReply != null;
   }
 
+  /** Whether it has told this process that, on its disk, this node is a voter. */
+  boolean namesThisVoter() {
+    return helloReply != null && helloReply.membership().configuration().hasVoter(holders.self);
+  }
+
   /** Whether it has said that it has set aside data that it could not read. */
   boolean hasUnreadableData() {
     return helloReply != null && helloReply.copy() == Hello.Copy.UNREADABLE;

@@ -34,10 +34,13 @@ final class ReplacementCheck implements Admission.Guard {
     this.onAnswer = onAnswer;
   }
 
-  /** A process that is still starting claims in all of its lanes at once. */
+  /** A process that is still starting claims in all of its lanes at once, but not above a fence. */
   @Override
   public boolean mayOvertake(Incarnation rival) {
-    return !atHome.admitted() || rival.number() <= onOwnDisk.number() || passesAfterSeeing(rival);
+    if (!atHome.admitted()) {
+      return !rival.isFenced();
+    }
+    return !rival.isFenced() && rival.number() <= onOwnDisk.number() || passesAfterSeeing(rival);
   }
 
   /**

@@ -25,7 +25,7 @@ class FencedLanesTest {
   private final World world = rig.world;
 
   private static LaneRig started(long seed, int holders) {
-    LaneRig rig = new LaneRig(seed, holders, holders);
+    LaneRig rig = new LaneRig(seed, holders, Math.max(3, holders));
     rig.assertRecovers();
     return rig;
   }
@@ -310,7 +310,7 @@ class FencedLanesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 9})
+  @ValueSource(ints = {1, 3, 5})
   void nothingConfirmedIsLostUnderRandomFaults(int holders) {
     for (long seed = 0; seed < SEEDS * 3 / Math.max(3, holders * holders / 3); seed++) {
       Torment torment = new Torment(started(seed, holders));

@@ -89,6 +89,10 @@ final class LaneRig {
     return message[0] == Topic.LANE.ordinal() && message[4] == 4;
   }
 
+  static boolean isAbout(int lane, byte[] message) {
+    return message[0] == Topic.LANE.ordinal() && message[1] == lane;
+  }
+
   static int receiverOf(byte[] message) {
     return message[3];
   }
@@ -137,6 +141,18 @@ final class LaneRig {
                 lane(node, node).leads()
                     && lanes[node].all().stream().allMatch(Lane::caughtUp)
                     && Arrays.equals(lane(node, node).holders(), world.layout().holders(node)));
+  }
+
+  /** Runs until every lane is back home, and the next disk may be lost. */
+  void awaitWhole() {
+    BooleanSupplier whole =
+        () ->
+            atRest()
+                && Arrays.stream(lanes)
+                    .allMatch(
+                        own ->
+                            own.missingMemberships().isEmpty() && own.missingHistory().isEmpty());
+    assertThat(world.runUntil(whole, 30 * Micros.SECOND)).as("every node is whole").isTrue();
   }
 
   /**

@@ -1,0 +1,127 @@
+package io.tidemark.simulator.lane;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.World;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What an operator's word may and may not do to lane 0. All times are simulated. */
+class ForcedChangeTest {
+  private LaneRig rig;
+  private World world;
+  private int second;
+  private int third;
+
+  private void start(int nodes) {
+    rig = new LaneRig(1, nodes, Map.of("away_after", "1s"));
+    world = rig.world;
+    second = world.layout().holders(0)[1];
+    third = world.layout().holders(0)[2];
+    rig.awaitWhole();
+  }
+
+  /**
+   * The home is cut off and swapped out. Both holders that it knows then leave the lane, and die.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatMissedChangesDoesNotForceALaneThatIsWell(boolean acceptLoss) {
+    start(9);
+    world.network().isolate(0);
+    for (int node : new int[] {0, second, third}) {
+      if (node != 0) {
+        world.machine(node).crash();
+      }
+      rig.away.add(node);
+      world.runFor(4 * SECOND);
+    }
+    rig.lanes(0).declareGone(Set.of(second, third), acceptLoss);
+    world.runFor(10 * SECOND);
+    assertThat(rig.lane(0, 0).leads()).isFalse();
+
+    world.network().heal();
+    rig.away.remove(0);
+    assertThat(world.runUntil(rig.lane(0, 0)::leads, 10 * SECOND)).isTrue();
+    assertThat(rig.lane(0, 0).loss().count()).isZero();
+  }
+
+  @Test
+  void forcingWaitsForEveryMemberThatWasNotNamedAndSaysSo() {
+    start(6);
+    int bystander = 5;
+    assertThat(world.layout().holders(0)).doesNotContain(bystander);
+    IntStream.of(second, third, bystander).mapToObj(world::machine).forEach(Machine::crash);
+    acceptLossOf(Set.of(second, third));
+    world.runFor(SECOND);
+    assertThat(rig.confirmsWithin(0, 60 * SECOND)).isFalse();
+    assertThat(rig.lanes(0).obstaclesToForcing())
+        .anyMatch(text -> text.contains("Start " + world.layout().cluster().name(bystander)));
+
+    world.machine(bystander).start();
+    assertThat(rig.confirmsWithin(0, 5 * SECOND)).isTrue();
+    assertThat(rig.lane(0, 0).holders()).hasSize(3).doesNotContain(second, third);
+  }
+
+  @Test
+  void aForcedLaneWaitsForThreeVotersAndKeepsWhatItsSurvivorHas() {
+    start(3);
+    world.runFor(2 * SECOND);
+    IntStream.of(0, 1).mapToObj(world::machine).forEach(Machine::crash);
+    world.runFor(SECOND);
+    long survived = rig.lane(2, 0).committed();
+    acceptLossOf(Set.of(0, 1));
+    for (int emptied : new int[] {0, 1}) {
+      assertThat(rig.confirmsWithin(0, 30 * SECOND)).isFalse();
+      assertThat(rig.lanes(2).obstaclesToForcing()).anyMatch(text -> text.contains("empty disks"));
+      world.machine(emptied).disk().wipe();
+      world.machine(emptied).start();
+    }
+    assertThat(rig.confirmsWithin(0, 5 * SECOND)).isTrue();
+    assertThat(rig.lane(2, 0).loss().keptEntries()).isEqualTo(survived);
+    rig.awaitWhole();
+  }
+
+  @Test
+  void aDiskThatComesBackBeforeTheForceSparesTheLane() {
+    start(3);
+    IntStream.of(0, 1).mapToObj(world::machine).forEach(Machine::crash);
+    world.runFor(2 * SECOND);
+    acceptLossOf(Set.of(0, 1));
+    world.runFor(5 * SECOND);
+    world.machine(1).start();
+    world.runFor(5 * SECOND);
+    world.machine(0).disk().wipe();
+    world.machine(0).start();
+    rig.assertRecovers();
+    assertThat(rig.lane(2, 0).loss().count()).isZero();
+  }
+
+  @Test
+  void repeatingTheWordForcesALaneOnlyOnce() {
+    start(6);
+    Set<Integer> emptied = Set.of(0, second, third);
+    emptied.forEach(node -> world.machine(node).crash());
+    emptied.forEach(node -> world.machine(node).disk().wipe());
+    emptied.forEach(node -> world.machine(node).start());
+    rig.forgetHistories();
+    for (int turn = 0; turn < 30; turn++) {
+      acceptLossOf(emptied);
+      world.runFor(SECOND);
+    }
+    assertThat(rig.lane(0, 0).leads()).isTrue();
+    assertThat(rig.lane(0, 0).loss().count()).isOne();
+  }
+
+  private void acceptLossOf(Set<Integer> nodes) {
+    world.machines().stream()
+        .filter(Machine::isUp)
+        .forEach(machine -> rig.lanes(machine.node()).declareGone(nodes, true));
+  }
+}
