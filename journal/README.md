@@ -19,6 +19,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [replication.md](replication.md) | Why did a log for one writer replace that library? |
 | [broken-links.md](broken-links.md) | How does a lane start across a broken link, or while a holder is away? |
 | [changing-holders.md](changing-holders.md) | How does a lane replace a holder, and silence a process that was replaced? What does its model show? |
+| [never-shrink-a-quorum.md](never-shrink-a-quorum.md) | How could an old configuration come back to life, and what stops it? |
 | [shorter-takeovers.md](shorter-takeovers.md) | How can a failure be acted on sooner, without more false alarms? |
 | [shorter-failures.md](shorter-failures.md) | Where did the rest of a failure's time go, and how short can a timeout be without a storm? |
 | [changing-members.md](changing-members.md) | How do all nodes agree on who is a member, without a vote? |

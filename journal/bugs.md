@@ -121,13 +121,18 @@
 | A disk hung while its node's lanes waited for other nodes. Nothing was written for 7 s, so the hang went unnoticed, and the node then began to lead a lane. No answer was wrong | the simulation, seed 202675 at 05105ea | [an idle journal probes its disk with a write](disks-in-trouble.md#a-stalled-node-goes-deaf); `DiskTroubleTest` |
 | A leader that could send but not hear dropped one of its two healthy holders, and then stepped down. The holder that was left was no majority, so finals waited for the cut to end, 4.8 s in one story | the simulation, seeds 202953 and 210626 at 05105ea, where holders are dropped after far less than the usual 30 s | the same as for a slow leader: a holder's silence counts only beyond a quorum's. With it, both seeds pass under the same cuts |
 | A holder that had been cut off copied the entries that it had missed at about 50 a second, and was not whole 30 s after the network had healed | the simulation, seed 217119 at 05105ea | the same as for an emptied node: a request for history fetches a full reply. With that change alone, the seed passes under the same faults |
-| **Safety.** In a cluster of two nodes, node 1 hung and was replaced. Once it was whole, node 0 was replaced too, and so forgot that. Node 1's old process woke, admitted the empty node 0, and the two committed a second entry 23 in a lane that had reached 31. The faults were within what the guarantees then promised. Scripted runs of the lanes alone, 5 seeds each, split a lane every time with two nodes (empty disk or backup), and with three nodes if the third had been dropped at the replacement, even after its return. They never did with three holders throughout, or with the old process ended first. The model had never been run with two holders, two lost disks and a replaced process; it finds the split in 476 states | the simulation, seed 301092 at 4a21367 (`LOGS_AGREE`) | open: [the two can't tell this from a pause and one lost disk](../docs/lane-protocol.md#a-replaced-process-and-two-holders). [The guarantees](../docs/guarantees.md#nodes) now state the hole, and that the old machine must be off first. The simulation is unchanged, so such seeds still fail |
-| **Safety.** The split of seed 301092 again, with a wiped disk. In a cluster of two nodes, node 0 hung and was replaced, and the new process caught up. Node 1 then lost its disk. The old process woke and admitted it, and the two went on from the old log, which lacked the committed entries 196 to 201. The check was right: their entry 202 was not on the new machine's disk | the simulation, seed 306305 at 4a21367 (`SAVED_IS_SYNCED`) | open: it is [the same hole](../docs/lane-protocol.md#a-replaced-process-and-two-holders), which [the guarantees](../docs/guarantees.md#nodes) state |
+| **Safety.** In a cluster of two nodes, node 1 hung and was replaced. Once it was whole, node 0 was replaced too, and so forgot that. Node 1's old process woke, admitted the empty node 0, and the two committed a second entry 23 in a lane that had reached 31. The faults were within what the guarantees then promised. Scripted runs of the lanes alone, 5 seeds each, split a lane every time with two nodes (empty disk or backup), and with three nodes if the third had been dropped at the replacement, even after its return. They never did with three holders throughout, or with the old process ended first. The model had never been run with two holders, two lost disks and a replaced process; it finds the split in 476 states | the simulation, seed 301092 at 4a21367 (`LOGS_AGREE`) | [a lane never has fewer than three voters](never-shrink-a-quorum.md), and clusters of two are refused; `AbsentHolderTest` |
+| **Safety.** The split of seed 301092 again, with a wiped disk. In a cluster of two nodes, node 0 hung and was replaced, and the new process caught up. Node 1 then lost its disk. The old process woke and admitted it, and the two went on from the old log, which lacked the committed entries 196 to 201. The check was right: their entry 202 was not on the new machine's disk | the simulation, seed 306305 at 4a21367 (`SAVED_IS_SYNCED`) | the same |
 | A leader was paused for 11 s just after its entry 1869 had been synced on two holders and committed by the follower. With `keep=1s`, the other holders had rightly removed that entry when the leader woke and gave its receipt. The check looks for an event's bytes at the time of the receipt, and found them on only one disk. The receipt was true, and nothing was lost | the simulation, seed 304312 at 4a21367 (`SAVED_IS_SYNCED`) | open, in the simulation: `Ledger.requireSynced` makes no allowance for `keep`. For an entry that `keep` has removed, it should require instead that this copy was in an entry that was found synced when it was first committed |
-| A process hung after it had claimed an incarnation in a lane where it was to stand in, and its machine was replaced. It woke, heard of its replacement from one holder, and at once claimed a higher number in that lane. It was then told in another lane that it had been replaced, and the replacement was told so in the first, so both exited | the simulation, seed 310057 at 4a21367 (`NO_HALTS`) | a claim that was overtaken is given up, and every holder must answer again before the next; `UnfinishedClaimTest`. Still open: an old process that gets its last answers before any lane tells it to stop can do the same, as [the guarantees](../docs/guarantees.md#nodes) say |
+| A process hung after it had claimed an incarnation in a lane where it was to stand in, and its machine was replaced. It woke, heard of its replacement from one holder, and at once claimed a higher number in that lane. It was then told in another lane that it had been replaced, and the replacement was told so in the first, so both exited | the simulation, seed 310057 at 4a21367 (`NO_HALTS`) | a claim that was overtaken is given up, and every holder must answer again before the next; `UnfinishedClaimTest`. A process that has started also asks its own lane first (`ReplacementCheck`). Two that start at the same time can still stop each other, which loses nothing |
 | During a replay, an owner read a stored copy of an id that lay more than two horizons before the new copy, and so could not matter. That read did not hold the frontier back far enough, and `keep` deleted the file first. The owner took that for damage, and computed the partition again. No answer was wrong | the simulation, seed 319084 at 4a21367 (`DAMAGE_IS_REAL`) | such a copy is not read; `OnceTest` |
 | The only active node of a cluster started while its clock was an hour behind. Its three peers were running, but were still joining and so had no say about the time. It believed its clock without waiting for them, took the clock's return for a jump, and waited for `clock accept`. Finals and the joins waited with it | the simulation, seed 307582 at 4a21367 (`RECOVERY`) | open: a starting node could wait for joining nodes too. [The guarantees](../docs/guarantees.md#clocks) said that it waits for every region, and now name this limit. The simulation's `ClockWatch` counts joining nodes, so its operator does not accept the jump |
 | Two links into one node were broken for good among six nodes, and three other nodes were then removed. That node heard neither of the two that were left, so its finals waited. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among three nodes | the simulation, seed 319345 at 4a21367 (`RECOVERY`) | open, in the simulation: as for seed 119618, `BrokenLinks` does not count removals |
 | Two links of one node were broken for good among six nodes, two other nodes were removed, and the node restarted. With its own, it reached two of the four regions that were left, so it could not check its clock and refused events. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among four nodes, and need a starting node to reach most regions directly | the simulation, seed 300155 at 4a21367 (`RECOVERY`) | open, in the simulation: the same cause as seed 119618 |
 | A stand-in had copied 35 entries of a joining node's lane, and that node was removed before it became active. The stand-in kept the file: it deletes copies once the lane's usual holders have everything, and such a lane has none. This only wastes a little disk space | the simulation, seed 318235 at 4a21367 (`RECOVERY`) | open: `LaneBackfill` should delete the files of a lane that has no holders in the layout, and not fetch them again |
 | The simulation reported a node that was ready, or led a lane, after its disk had hung for 9 s. The disk had in fact hung for 8 s, during which the node stepped aside, then worked for 16 ms, and had then hung for only 1 s more. The node has 5 s to notice | the simulation, seed 316806 at 4a21367 (`HUNG_DISK_STEPS_ASIDE`) | open, in the simulation: `DiskTrouble` looks at the disk every 100 ms, missed the break, and added the two hangs up. It should count from the start of the present hang |
+| **Safety.** A node that was restored from a backup revived an old configuration, with a former holder that had been emptied in the meantime. So did a replaced process, in a lane that had three holders throughout | an outside review of dee1ede | [a node is whole only once it has learnt every lane again](never-shrink-a-quorum.md); `OldConfigurationTest` |
+| **Safety.** A true `--gone` made a node that was cut off force its stale configuration on a healthy lane | the same | only `--accept-loss` forces, after every other member has answered; `ForcedChangeTest` |
+| A leader made an emptied node a voter on a report from when that node last was one, so one more lost disk stranded the lane | the same | only reports count that answer the present pipe; `OldConfigurationTest` |
+| **Safety.** A change of holders could finish on one quorum's entries and another's configuration. A replaced learner could become a voter | reasoning, confirmed by the model | [one quorum must have both, and a replacement fences earlier processes](never-shrink-a-quorum.md#what-the-model-found-in-our-first-design); `OldConfigurationTest`, `model/run` |
+| **Safety.** After an accepted loss, a holder that was restored from an earlier backup kept entries that the lane had given up | reading the code | only the voters of the forced change itself keep their entries; `ForcedChangeTest` |

@@ -82,6 +82,32 @@ class AbsentHolderTest {
     assertThat(rig.lane(0, 0).laggingHolders()).as("so it is not whole").containsExactly(2);
   }
 
+  /** With node 2 dropped, the old process and the restored node 1 were once all of the holders. */
+  @Test
+  void aReplacedProcessAndARestoredHolderAreNoQuorum() {
+    world.machine(2).crash();
+    world.runFor(40 * SECOND);
+    SimulatedDisk backup = world.machine(1).disk().snapshot();
+    world.machine(0).replace();
+    world.machine(0).start();
+    world.runFor(3 * SECOND);
+    world.machine(2).start();
+    rig.awaitWhole();
+
+    world.machine(1).crash();
+    world.machine(1).disk().rollBackTo(backup);
+    world.network().isolate(2);
+    world.machine(0).pause();
+    world.runFor(SECOND);
+    world.machine(0).wakeReplaced(node -> node == 1);
+    world.machine(1).start();
+    assertThat(confirmsWithin(5 * SECOND)).isFalse();
+    world.machine(0).endReplaced();
+    world.machine(0).resume();
+    world.network().heal();
+    rig.assertRecovers();
+  }
+
   /**
    * Why a start waits for every holder: to nodes 0 and 1, this looks just like a plain restart of
    * node 1.

@@ -1,9 +1,11 @@
 package io.tidemark.simulator.lane;
 
+import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
 import java.util.Map;
 import java.util.Set;
@@ -117,6 +119,32 @@ class ForcedChangeTest {
     }
     assertThat(rig.lane(0, 0).leads()).isTrue();
     assertThat(rig.lane(0, 0).loss().count()).isOne();
+  }
+
+  @Test
+  void aHolderThatIsRestoredFromBeforeTheForceDropsWhatWasGivenUp() {
+    start(3);
+    world.network().drop((from, to, message) -> to == 2 && LaneRig.isAppend(message));
+    world.runFor(400 * MILLI);
+    SimulatedDisk backup = world.machine(1).disk().snapshot();
+    for (int node : new int[] {0, 1}) {
+      world.machine(node).crash();
+      world.machine(node).disk().wipe();
+      world.machine(node).start();
+    }
+    world.runFor(2 * SECOND);
+    world.network().heal();
+    rig.forgetHistories();
+    acceptLossOf(Set.of(0, 1));
+    world.runFor(5 * SECOND);
+    rig.awaitWhole();
+
+    world.machine(1).crash();
+    world.machine(1).disk().rollBackTo(backup);
+    rig.believeOnlyOnceCaughtUp = true;
+    world.machine(1).start();
+    rig.awaitWhole();
+    world.runFor(2 * SECOND);
   }
 
   private void acceptLossOf(Set<Integer> nodes) {

@@ -50,6 +50,9 @@ final class LaneRig {
   /** The lanes whose next entry closes them. */
   final Set<Integer> closing = new HashSet<>();
 
+  /** A copy from before an accepted loss has entries that were given up, until it hears of that. */
+  boolean believeOnlyOnceCaughtUp;
+
   /** How many appends have been answered with false. */
   int unconfirmed;
 
@@ -235,7 +238,7 @@ final class LaneRig {
     // A holder is believed to have removed entries only once it was told to.
     long removed = removing ? lane.seek(Micros.BEGINNING).after() : 0;
     long after = Math.max(checked[lane.id()], removed);
-    if (after >= lane.committed()) {
+    if (after >= lane.committed() || believeOnlyOnceCaughtUp && !lane.caughtUp()) {
       return;
     }
     lane.read(
