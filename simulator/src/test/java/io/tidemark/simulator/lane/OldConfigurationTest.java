@@ -1,6 +1,5 @@
 package io.tidemark.simulator.lane;
 
-import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -77,6 +76,7 @@ class OldConfigurationTest {
     world.machine(second).disk().rollBackTo(backup);
     world.machine(0).pause();
     world.network().isolate(0, second, standIn);
+    world.network().drop((from, to, message) -> !LaneRig.isAbout(0, message));
     world.runFor(SECOND);
     world.machine(0).wakeReplaced(node -> node == second || node == standIn);
     world.machine(second).start();
@@ -115,18 +115,23 @@ class OldConfigurationTest {
     comeBack(third);
     wipeAndStart(standIn);
     rig.awaitWhole();
-    world.network().drop((from, to, message) -> from == standIn && LaneRig.isAbout(0, message));
+    world.network().drop((from, to, message) -> from == standIn && LaneRig.isReport(message));
     world.machine(third).host().loop().execute(() -> rig.lanes(third).handOver(() -> {}));
     assertThat(world.runUntil(() -> isVoter(standIn), 3 * SECOND)).isFalse();
   }
 
   @Test
-  void norIsAFormerHolderThatNoLongerAnswers() {
+  void norIsAFormerHolderThatGetsNoEntries() {
     leave(third);
     comeBack(third);
-    world.machine(standIn).crash();
+    world
+        .network()
+        .drop(
+            (from, to, message) ->
+                to == standIn && LaneRig.isAppend(message)
+                    || from == standIn && LaneRig.isReport(message));
     world.machine(third).host().loop().execute(() -> rig.lanes(third).handOver(() -> {}));
-    assertThat(world.runUntil(() -> isVoter(standIn), 900 * MILLI)).isFalse();
+    assertThat(world.runUntil(() -> isVoter(standIn), 3 * SECOND)).isFalse();
   }
 
   private boolean isVoter(int node) {
