@@ -38,6 +38,8 @@ The design was attacked with the model while it was being built. Each of these w
 4. **"The first survivor forces" was not one node,** since two nodes may know different configurations. The forcer now follows from
    the layout and the operator's word alone.
 5. **A process that restarted as a voter and hung** could claim above the fence. A claim above a fence now needs the check too.
+6. **Two learners could take one number,** and a holder kept to the first that it heard of. The loser, on finding itself a voter, skipped the
+   check. Now both are fenced, and a claim that was made as a learner always needs the check.
 
 ## Forcing
 

@@ -35,6 +35,9 @@ final class Admission {
 
   private Phase phase = Phase.DISCOVERING;
 
+  /** Whether any later process of this node is sure to find this claim, being a voter itself. */
+  private boolean claimedAsVoter;
+
   /** The last forced change that this process saw before it had a leader, or 0. */
   private int forcedGeneration;
 
@@ -81,7 +84,9 @@ final class Admission {
     if (phase == Phase.CLAIMING
         && holders.maySpeak()
         && hasHeard(peer -> peer.current() != null)
-        && (holders.isVoter() || guard.mayLearn(holders.own()))) {
+        && (claimedAsVoter && holders.isVoter()
+            || holders.configuration().isForced()
+            || guard.mayLearn(holders.own()))) {
       holders.otherVoters().stream().filter(peer -> peer.current() != null).forEach(witnesses::add);
       phase = Phase.CATCHING_UP;
     }
@@ -94,6 +99,8 @@ final class Admission {
   void claimAbove(Incarnation rival) {
     witnesses.clear();
     phase = Phase.CLAIMING;
+    claimedAsVoter =
+        holders.isVoter() && !replica.membership().incarnationOf(holders.self).isFenced();
     holders.reincarnateAbove(rival);
   }
 

@@ -477,18 +477,16 @@ final class FencedLane implements Lane {
       return false;
     }
     Incarnation own = holders.own();
-    Incarnation rival = theirs.incarnationOf(host.self());
-    if (own.number() > 0 && rival.number() >= own.number() && !rival.equals(own)) {
-      // A fence may be the work of an earlier process, so whether this one is replaced is asked
-      // anew.
-      boolean fenced = rival.isFenced() && id != host.self();
-      if (admission.admitted() && rival.supersedes(own) && !fenced) {
-        haltAsReplaced(rival);
+    Incarnation newest = own.merge(theirs.incarnationOf(host.self()));
+    if (own.number() > 0 && !newest.equals(own)) {
+      // A fence may be the work of an earlier process, so it is no reason to halt.
+      if (admission.admitted() && !newest.isFenced()) {
+        haltAsReplaced(newest);
         return false;
       }
       role = Role.Starting.STARTING;
-      if (admission.admitted() && !fenced || rival.isGone()) {
-        admission.claimAbove(rival);
+      if (newest.isGone()) {
+        admission.claimAbove(newest);
       } else {
         admission.discoverAgain();
       }

@@ -49,7 +49,14 @@ record Incarnation(int number, int nonce) {
     return nonce == FENCED;
   }
 
-  /** Of two processes with one number, a holder keeps to the first that it heard of. */
+  /** The newer of the two. If two processes took one number, both are fenced, and claim again. */
+  Incarnation merge(Incarnation other) {
+    if (other.supersedes(this)) {
+      return other;
+    }
+    return equals(other) || supersedes(other) ? this : fenced();
+  }
+
   boolean supersedes(Incarnation other) {
     return number > other.number || number == other.number && rank() > other.rank();
   }

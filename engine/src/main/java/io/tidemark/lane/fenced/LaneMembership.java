@@ -50,11 +50,12 @@ record LaneMembership(Configuration configuration, SortedMap<Integer, Incarnatio
   }
 
   LaneMembership with(int node, Incarnation incarnation) {
-    if (!incarnation.supersedes(incarnationOf(node))) {
+    Incarnation merged = incarnationOf(node).merge(incarnation);
+    if (merged.equals(incarnationOf(node))) {
       return this;
     }
     SortedMap<Integer, Incarnation> newer = new TreeMap<>(incarnations);
-    newer.put(node, incarnation);
+    newer.put(node, merged);
     return new LaneMembership(configuration, newer);
   }
 
