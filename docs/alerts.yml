@@ -9,13 +9,30 @@ groups:
           summary: "{{ $labels.instance }} and another owner computed different finals."
           description: This must never happen. Keep the data folders, and run `tidemark audit`.
 
+      # A node that has just started reports a short lag, and must not hide a stall by restarting.
       - alert: TidemarkFinalsStalled
-        expr: min(tidemark_frontier_lag_seconds) > 5
+        expr: min(tidemark_frontier_lag_seconds unless tidemark_uptime_seconds < 10) > 5
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "No window has become final for {{ $value | humanizeDuration }}."
           description: "`tidemark status` names who is being waited for. If you set `grace`, add it to this limit."
+
+      - alert: TidemarkClusterDown
+        expr: absent(tidemark_frontier_lag_seconds unless tidemark_uptime_seconds < 10)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No node answers, or none stays up.
+          description: Start the nodes, and read their logs. If they do run, Prometheus can't reach them.
+
+      - alert: TidemarkPartitionsStalled
+        expr: max(tidemark_partitions) - (count(count by (partition) (tidemark_partition_owned)) or vector(0)) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node gives the finals of {{ $value }} partitions."
+          description: "`tidemark members list` says which, and what their owners are doing."
 
       - alert: TidemarkFinalsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(tidemark_time_to_final_seconds_bucket[10m]))) > 2

@@ -126,7 +126,7 @@
 | A leader was paused for 11 s just after its entry 1869 had been synced on two holders and committed by the follower. With `keep=1s`, the other holders had rightly removed that entry when the leader woke and gave its receipt. The check looks for an event's bytes at the time of the receipt, and found them on only one disk. The receipt was true, and nothing was lost | the simulation, seed 304312 at 4a21367 (`SAVED_IS_SYNCED`) | open, in the simulation: `Ledger.requireSynced` makes no allowance for `keep`. For an entry that `keep` has removed, it should require instead that this copy was in an entry that was found synced when it was first committed |
 | A process hung after it had claimed an incarnation in a lane where it was to stand in, and its machine was replaced. It woke, heard of its replacement from one holder, and at once claimed a higher number in that lane. It was then told in another lane that it had been replaced, and the replacement was told so in the first, so both exited | the simulation, seed 310057 at 4a21367 (`NO_HALTS`) | a claim that was overtaken is given up, and every holder must answer again before the next; `UnfinishedClaimTest`. A process that has started also asks its own lane first (`ReplacementCheck`). Two that start at the same time can still stop each other, which loses nothing |
 | During a replay, an owner read a stored copy of an id that lay more than two horizons before the new copy, and so could not matter. That read did not hold the frontier back far enough, and `keep` deleted the file first. The owner took that for damage, and computed the partition again. No answer was wrong | the simulation, seed 319084 at 4a21367 (`DAMAGE_IS_REAL`) | such a copy is not read; `OnceTest` |
-| The only active node of a cluster started while its clock was an hour behind. Its three peers were running, but were still joining and so had no say about the time. It believed its clock without waiting for them, took the clock's return for a jump, and waited for `clock accept`. Finals and the joins waited with it | the simulation, seed 307582 at 4a21367 (`RECOVERY`) | open: a starting node could wait for joining nodes too. [The guarantees](../docs/guarantees.md#clocks) said that it waits for every region, and now name this limit. The simulation's `ClockWatch` counts joining nodes, so its operator does not accept the jump |
+| The only active node of a cluster started while its clock was an hour behind. Its three peers were running, but were still joining and so had no say about the time. It believed its clock without waiting for them, took the clock's return for a jump, and waited for `clock accept`. Finals and the joins waited with it | the simulation, seed 307582 at 4a21367 (`RECOVERY`) | a cluster of one can no longer grow, so a joining node always has at least three peers with a say. The simulation's `ClockWatch` no longer counts joining nodes |
 | Two links into one node were broken for good among six nodes, and three other nodes were then removed. That node heard neither of the two that were left, so its finals waited. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among three nodes | the simulation, seed 319345 at 4a21367 (`RECOVERY`) | open, in the simulation: as for seed 119618, `BrokenLinks` does not count removals |
 | Two links of one node were broken for good among six nodes, two other nodes were removed, and the node restarted. With its own, it reached two of the four regions that were left, so it could not check its clock and refused events. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among four nodes, and need a starting node to reach most regions directly | the simulation, seed 300155 at 4a21367 (`RECOVERY`) | open, in the simulation: the same cause as seed 119618 |
 | A stand-in had copied 35 entries of a joining node's lane, and that node was removed before it became active. The stand-in kept the file: it deletes copies once the lane's usual holders have everything, and such a lane has none. This only wastes a little disk space | the simulation, seed 318235 at 4a21367 (`RECOVERY`) | open: `LaneBackfill` should delete the files of a lane that has no holders in the layout, and not fetch them again |
@@ -136,3 +136,8 @@
 | A leader made an emptied node a voter on a report from when that node last was one, so one more lost disk stranded the lane | the same | only reports count that answer the present pipe; `OldConfigurationTest` |
 | **Safety.** A change of holders could finish on one quorum's entries and another's configuration. A replaced learner could become a voter | reasoning, confirmed by the model | [one quorum must have both, and a replacement fences earlier processes](never-shrink-a-quorum.md#what-the-model-found-in-our-first-design); `OldConfigurationTest`, `model/run` |
 | **Safety.** After an accepted loss, a holder that was restored from an earlier backup kept entries that the lane had given up | reading the code | only the voters of the forced change itself keep their entries; `ForcedChangeTest` |
+| The documents said that `clock_faults` counts wrong clocks in each region. In small regions witnesses span regions, so one wrong clock in each of two could spoil an honest stamp | an outside review | it is stated as a count among a node's witnesses, and `init` and status name such regions; `NarrowedClockTest` |
+| With half of the regions gone, restarted nodes could never check their clocks, and `--gone` waited for ever | an outside review | [majorities are taken without nodes that are declared gone](starting-without-a-majority.md); `CheckedClockTest`, `WayOutOfStallsTest` |
+| In regions of two nodes, one wrong clock made the region abstain, so three wrong clocks among twelve kept every node from starting | an outside review | a tied region backs each of its readings; `CheckedClockTest` |
+| After a power cut with one machine missing, `tidemark_frontier_lag_seconds` was NaN, so no critical alert fired while all finals were stopped. None fired either with every node down, with a partition that no node computed, or while one node kept restarting | an outside review, and then reading the other rules | the lag is the node's uptime until it is known; two new rules; `MetricsTest` |
+| The simulation's `ClockWatch` asked the nodes whether they knew the time, so a node that failed to learn it excused itself | an outside review | it works that out from the simulated machines, links and clocks; `ClockWatchTest` |

@@ -3,7 +3,8 @@
 **Problem.** A window waits until the slowest clock's `earliest` has passed its end, and that trailed by 200 ms. The same
 width filed events in the wrong window, and made most `possible` pairs false. We had
 [turned narrowing down](trusting-a-clock.md) because a stamp would depend on other nodes' clocks. The contract now states
-that dependence, as `clock_faults`.
+that dependence, as `clock_faults`: how many of a node's witnesses may be wrong at once. We first wrote that it counts the wrong clocks
+in each region. That was untrue for regions of fewer than 2 `clock_faults` + 2 nodes, whose witnesses span regions.
 
 **Choice.** The rule of Schmid and Schossmaier: widen each witness's own reading by the whole round trip and by drift, take
 the (f+1)-th highest lower edge and the (f+1)-th lowest upper edge, and cut that to the node's own interval (`NarrowedClock`).
@@ -48,8 +49,9 @@ likeliest to be wrong, and each would get a connection from its whole region.
   own earlier frontier, and never at a stand-in's. A node that gets its lane back has narrowed by then, and refuses nothing
   (`LaneReturnTest`).
 - **Producers' own stamps are judged by the node's own interval,** so that narrowing makes `in-the-future` no stricter.
-- **One wrong clock in every region** is within `clock_faults`, but could keep a starting node from ever finding a majority:
+- **One wrong clock in every region** is within `clock_faults` where regions are large enough to have their own witnesses, but could keep a starting node from ever finding a majority:
   a seat whose two samples disagreed abstained, and the peers never changed. Such a node now draws new peers, and most of a seat outvotes the rest.
+  Regions of two nodes needed [another rule](starting-without-a-majority.md).
 
 | Planted bug | Found by |
 |---|---|

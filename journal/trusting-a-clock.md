@@ -15,7 +15,7 @@ every reading. A jump is caught before it stamps anything, and a mended clock se
   a majority the last agreement is carried forward, widening by 500 ppm.
 - **A seat whose samples have no majority abstains, and so does a clock that is too wide.** The first idea
   was to let a seat vote for the span of its samples. Then two liars in two of three regions stretch
-  the agreed span over their lie.
+  the agreed span over their lie. Tied seats [now count](starting-without-a-majority.md) when the others are too few.
 - **A node that distrusts its clock keeps its lane**, and moves the frontier by the lower edge of the
   agreed span. The starting design handed the lane to a replica. This way needs no hand-over.
 

@@ -570,6 +570,7 @@ components:
         now: {type: [integer, "null"], format: int64, description: This node's best idea of the true time.}
         held_back_by: {type: array, items: {type: string}}
         clock_jump: {type: integer, format: int64, description: "How many microseconds ahead most clocks have jumped, while that is too far to be believed. Otherwise 0."}
+        witnesses_span_regions: {type: array, items: {type: string}, description: "The regions that are so small that their nodes' witnesses include nodes of other regions. `clock_faults` counts the wrong clocks among all of a node's witnesses."}
         owner_caught_up: {type: boolean}
         simulated: {type: boolean}
         clock: {$ref: "#/components/schemas/Clock"}

@@ -3,6 +3,7 @@ package io.tidemark.clock;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * Bounds on true time less monotonic time, as found at {@code takenAt}. That difference is nearly
@@ -64,6 +65,10 @@ record Band(long low, long high, long takenAt) {
     return low <= point && point <= high;
   }
 
+  boolean covers(Band other) {
+    return low <= other.low && other.high <= high;
+  }
+
   Band span(Band other) {
     return new Band(Math.min(low, other.low), Math.max(high, other.high), takenAt);
   }
@@ -73,13 +78,26 @@ record Band(long low, long high, long takenAt) {
    * that many are honest; their narrowest overlap might not.
    */
   static Band agreed(List<Band> bands, int quorum, long now) {
+    return backed(bands.stream().map(List::of).toList(), quorum, now);
+  }
+
+  /** As {@link #agreed}, for voters that each back every point in any of several bands. */
+  static Band backed(List<List<Band>> voters, int quorum, long now) {
     long[] points =
-        bands.stream()
-            .flatMap(band -> List.of(band.low, band.high).stream())
-            .filter(point -> bands.stream().filter(band -> band.holds(point)).count() >= quorum)
-            .mapToLong(point -> point)
+        voters.stream()
+            .flatMap(List::stream)
+            .flatMapToLong(band -> LongStream.of(band.low, band.high))
+            .filter(point -> backers(voters, point) >= quorum)
             .sorted()
             .toArray();
     return points.length == 0 ? null : new Band(points[0], points[points.length - 1], now);
+  }
+
+  private static int backers(List<List<Band>> voters, long point) {
+    int backers = 0;
+    for (List<Band> bands : voters) {
+      backers += bands.stream().anyMatch(band -> band.holds(point)) ? 1 : 0;
+    }
+    return backers;
   }
 }

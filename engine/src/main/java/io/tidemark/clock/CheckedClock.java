@@ -8,9 +8,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,7 @@ public final class CheckedClock implements Clock {
   private static final long SLOWEST_ANSWER = Micros.SECOND;
 
   private static final long STARTING_WAIT_MICROS = 3 * Micros.SECOND;
+  private static final int MOST_NAMED = 6;
 
   /** A peer's {@link ClockReport}. A part that it lacked is null. */
   private record Sample(long takenAt, Band reading, Band believed, Band steady) {}
@@ -142,11 +144,59 @@ public final class CheckedClock implements Clock {
               host.layout().settings().maxUncertainty() / Micros.MILLI);
     }
     if (agreed == null) {
-      return "This node's clock has not yet been checked against a majority of its peers'";
+      return "This node's clock has not yet been checked against a majority of its peers'"
+          + obstaclesToCheck();
     }
     long error = reading.midpoint() - host.loop().now() - agreed.middle();
     return "This node's clock is about %d ms %s its peers'"
         .formatted(Math.abs(error) / Micros.MILLI, error > 0 ? "ahead of" : "behind");
+  }
+
+  /** Names the peers that keep a starting node from a majority, and what an operator can do. */
+  private String obstaclesToCheck() {
+    long now = host.loop().now();
+    Stamp reading = host.clock().read();
+    Map<Integer, Band> readings = ofPeers(Sample::reading, now);
+    List<Integer> differing = new ArrayList<>();
+    for (int peer : samples.keySet()) {
+      Band theirs = readings.get(peer);
+      if (theirs == null || reading != null && !theirs.meets(Band.of(reading, now, now))) {
+        differing.add(peer);
+      }
+    }
+    List<Integer> silent =
+        IntStream.range(0, seats.count())
+            .mapToObj(seat -> IntStream.of(seats.nodes(seat)).boxed().toList())
+            .filter(nodes -> nodes.stream().noneMatch(this::isHeard))
+            .flatMap(List::stream)
+            .toList();
+    String advice = "";
+    if (!differing.isEmpty()) {
+      advice +=
+          ". The clocks of %s do not confirm it: mend the clocks that are wrong, or stop their nodes"
+              .formatted(names(differing));
+    }
+    if (!silent.isEmpty()) {
+      advice +=
+          ". There is no answer from %s: start them, or if they are lost, run 'tidemark members remove --gone'"
+              .formatted(names(silent));
+    }
+    return advice;
+  }
+
+  private boolean isHeard(int node) {
+    return node == host.self() || samples.containsKey(node);
+  }
+
+  private String names(List<Integer> nodes) {
+    String first =
+        nodes.stream()
+            .limit(MOST_NAMED)
+            .map(host.layout().cluster()::name)
+            .collect(Collectors.joining(", "));
+    return nodes.size() <= MOST_NAMED
+        ? first
+        : first + " and " + (nodes.size() - MOST_NAMED) + " more";
   }
 
   @Override
@@ -235,7 +285,7 @@ public final class CheckedClock implements Clock {
     }
   }
 
-  /** A seat that is at odds with itself votes as most of its nodes do, or else abstains. */
+  /** A seat that is at odds with itself votes as most of its nodes do. Null if it is tied. */
   private static Band vote(List<Band> bands, long now) {
     return bands.stream().allMatch(one -> bands.stream().allMatch(one::meets))
         ? bands.stream().reduce(Band::span).orElseThrow()
@@ -253,15 +303,40 @@ public final class CheckedClock implements Clock {
     return bands;
   }
 
-  /** What a majority of seats hold, or null. */
+  /**
+   * What a majority of seats hold, or null. Tied seats, such as a region with one right clock and
+   * one wrong, are counted only if the others are too few. Each then backs all of its readings, so
+   * a wrong time still needs a wrong clock in most seats.
+   */
   private Band majority(Map<Integer, Band> byNode, long now) {
     Map<Integer, List<Band>> bySeat = new TreeMap<>();
     byNode.forEach(
         (node, band) ->
             bySeat.computeIfAbsent(seats.of(node), seat -> new ArrayList<>()).add(band));
     bySeat.remove(Seats.NONE);
-    List<Band> votes =
-        bySeat.values().stream().map(bands -> vote(bands, now)).filter(Objects::nonNull).toList();
-    return Band.agreed(votes, seats.count() / 2 + 1, now);
+    List<Band> votes = new ArrayList<>();
+    List<List<Band>> withTies = new ArrayList<>();
+    for (List<Band> bands : bySeat.values()) {
+      Band vote = vote(bands, now);
+      if (vote != null) {
+        votes.add(vote);
+      }
+      withTies.add(vote == null ? bands : List.of(vote));
+    }
+    int quorum = seats.count() / 2 + 1;
+    Band agreement = Band.agreed(votes, quorum, now);
+    return agreement != null ? agreement : bestBacked(withTies, quorum, now);
+  }
+
+  /**
+   * Tied seats can give two different times a majority each, and then no one reading covers both.
+   * The time with more seats wins. Null if they have equally many.
+   */
+  private static Band bestBacked(List<List<Band>> bySeat, int quorum, long now) {
+    Band backed = Band.backed(bySeat, quorum, now);
+    return backed == null
+            || bySeat.stream().flatMap(List::stream).anyMatch(one -> one.covers(backed))
+        ? backed
+        : bestBacked(bySeat, quorum + 1, now);
   }
 }

@@ -3,14 +3,15 @@ package io.tidemark.clock;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Who has a say about the time: the active and the leaving members of the newest layout. Each
- * region has one seat, because a whole region can be wrong together. With fewer than three regions,
- * nodes are dealt to seats instead.
+ * Who has a say about the time: the active and the leaving members of the newest layout, but for
+ * those that an operator has declared gone. Each region has one seat, because a whole region can be
+ * wrong together. With fewer than three regions, nodes are dealt to seats instead.
  */
 public final class Seats {
   /** The seat of a node that has no say. */
@@ -20,6 +21,8 @@ public final class Seats {
 
   private final Supplier<Layout> newest;
   private Layout layout;
+  private Set<Integer> gone = Set.of();
+  private int version;
   private int[][] nodesBySeat;
   private int[] seatByNode;
 
@@ -32,6 +35,20 @@ public final class Seats {
     return IntStream.of(layout.members())
         .filter(node -> layout.state(node) != MemberState.JOINING)
         .toArray();
+  }
+
+  /** From now on the seats are dealt as if these nodes had been removed. */
+  public void leaveOut(Set<Integer> declaredGone) {
+    if (!gone.equals(declaredGone)) {
+      gone = declaredGone;
+      deal();
+    }
+  }
+
+  /** Grows whenever the seats are dealt anew. */
+  public int version() {
+    followLayout();
+    return version;
   }
 
   public int count() {
@@ -50,11 +67,17 @@ public final class Seats {
   }
 
   private void followLayout() {
-    if (layout == newest.get()) {
-      return;
+    if (layout != newest.get()) {
+      deal();
     }
+  }
+
+  private void deal() {
     layout = newest.get();
-    int[] voters = voters(layout);
+    version++;
+    int[] left = IntStream.of(voters(layout)).filter(node -> !gone.contains(node)).toArray();
+    // If only joining nodes are left, the time is not known until a voter comes back empty.
+    int[] voters = left.length > 0 ? left : voters(layout);
     int[] regions =
         IntStream.of(voters).map(layout.cluster()::region).distinct().sorted().toArray();
     boolean byRegion = regions.length >= 3;

@@ -52,6 +52,21 @@ public record Witnesses(List<Integer> nodes, int faults) {
     return new Witnesses(List.copyOf(nodes), f);
   }
 
+  /** The names of the regions that are so small that their nodes have witnesses in others. */
+  public static List<String> regionsThatBorrow(Layout layout) {
+    Cluster cluster = layout.cluster();
+    int[] voters = Seats.voters(layout);
+    List<String> names = new ArrayList<>();
+    for (int region : IntStream.of(voters).map(cluster::region).distinct().sorted().toArray()) {
+      // All nodes of a region borrow equally many, so one stands for all.
+      Witnesses witnesses = of(layout, inRegion(cluster, voters, region)[0]);
+      if (witnesses.nodes().stream().anyMatch(node -> cluster.region(node) != region)) {
+        names.add(cluster.regions().names().get(region));
+      }
+    }
+    return names;
+  }
+
   private static int[] inRegion(Cluster cluster, int[] nodes, int region) {
     return IntStream.of(nodes).filter(node -> cluster.region(node) == region).toArray();
   }

@@ -9,6 +9,7 @@ import io.tidemark.membership.ChangeLog;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
+import java.util.Set;
 
 /**
  * Swaps {@link Progress}, {@link Liveness} and clock samples with a few random peers, at a rate
@@ -32,6 +33,7 @@ public final class Gossip {
   private final Progress progress;
 
   private final Liveness liveness;
+  private final GoneNodes gone;
   private final ChangeLog changes;
   private View view;
   private int uncheckedRounds;
@@ -49,6 +51,7 @@ public final class Gossip {
     this.progress = progress;
     this.view = new View(host, seats);
     this.liveness = new Liveness(host);
+    this.gone = new GoneNodes(host, liveness);
     this.start = new ClusterStart(host, clock);
     this.run = host.random().nextLong();
     host.loop().execute(this::round);
@@ -66,6 +69,11 @@ public final class Gossip {
     for (int pings = seats.count(); pings > 0; pings--) {
       host.network().send(view.next(), message(PING, run, host.loop().now()));
     }
+  }
+
+  /** Takes an operator's word that these nodes are gone: see {@link GoneNodes}. */
+  public void declareGone(Set<Integer> nodes) {
+    gone.declare(nodes);
   }
 
   public ClusterStart clusterStart() {
@@ -92,8 +100,11 @@ public final class Gossip {
   }
 
   private void round() {
+    Set<Integer> goneNow = gone.review();
+    seats.leaveOut(goneNow);
+    liveness.leaveOut(goneNow);
     liveness.review();
-    if (view.layoutVersion() != host.layout().version()) {
+    if (view.seatsVersion() != seats.version()) {
       view = new View(host, seats);
     }
     start.review();

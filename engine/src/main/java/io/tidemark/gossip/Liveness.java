@@ -9,6 +9,7 @@ import io.tidemark.wire.Writer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -66,6 +67,7 @@ public final class Liveness {
   private int version;
   private boolean stopping;
   private BooleanSupplier unfit = () -> false;
+  private Set<Integer> gone = Set.of();
 
   public Liveness(Host host) {
     this.host = host;
@@ -125,6 +127,16 @@ public final class Liveness {
   void announceShutdown() {
     stopping = true;
     settled = false;
+  }
+
+  /** These nodes are not counted when this node asks whether it hears most of the cluster. */
+  void leaveOut(Set<Integer> declaredGone) {
+    gone = declaredGone;
+  }
+
+  /** Whether there is news that another node was working after that monotonic time. */
+  boolean hasWorkedSince(int node, long micros) {
+    return peer(node).workingAt > micros;
   }
 
   /** Notes that a peer has answered this node, which shows that it can both send and receive. */
@@ -224,7 +236,7 @@ public final class Liveness {
   /** Whether it has news from most regions, or with fewer than three regions, of most nodes. */
   private boolean hearsMost(long withinMicros) {
     Layout layout = host.layout();
-    int[] members = layout.members();
+    int[] members = IntStream.of(layout.members()).filter(node -> !gone.contains(node)).toArray();
     boolean byRegion = IntStream.of(members).map(layout.cluster()::region).distinct().count() >= 3;
     BitSet all = new BitSet();
     BitSet heard = new BitSet();

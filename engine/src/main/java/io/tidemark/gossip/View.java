@@ -16,13 +16,13 @@ final class View {
   private final Seats seats;
   private final int[] peers;
   private final int[] misses;
-  private final int layoutVersion;
+  private final int seatsVersion;
   private int turn;
 
   View(Host host, Seats seats) {
     this.host = host;
     this.seats = seats;
-    layoutVersion = host.layout().version();
+    seatsVersion = seats.version();
     peers = new int[seats.count() * PEERS_PER_SEAT];
     misses = new int[peers.length];
     Arrays.fill(peers, host.self());
@@ -36,9 +36,9 @@ final class View {
     }
   }
 
-  /** The version of the layout that the peers were drawn from. */
-  int layoutVersion() {
-    return layoutVersion;
+  /** The version of the seats that the peers were drawn from. */
+  int seatsVersion() {
+    return seatsVersion;
   }
 
   /** The next peer, seat by seat. This node itself, where a seat has nobody else. */

@@ -253,6 +253,7 @@ public final class Node implements Service {
 
   @Override
   public List<String> declareGone(Set<Integer> nodes, boolean acceptLoss) {
+    gossip.declareGone(nodes);
     return lanes.declareGone(nodes, acceptLoss);
   }
 
@@ -284,7 +285,7 @@ public final class Node implements Service {
   }
 
   /** False from the start until most clocks, or the peers that run, have told it. */
-  public boolean knowsTheTime() {
+  private boolean knowsTheTime() {
     return clock.passed() != Micros.BEGINNING;
   }
 

@@ -3,7 +3,9 @@ package io.tidemark.cluster;
 import java.util.OptionalInt;
 
 /**
- * The {@code clock_faults} setting: how many clocks in a region may be wrong at once.
+ * The {@code clock_faults} setting: how many of a node's witnesses may be wrong at once. Its
+ * witnesses are the peers whose clocks narrow its own. In a small region, some of them are in other
+ * regions.
  *
  * @param text {@code auto} for a tenth of the region's nodes and at least one, a number, or {@code
  *     off} for nodes that rely on their own clocks alone

@@ -1,6 +1,9 @@
 package io.tidemark.cli.operate;
 
+import io.tidemark.cli.use.ClockCommand;
+import io.tidemark.clock.Witnesses;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
@@ -109,6 +112,12 @@ public final class InitCommand implements Callable<Integer> {
           "Each machine needs that file, tls/ca.pem, and its own tls/NAME.pem and tls/NAME.key.");
       System.err.println(
           "Each client needs tls/ca.pem and one of tokens/. Keep tls/ca.key offline.");
+    }
+    List<String> small = Witnesses.regionsThatBorrow(new Layout(cluster));
+    if (!small.isEmpty()) {
+      System.err.println(
+          "Each node narrows its clock with those of some peers, its witnesses. Here they "
+              + ClockCommand.describeSmallRegions(small));
     }
     System.err.printf(
         "Next: ./tidemark node --config %s --name %s%s%n",

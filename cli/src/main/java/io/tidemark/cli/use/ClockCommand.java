@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,6 +18,12 @@ public final class ClockCommand {
     return "%s s %s"
         .formatted(
             Text.count(Math.abs(jumpMicros) / Micros.SECOND), jumpMicros > 0 ? "ahead" : "back");
+  }
+
+  /** What {@code init} and {@code status} say of regions whose nodes have witnesses in others. */
+  public static String describeSmallRegions(List<String> regions) {
+    return "span regions, because of too few nodes in %s. clock_faults counts wrong clocks among all of a node's witnesses, not in each region."
+        .formatted(String.join(", ", regions));
   }
 
   @Command(

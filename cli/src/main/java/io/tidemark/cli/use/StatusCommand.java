@@ -71,6 +71,11 @@ public final class StatusCommand implements Callable<Integer> {
     }
     List<String> names = waitedFor(status);
     out.printf("Waiting for  %s%n", names.isEmpty() ? "nobody" : String.join(", ", names));
+    List<String> small =
+        status.path("witnesses_span_regions").valueStream().map(JsonNode::asText).toList();
+    if (!small.isEmpty()) {
+      out.printf("Witnesses    %s%n", ClockCommand.describeSmallRegions(small));
+    }
   }
 
   private void printNodes(List<JsonNode> nodes) {

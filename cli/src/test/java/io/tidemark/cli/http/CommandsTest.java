@@ -114,6 +114,11 @@ class CommandsTest {
   }
 
   @Test
+  void statusSaysThatWitnessesSpanRegionsInASmallCluster() {
+    assertThat(run("status").out()).containsPattern("Witnesses +span regions.* virginia");
+  }
+
+  @Test
   void statusNamesTheHoldThatFinalsWaitFor() {
     Http node = Clusters.node(1);
     try {

@@ -2,11 +2,17 @@ package io.tidemark.cli.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.cli.local.LocalSpec;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,12 +28,9 @@ class MetricsTest {
 
   @Test
   void anAlertNamesTheNodesWhoseFailureWouldStallFinals(@TempDir Path dir) throws Exception {
-    Path cases =
-        Files.writeString(
-            dir.resolve("cases.yml"),
-            """
-        rule_files: [%s]
-        tests:
+    assertRulesPass(
+        dir,
+        """
           - input_series:
               - {series: 'tidemark_replicas{instance="a"}', values: 3x5}
               - {series: 'tidemark_lane_votes{instance="a", lane="short"}', values: 1x5}
@@ -43,9 +46,132 @@ class MetricsTest {
                   - {labels: '{instance="a"}', value: 1}
                   - {labels: '{instance="b"}', value: 1}
                   - {labels: '{instance="d"}', value: 1}
-        """
-                .formatted(Path.of("../docs/alerts.yml").toAbsolutePath()));
+        """);
+  }
 
+  @Test
+  void aNodeThatKeepsRestartingDoesNotHideAStall(@TempDir Path dir) throws Exception {
+    assertRulesPass(
+        dir,
+        """
+          - input_series:
+              - {series: 'tidemark_frontier_lag_seconds{instance="a"}', values: 0+60x5}
+              - {series: 'tidemark_uptime_seconds{instance="a"}', values: 0+60x5}
+              - {series: 'tidemark_frontier_lag_seconds{instance="b"}', values: 2x5}
+              - {series: 'tidemark_uptime_seconds{instance="b"}', values: 2x5}
+            promql_expr_test:
+              - expr: count by (alertname) (ALERTS{severity="critical", alertstate="firing"})
+                eval_time: 3m
+                exp_samples:
+                  - {labels: '{alertname="TidemarkFinalsStalled"}', value: 1}
+        """);
+  }
+
+  @Test
+  void aClusterWithNoRunningNodeIsCritical(@TempDir Path dir) throws Exception {
+    assertRulesPass(
+        dir,
+        """
+          - input_series:
+              - {series: 'up{job="tidemark", instance="a"}', values: 0x5}
+            promql_expr_test:
+              - expr: count by (alertname) (ALERTS{severity="critical", alertstate="firing"})
+                eval_time: 3m
+                exp_samples:
+                  - {labels: '{alertname="TidemarkClusterDown"}', value: 1}
+        """);
+  }
+
+  @Test
+  void aPartitionThatNoNodeComputesIsCritical(@TempDir Path dir) throws Exception {
+    assertRulesPass(
+        dir,
+        """
+          - input_series:
+              - {series: 'tidemark_frontier_lag_seconds{instance="a"}', values: 0.2x5}
+              - {series: 'tidemark_uptime_seconds{instance="a"}', values: 600+60x5}
+              - {series: 'tidemark_partitions{instance="a"}', values: 2x5}
+              - {series: 'tidemark_partition_owned{instance="a", partition="0"}', values: 1x5}
+              - {series: 'tidemark_partition_owned{instance="b", partition="0"}', values: 1x5}
+            promql_expr_test:
+              - expr: count by (alertname) (ALERTS{severity="critical", alertstate="firing"})
+                eval_time: 3m
+                exp_samples:
+                  - {labels: '{alertname="TidemarkPartitionsStalled"}', value: 1}
+        """);
+  }
+
+  @Test
+  void nothingIsCriticalWhileOneNodeStartsInAHealthyCluster(@TempDir Path dir) throws Exception {
+    assertRulesPass(
+        dir,
+        """
+          - input_series:
+              - {series: 'tidemark_frontier_lag_seconds{instance="a"}', values: 0.2x5}
+              - {series: 'tidemark_uptime_seconds{instance="a"}', values: 600+60x5}
+              - {series: 'tidemark_partitions{instance="a"}', values: 2x5}
+              - {series: 'tidemark_partition_owned{instance="a", partition="0"}', values: 1x5}
+              - {series: 'tidemark_partition_owned{instance="b", partition="0"}', values: 1x5}
+              - {series: 'tidemark_partition_owned{instance="a", partition="1"}', values: 1x5}
+              - {series: 'tidemark_partition_owned{instance="b", partition="1"}', values: 1x5}
+              - {series: 'tidemark_frontier_lag_seconds{instance="c"}', values: 0+60x5}
+              - {series: 'tidemark_uptime_seconds{instance="c"}', values: 0+60x5}
+            promql_expr_test:
+              - expr: count by (alertname) (ALERTS{severity="critical", alertstate="firing"})
+                eval_time: 3m
+                exp_samples: []
+        """);
+  }
+
+  /** The nodes' real metrics go through the real rules. */
+  @Tag("slow")
+  @Test
+  void afterAPowerCutWithOneMachineMissingACriticalAlertFires(@TempDir Path dir) throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.start(new LocalSpec(dir.resolve("cluster")).nodes(3)).awaitReady()) {
+      IntStream.range(0, 3).forEach(cluster::kill);
+      IntStream.range(0, 2).forEach(cluster::startNode);
+      StringBuilder series = new StringBuilder();
+      for (int survivor = 0; survivor < 2; survivor++) {
+        String metrics = metricsOnceUpFor(10, new Http(cluster.address(survivor), null));
+        for (String name : List.of("tidemark_frontier_lag_seconds", "tidemark_uptime_seconds")) {
+          assertThat(valueOf(name, metrics)).as(name).isFinite();
+          series.append(
+              "      - {series: '%s{instance=\"%d\"}', values: %sx5}\n"
+                  .formatted(name, survivor, valueOf(name, metrics)));
+        }
+      }
+      assertRulesPass(
+          dir,
+          """
+            - input_series:
+          %s
+              promql_expr_test:
+                - expr: count(ALERTS{alertname="TidemarkFinalsStalled", severity="critical", alertstate="firing"})
+                  eval_time: 2m
+                  exp_samples: [{labels: '{}', value: 1}]
+          """
+              .formatted(series));
+    }
+  }
+
+  private static String metricsOnceUpFor(int seconds, Http node) {
+    Clusters.await(
+        () -> {
+          try {
+            return valueOf("tidemark_uptime_seconds", node.get("/metrics").body()) > seconds;
+          } catch (UncheckedIOException notYetListening) {
+            return false;
+          }
+        });
+    return node.get("/metrics").body();
+  }
+
+  private static void assertRulesPass(Path dir, String tests) throws Exception {
+    Path rules = Path.of("../docs/alerts.yml").toAbsolutePath();
+    Path cases =
+        Files.writeString(
+            dir.resolve("cases.yml"), "rule_files: [%s]\ntests:\n%s".formatted(rules, tests));
     Tool tested = Tool.run("", "promtool", "test", "rules", cases.toString());
     assertThat(tested.exit()).as("%s", tested).isZero();
   }
@@ -78,7 +204,11 @@ class MetricsTest {
   }
 
   private double valueOf(String name) {
-    return metrics()
+    return valueOf(name, metrics());
+  }
+
+  private static double valueOf(String name, String metrics) {
+    return metrics
         .lines()
         .filter(line -> line.startsWith(name + " "))
         .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))

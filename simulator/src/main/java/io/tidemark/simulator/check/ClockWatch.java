@@ -1,16 +1,25 @@
 package io.tidemark.simulator.check;
 
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * Notices when a cluster may take wrong clocks for right ones without any fault of its own: they
  * lie while a node starts, and in most regions some node has no memory of the time to offer it.
+ *
+ * <p>It never asks a node what it knows, or a node that was slow to learn the time would excuse
+ * itself. A process is taken to know the time once the simulated machines, links and clocks have
+ * given it the chance to, for as long as the guarantees allow a start to take.
  */
 final class ClockWatch {
   private static final long PERIOD_MICROS = 100 * Micros.MILLI;
@@ -18,39 +27,125 @@ final class ClockWatch {
   /** Peers keep their samples of a node for less than this. */
   private static final long REMEMBERED_MICROS = 7 * Micros.SECOND;
 
+  /** Enough to ask every region for the time, and to ask again after a lost message. */
+  private static final long ASKING_MICROS = 1_500 * Micros.MILLI;
+
+  /** How much longer a starting node may wait for regions that do not answer. */
+  private static final long WAITING_MICROS = 3 * Micros.SECOND;
+
+  /** What a process has had of a chance to learn the time. */
+  private static final class Start {
+    long hearsAllSinceMicros = Micros.NEVER;
+    long hearsMostSinceMicros = Micros.NEVER;
+    boolean mustKnowTheTime;
+  }
+
   private final World world;
   private final Excuses excuses;
-  private final IntPredicate knowsTheTime;
+  private final Map<Integer, Start> starts = new HashMap<>();
   private final Map<Integer, Long> ignorantAtByRegion = new HashMap<>();
 
-  ClockWatch(World world, Excuses excuses, IntPredicate knowsTheTime) {
+  ClockWatch(World world, Excuses excuses) {
     this.world = world;
     this.excuses = excuses;
-    this.knowsTheTime = knowsTheTime;
     world.loop().every(PERIOD_MICROS, this::look);
   }
 
-  /** To be called when a node is about to start, or a lie has begun. */
+  /** To be called when a node is about to start. */
+  void starting(int node) {
+    starts.put(node, new Start());
+    judge();
+  }
+
+  /** To be called when a lie has begun. */
   void look() {
+    starts.forEach(
+        (node, start) -> {
+          if (!start.mustKnowTheTime) {
+            follow(node, start);
+          }
+        });
+    judge();
+  }
+
+  private void judge() {
     if (excuses.mostClocksLieNow() && world.skippedMicros() > 0) {
       // To a node that has heard nothing for days, a lie looks like the drift of so long a time.
       excuses.lieMayPassForDrift();
     }
     Cluster cluster = world.layout().cluster();
-    int[] members = world.layout().members();
-    long now = world.now() - world.skippedMicros();
-    int[] ignorant = IntStream.of(members).filter(knowsTheTime.negate()).toArray();
-    for (int node : ignorant) {
-      ignorantAtByRegion.put(cluster.region(node), now);
-    }
-    if (ignorant.length == 0) {
+    long now = nowMicros();
+    voters()
+        .filter(node -> !mustKnowTheTime(node))
+        .forEach(node -> ignorantAtByRegion.put(cluster.region(node), now));
+    if (IntStream.of(world.layout().members()).allMatch(this::mustKnowTheTime)) {
       return;
     }
-    long regions = IntStream.of(members).map(cluster::region).distinct().count();
+    long regions = voters().map(cluster::region).distinct().count();
     long lately =
         ignorantAtByRegion.values().stream().filter(at -> now - at < REMEMBERED_MICROS).count();
     if ((excuses.mostClocksLieNow() || excuses.wasAnySuspended()) && 2 * lately > regions) {
       excuses.timeMayBeLost();
     }
+  }
+
+  private boolean mustKnowTheTime(int node) {
+    return world.machine(node).isUp()
+        && starts.containsKey(node)
+        && starts.get(node).mustKnowTheTime;
+  }
+
+  private void follow(int node, Start start) {
+    Collection<List<Integer>> regions =
+        voters().boxed().collect(Collectors.groupingBy(world.layout().cluster()::region)).values();
+    long agreeing = runs(node) ? mostRegionsThatAgree(node, regions) : 0;
+    long now = nowMicros();
+    start.hearsAllSinceMicros =
+        agreeing == regions.size() ? Math.min(start.hearsAllSinceMicros, now) : Micros.NEVER;
+    start.hearsMostSinceMicros =
+        2 * agreeing > regions.size() ? Math.min(start.hearsMostSinceMicros, now) : Micros.NEVER;
+    start.mustKnowTheTime =
+        now - start.hearsAllSinceMicros >= ASKING_MICROS
+            || now - start.hearsMostSinceMicros >= ASKING_MICROS + WAITING_MICROS;
+  }
+
+  /** The most regions that can tell the node one time: the true one, or a lie that they share. */
+  private long mostRegionsThatAgree(int node, Collection<List<Integer>> regions) {
+    List<List<Stamp>> readings =
+        regions.stream()
+            .filter(region -> region.stream().allMatch(peer -> canAnswer(peer, node)))
+            .map(region -> region.stream().map(peer -> world.machine(peer).clock().read()).toList())
+            .toList();
+    return readings.stream()
+        .mapToLong(region -> region.stream().mapToLong(Stamp::earliest).max().orElseThrow())
+        .map(time -> readings.stream().filter(region -> allHold(region, time)).count())
+        .max()
+        .orElse(0);
+  }
+
+  private boolean allHold(List<Stamp> readings, long time) {
+    long widest = world.layout().settings().maxUncertainty();
+    return readings.stream()
+        .allMatch(
+            one -> one.uncertainty() <= widest && one.earliest() <= time && time <= one.latest());
+  }
+
+  private boolean canAnswer(int peer, int node) {
+    return runs(peer) && (peer == node || world.network().isUndisturbed(node, peer));
+  }
+
+  private boolean runs(int node) {
+    Machine machine = world.machine(node);
+    return machine.isUp() && !machine.isPaused();
+  }
+
+  /** A node that is still joining has no say about the time. */
+  private IntStream voters() {
+    return IntStream.of(world.layout().members())
+        .filter(node -> world.layout().state(node) != MemberState.JOINING);
+  }
+
+  private long nowMicros() {
+    return world.now() - world.skippedMicros();
   }
 }

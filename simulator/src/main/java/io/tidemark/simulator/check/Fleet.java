@@ -58,7 +58,7 @@ public final class Fleet {
     receipts = new ReceiptBook(world, ledger, excuses);
     answers = new AnswerBook(world, ledger);
 
-    clockWatch = new ClockWatch(world, excuses, this::knowsTheTime);
+    clockWatch = new ClockWatch(world, excuses);
     world.onHalt(this::requireCause);
     world.onAdoption(this::requireOneHistory);
   }
@@ -304,7 +304,7 @@ public final class Fleet {
     processes.add(host);
     opening = true;
     nodes.remove(self);
-    clockWatch.look();
+    clockWatch.starting(self);
     nodes.put(self, Node.open(host, segmentBytes));
     opening = false;
     ledger.watch(host, nodes.get(self).lanes());
@@ -323,10 +323,6 @@ public final class Fleet {
         node.connectionLost(peer);
       }
     };
-  }
-
-  private boolean knowsTheTime(int node) {
-    return world.machine(node).isUp() && nodes.get(node) != null && nodes.get(node).knowsTheTime();
   }
 
   private void requireOneHistory(int node, Layout adopted) {

@@ -129,6 +129,13 @@ public final class SimulatedNetwork {
     packetLoss = 0;
   }
 
+  /** Whether no cut and no added delay is between two nodes, either way. */
+  public boolean isUndisturbed(int one, int other) {
+    return slowness[one] + slowness[other] + sendingSlowness[one] + sendingSlowness[other] == 0
+        && cuts.stream()
+            .noneMatch(cut -> cut.matches(one, other, RESET) || cut.matches(other, one, RESET));
+  }
+
   public Traffic traffic(int node) {
     return traffic[node];
   }

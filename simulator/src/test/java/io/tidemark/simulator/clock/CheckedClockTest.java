@@ -16,13 +16,23 @@ import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
 import java.util.Arrays;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CheckedClockTest {
   private static final long HOUR = 3_600 * SECOND;
   private static final long YEAR = 365 * 24 * HOUR;
-  private final World world = new World(1, Cluster.standard(18, Settings.DEFAULTS));
-  private final CheckedClock[] clocks = new CheckedClock[18];
+  private World world = new World(1, Cluster.standard(18, Settings.DEFAULTS));
+  private CheckedClock[] clocks = new CheckedClock[18];
+  private final Gossip[] gossips = new Gossip[18];
+
+  private void resize(int nodes) {
+    world = new World(1, Cluster.standard(nodes, Settings.DEFAULTS));
+    clocks = new CheckedClock[nodes];
+  }
 
   private void boot() {
     world.boot(
@@ -36,6 +46,7 @@ class CheckedClockTest {
                   clocks[host.self()],
                   new Progress(host.layout()),
                   new ChangeLog(host));
+          gossips[host.self()] = gossip;
           return (from, message) ->
               gossip.receive(from, new Reader(message, 1, message.length - 1));
         });
@@ -205,6 +216,141 @@ class CheckedClockTest {
     world.runFor(120 * SECOND);
     assertThat(Arrays.copyOfRange(clocks, 6, clocks.length))
         .allMatch(clock -> clock.trusted() != null);
+  }
+
+  /** The liars all differ, or else they agree but are not in most regions. */
+  @ParameterizedTest
+  @CsvSource({"3, 7", "6, 7", "3, 0"})
+  void oneWrongClockInRegionsOfTwoDoesNotKeepTheOthersFromStarting(int liars, long secondsApart) {
+    resize(12);
+    for (int node = 0; node < liars; node++) {
+      world.machine(node).clock().jump((60 + secondsApart * node) * SECOND);
+    }
+    boot();
+    world.runFor(5 * SECOND);
+    restart(11);
+    world.runFor(5 * SECOND);
+    IntStream.range(0, liars).forEach(this::assertFollowsItsPeers);
+    assertThat(Arrays.copyOfRange(clocks, liars, 12)).allMatch(clock -> clock.trusted() != null);
+  }
+
+  @Test
+  void aLieThatTiesMostOrAllRegionsIsNotBelieved() {
+    resize(12);
+    boot();
+    world.runFor(SECOND);
+    IntStream.range(0, 4).forEach(node -> world.machine(node).clock().jump(20 * SECOND));
+    world.runFor(10 * SECOND);
+    restart(11);
+    world.runFor(20 * SECOND);
+    IntStream.range(0, 4).forEach(node -> assertThat(clocks[node].trusted()).isNull());
+    assertThat(clocks).allMatch(clock -> clock.passed() <= world.now());
+    assertThat(clocks[11].trusted()).isNotNull();
+
+    IntStream.range(4, 6).forEach(node -> world.machine(node).clock().jump(20 * SECOND));
+    world.runFor(20 * SECOND);
+    IntStream.range(0, 6).forEach(this::assertFollowsItsPeers);
+  }
+
+  @Test
+  void aNodeThatWrongClocksKeepFromStartingNamesThem() {
+    resize(6);
+    IntStream.range(0, 3).forEach(node -> world.machine(node).clock().jump(HOUR));
+    boot();
+    world.runFor(20 * SECOND);
+    assertThat(clocks[5].trusted()).isNull();
+    assertThat(clocks[5].doubt())
+        .contains("The clocks of virginia-0, us-west-0, london-0 do not", "mend the clocks");
+
+    world.machine(0).clock().reset();
+    world.runFor(2 * SECOND);
+    assertThat(clocks[5].trusted()).isNotNull();
+  }
+
+  @Test
+  void withHalfOfTheRegionsGoneOnlyAnOperatorLetsNodesStartAndARestartRemembersThat() {
+    loseHalfOfSixRegions();
+    world.skip(YEAR);
+    world.runFor(60 * SECOND);
+    assertThat(clocks[0].trusted()).isNull();
+    assertThat(clocks[0].doubt())
+        .contains(world.layout().cluster().name(5), "members remove --gone");
+
+    declareGone(3, 4, 5);
+    assertThat(Arrays.copyOf(clocks, 3)).allMatch(clock -> clock.trusted() != null);
+    assertThat(gossips[0].liveness().inTouchMicros()).isPositive();
+
+    world.machines().forEach(Machine::crash);
+    IntStream.range(0, 3).forEach(node -> world.machine(node).start());
+    world.runFor(5 * SECOND);
+    assertThat(Arrays.copyOf(clocks, 3)).allMatch(clock -> clock.trusted() != null);
+  }
+
+  @Test
+  void goneNodesThatCameBackEmptyCountAgainUntilTheyAreDeclaredAnew() {
+    loseHalfOfSixRegions();
+    declareGone(3, 4, 5);
+    for (int node = 3; node < 6; node++) {
+      world.machine(node).disk().wipe();
+      world.machine(node).start();
+    }
+    world.runFor(5 * SECOND);
+    assertAllAreTrusted();
+
+    assertThatThreeOfSixCannotStart();
+  }
+
+  @Test
+  void namingANodeThatRunsDoesNotTakeItsSayAway() {
+    resize(6);
+    boot();
+    world.runFor(3 * SECOND);
+    IntStream.range(0, 3).forEach(node -> gossips[node].declareGone(Set.of(3, 4, 5)));
+    IntStream.range(3, 6).forEach(node -> world.machine(node).crash());
+    world.runFor(5 * SECOND);
+
+    assertThatThreeOfSixCannotStart();
+  }
+
+  @Test
+  void aSavedDeclarationThatIsOutOfDateDoesNotLetAWrongClockAgreeWithItself() {
+    resize(3);
+    boot();
+    world.machine(1).crash();
+    world.machine(2).crash();
+    world.runFor(2 * SECOND);
+    gossips[0].declareGone(Set.of(1, 2));
+    world.runFor(SECOND);
+    world.machine(0).crash();
+    world.machine(0).clock().jump(HOUR);
+
+    world.machines().forEach(Machine::start);
+    for (int step = 0; step < 500; step++) {
+      world.runFor(10 * MILLI);
+      assertThat(clocks[0].passed()).isLessThanOrEqualTo(world.now());
+    }
+    assertFollowsItsPeers(0);
+  }
+
+  private void loseHalfOfSixRegions() {
+    resize(6);
+    boot();
+    world.runFor(SECOND);
+    assertThatThreeOfSixCannotStart();
+  }
+
+  private void assertThatThreeOfSixCannotStart() {
+    world.machines().forEach(Machine::crash);
+    IntStream.range(0, 3).forEach(node -> world.machine(node).start());
+    world.runFor(20 * SECOND);
+    assertThat(Arrays.copyOf(clocks, 3)).allMatch(clock -> clock.passed() == Micros.BEGINNING);
+  }
+
+  private void declareGone(Integer... nodes) {
+    world.machines().stream()
+        .filter(Machine::isUp)
+        .forEach(machine -> gossips[machine.node()].declareGone(Set.of(nodes)));
+    world.runFor(2 * SECOND);
   }
 
   private void jumpMost(long micros) {

@@ -231,6 +231,21 @@ class NarrowedClockTest {
         .readValue(python.inputReader().lines().toList().toString(), JsonNode[].class);
   }
 
+  @Test
+  void regionsAreNamedExactlyIfTheirWitnessesSpanRegions() {
+    assertThat(regionsThatBorrow(18, "auto")).hasSize(6);
+    assertThat(regionsThatBorrow(23, "auto")).hasSize(1);
+    assertThat(regionsThatBorrow(24, "auto")).isEmpty();
+    assertThat(regionsThatBorrow(24, "2")).hasSize(6);
+    assertThat(regionsThatBorrow(6, "off")).isEmpty();
+    assertThat(regionsThatBorrow(1, "auto")).isEmpty();
+  }
+
+  private static List<String> regionsThatBorrow(int nodes, String clockFaults) {
+    Settings settings = Settings.of(Map.of("clock_faults", clockFaults));
+    return Witnesses.regionsThatBorrow(new Layout(Cluster.standard(nodes, settings)));
+  }
+
   private static Witnesses witnessesOfTheFirst(int nodes, String clockFaults) {
     Settings settings = Settings.of(Map.of("clock_faults", clockFaults));
     return Witnesses.of(new Layout(Cluster.standard(nodes, settings)), 0);

@@ -34,6 +34,7 @@ public final class Metrics {
   private final NodeContext node;
   private final Engine engine;
   private final TimeToFinal timeToFinal;
+  private final long startedNanos = System.nanoTime();
 
   /** Null until the first scrape. Like {@link #status}, it is guarded by this object. */
   private PrometheusRegistry registry;
@@ -110,6 +111,7 @@ public final class Metrics {
         "replicas",
         "How many copies each lane and partition should have.",
         s -> engine.layout().cluster().replicas());
+    gauge("partitions", "How many partitions there are.", s -> engine.layout().partitions());
     gauge(
         "members_version",
         "Changes to the members that this node knows of.",
@@ -133,11 +135,12 @@ public final class Metrics {
         s -> s.narrowed() == null ? Double.NaN : seconds(s.narrowed().uncertainty()));
     gauge(
         "frontier_lag_seconds",
-        "How far the cluster's frontier, as known here, is behind the present.",
+        "How far the cluster's frontier, as known here, is behind the present. Until this node knows both, the time since it started.",
         s ->
             Engine.isKnown(s.frontier()) && Engine.isKnown(s.now())
                 ? seconds(s.now() - s.frontier())
-                : Double.NaN);
+                : uptimeSeconds());
+    gauge("uptime_seconds", "The time since this node started.", s -> uptimeSeconds());
     gauge(
         "lanes_led",
         "Lanes that this node leads. More than 1 means that it stands in for another node.",
@@ -200,6 +203,10 @@ public final class Metrics {
         .help(help)
         .callback(value -> value.call(reading.applyAsDouble(status)))
         .register(registry);
+  }
+
+  private double uptimeSeconds() {
+    return (System.nanoTime() - startedNanos) / 1e9;
   }
 
   private double usualDelay(Milestone milestone) {

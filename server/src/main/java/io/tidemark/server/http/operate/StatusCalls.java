@@ -2,6 +2,7 @@ package io.tidemark.server.http.operate;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.clock.Witnesses;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.event.Refusal;
 import io.tidemark.node.Service;
@@ -82,6 +83,7 @@ public final class StatusCalls {
     json.set("not_ready", Json.tree(status.notReady()));
     json.set("missing", Json.tree(status.copies().missing()));
     json.set("clock", MembersReport.toJson(status.clock(), status.narrowed()));
+    json.set("witnesses_span_regions", Json.tree(Witnesses.regionsThatBorrow(engine.layout())));
     ObjectNode holds = json.putObject("holds");
     ObjectNode placedBy = json.putObject("holds_placed_by");
     status.holds().forEach((name, hold) -> holds.put(name, hold.from()));
