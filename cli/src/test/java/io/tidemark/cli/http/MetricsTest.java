@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cli.local.LocalCluster;
 import io.tidemark.cli.local.LocalSpec;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -54,7 +54,8 @@ class MetricsTest {
     assertRulesPass(
         dir,
         """
-          - input_series:
+          - interval: 1m
+            input_series:
               - {series: 'tidemark_frontier_lag_seconds{instance="a"}', values: 0+60x5}
               - {series: 'tidemark_uptime_seconds{instance="a"}', values: 0+60x5}
               - {series: 'tidemark_frontier_lag_seconds{instance="b"}', values: 2x5}
@@ -72,7 +73,8 @@ class MetricsTest {
     assertRulesPass(
         dir,
         """
-          - input_series:
+          - interval: 1m
+            input_series:
               - {series: 'up{job="tidemark", instance="a"}', values: 0x5}
             promql_expr_test:
               - expr: count by (alertname) (ALERTS{severity="critical", alertstate="firing"})
@@ -87,7 +89,8 @@ class MetricsTest {
     assertRulesPass(
         dir,
         """
-          - input_series:
+          - interval: 1m
+            input_series:
               - {series: 'tidemark_frontier_lag_seconds{instance="a"}', values: 0.2x5}
               - {series: 'tidemark_uptime_seconds{instance="a"}', values: 600+60x5}
               - {series: 'tidemark_partitions{instance="a"}', values: 2x5}
@@ -106,7 +109,8 @@ class MetricsTest {
     assertRulesPass(
         dir,
         """
-          - input_series:
+          - interval: 1m
+            input_series:
               - {series: 'tidemark_frontier_lag_seconds{instance="a"}', values: 0.2x5}
               - {series: 'tidemark_uptime_seconds{instance="a"}', values: 600+60x5}
               - {series: 'tidemark_partitions{instance="a"}', values: 2x5}
@@ -144,7 +148,8 @@ class MetricsTest {
       assertRulesPass(
           dir,
           """
-            - input_series:
+            - interval: 1m
+              input_series:
           %s
               promql_expr_test:
                 - expr: count(ALERTS{alertname="TidemarkFinalsStalled", severity="critical", alertstate="firing"})
@@ -160,7 +165,7 @@ class MetricsTest {
         () -> {
           try {
             return valueOf("tidemark_uptime_seconds", node.get("/metrics").body()) > seconds;
-          } catch (UncheckedIOException notYetListening) {
+          } catch (CompletionException notYetListening) {
             return false;
           }
         });

@@ -1,0 +1,218 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Change;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipt;
+import io.tidemark.node.Node;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * From every stall, an operator can get out with the machines that are left and new, empty ones.
+ * Each story first shows that waiting alone does not end its stall. All times are simulated.
+ */
+class WayOutOfStallsTest {
+  private static final long PATIENCE_MICROS = 60 * SECOND;
+
+  private World world;
+  private Node[] nodes;
+
+  /** The lanes move to the three regions that are left before those restart. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void halfOfTheRegionsGoOneAfterAnother(boolean powerCutBeforeRemoval) {
+    boot(6);
+    Set<Integer> gone = Set.of(1, 4, 5);
+    for (int node : List.of(5, 4, 1)) {
+      world.machine(node).crash();
+      world.runFor(12 * SECOND);
+    }
+    cutPower();
+    assertStalls();
+    assertThat(String.join(" ", nodes[0].status().notReady())).contains("members remove --gone");
+
+    declareGoneUntilFinalsFlow(gone);
+    if (powerCutBeforeRemoval) {
+      cutPower();
+      awaitFinals(() -> {});
+    }
+    remove(gone);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void halfOfTheRegionsGoAtOnce(boolean othersRestart) {
+    boot(6);
+    Set<Integer> gone = Set.of(1, 4, 5);
+    lose(gone, othersRestart);
+    assertStalls();
+
+    declareGoneUntilFinalsFlow(gone);
+    remove(gone);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fourOfSixNodesAreReplacedByEmptyOnes(boolean othersRestart) {
+    boot(6);
+    Set<Integer> gone = Set.of(0, 1, 2, 3);
+    lose(gone, othersRestart);
+    startEmpty(gone);
+    assertStalls();
+
+    declareGoneUntilFinalsFlow(gone);
+    assertAllAreWholeAndSaveEvents();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fourOfSixNodesGoAndOnlyOneIsReplaced(boolean othersRestart) {
+    boot(6);
+    Set<Integer> gone = Set.of(0, 1, 2, 3);
+    lose(gone, othersRestart);
+    startEmpty(Set.of(2));
+    assertStalls();
+
+    declareGoneUntilFinalsFlow(gone);
+    remove(Set.of(0, 1, 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoOfThreeNodesAreReplacedByEmptyOnes(boolean otherRestarts) {
+    boot(3);
+    Set<Integer> gone = Set.of(0, 1);
+    lose(gone, otherRestarts);
+    startEmpty(gone);
+    assertStalls();
+
+    declareGoneUntilFinalsFlow(gone);
+    assertAllAreWholeAndSaveEvents();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoOfThreeNodesAreDeclaredGoneBeforeTheirReplacementsStart(boolean otherRestarts) {
+    boot(3);
+    Set<Integer> gone = Set.of(0, 1);
+    lose(gone, otherRestarts);
+    assertStalls();
+    nodes[2].declareGone(gone, true);
+    assertStalls();
+
+    startEmpty(gone);
+    declareGoneUntilFinalsFlow(gone);
+    assertAllAreWholeAndSaveEvents();
+  }
+
+  private void boot(int size) {
+    world = new World(1, Cluster.standard(size, Settings.of(Map.of("horizon", "2s"))));
+    nodes = new Node[size];
+    world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
+    assertAllAreWholeAndSaveEvents();
+  }
+
+  private void lose(Set<Integer> gone, boolean othersRestart) {
+    gone.stream().sorted().forEach(node -> world.machine(node).crash());
+    if (othersRestart) {
+      cutPower();
+    }
+  }
+
+  private void startEmpty(Set<Integer> replaced) {
+    for (int node : replaced.stream().sorted().toList()) {
+      world.machine(node).disk().wipe();
+      world.machine(node).start();
+    }
+  }
+
+  private void cutPower() {
+    List<Machine> running = world.machines().stream().filter(Machine::isUp).toList();
+    running.forEach(Machine::crash);
+    running.forEach(Machine::start);
+  }
+
+  private void assertStalls() {
+    long since = world.now();
+    world.runFor(40 * SECOND);
+    assertThat(running()).allMatch(node -> node.status().frontier() < since + SECOND);
+  }
+
+  /** As {@code members remove --gone --accept-loss} does, it tells all nodes again and again. */
+  private void declareGoneUntilFinalsFlow(Set<Integer> gone) {
+    awaitFinals(() -> running().forEach(node -> node.declareGone(gone, true)));
+  }
+
+  private void awaitFinals(Runnable everySecond) {
+    long since = world.now();
+    await(
+        "finals",
+        everySecond,
+        () ->
+            running().stream()
+                .allMatch(node -> node.status().ready() && node.status().frontier() > since));
+  }
+
+  private void remove(Set<Integer> gone) {
+    running().get(0).propose(new Change.Leave(gone.stream().sorted().toList()), outcome -> {});
+    await(
+        "the removal",
+        () -> {},
+        () -> gone.stream().allMatch(node -> world.layout().state(node) == MemberState.REMOVED));
+    assertAllAreWholeAndSaveEvents();
+  }
+
+  private void assertAllAreWholeAndSaveEvents() {
+    await("all to be whole", () -> {}, () -> running().stream().allMatch(n -> n.status().whole()));
+    world.runFor(2 * SECOND);
+    List<Receipt> receipts = new ArrayList<>();
+    for (Node node : running()) {
+      EventWriter events = new EventWriter(64);
+      events.add(Event.signal(node.status().node() + "-" + world.now(), "key"));
+      node.submit(events.array(), 0, events.size(), batch -> receipts.add(batch.get(0)));
+    }
+    world.runFor(2 * SECOND);
+    assertThat(receipts).hasSameSizeAs(running()).hasOnlyElementsOfType(Receipt.Saved.class);
+    awaitFinals(() -> {});
+  }
+
+  private void await(String goal, Runnable everySecond, BooleanSupplier done) {
+    for (long end = world.now() + PATIENCE_MICROS; !done.getAsBoolean(); world.runFor(SECOND)) {
+      assertThat(world.now()).as(() -> "waiting for " + goal + complaints()).isLessThan(end);
+      everySecond.run();
+    }
+  }
+
+  private String complaints() {
+    StringBuilder text = new StringBuilder();
+    for (Node node : running()) {
+      var status = node.status();
+      text.append(
+          "%n%s: held back by %s, %s %s"
+              .formatted(
+                  status.node(),
+                  status.heldBackBy(),
+                  status.notReady(),
+                  status.copies().missing()));
+    }
+    return text.toString();
+  }
+
+  private List<Node> running() {
+    return world.machines().stream().filter(Machine::isUp).map(one -> nodes[one.node()]).toList();
+  }
+}
