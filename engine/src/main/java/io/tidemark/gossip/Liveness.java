@@ -129,6 +129,11 @@ public final class Liveness {
     settled = false;
   }
 
+  /** The nodes that an operator has declared gone, and that have not been heard of since. */
+  public List<Integer> gone() {
+    return List.copyOf(gone);
+  }
+
   /** These nodes are not counted when this node asks whether it hears most of the cluster. */
   void leaveOut(Set<Integer> declaredGone) {
     gone = declaredGone;

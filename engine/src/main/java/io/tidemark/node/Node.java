@@ -372,7 +372,8 @@ public final class Node implements Service {
         now == null ? null : now.narrowed(),
         counters.get(Counter.EVENTS_SAVED),
         Arrays.stream(Refusal.values()).mapToLong(counters::get).sum(),
-        copies());
+        copies(),
+        gossip.liveness().gone());
   }
 
   private Copies copies() {

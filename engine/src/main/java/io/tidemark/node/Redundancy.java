@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -118,6 +119,7 @@ public final class Redundancy {
 
   private void judgeClocks() {
     Seats seats = new Seats(() -> layout);
+    seats.leaveOut(goneForAll());
     List<List<Integer>> heard =
         IntStream.range(0, seats.count())
             .mapToObj(
@@ -134,6 +136,15 @@ public final class Redundancy {
           .forEach(
               nodes -> blame(nodes.get(0), "Too few regions would be left to agree on the time."));
     }
+  }
+
+  /** The absent nodes that every node that answered has been told are gone. */
+  private Set<Integer> goneForAll() {
+    return IntStream.of(layout.members())
+        .filter(node -> !seen.containsKey(node))
+        .filter(node -> seen.values().stream().allMatch(one -> one.gone().contains(node)))
+        .boxed()
+        .collect(Collectors.toSet());
   }
 
   private void judge(List<Integer> working, int needed, String stall, String risk) {

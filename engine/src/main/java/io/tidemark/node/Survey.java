@@ -135,7 +135,8 @@ final class Survey {
         Readings.read(in),
         in.varint(),
         in.varint(),
-        Copies.read(in));
+        Copies.read(in),
+        in.list(Reader::natural));
   }
 
   private long poll(
@@ -164,7 +165,7 @@ final class Survey {
     for (Sighting one : seen) {
       Readings.write(out.varint(one.node()), shifted(one.clock(), now));
       Readings.write(out, shifted(one.narrowed(), now)).varint(one.saved()).varint(one.refused());
-      one.copies().writeTo(out);
+      one.copies().writeTo(out).list(one.gone(), (list, node) -> list.varint(node));
     }
     host.network().send(to, out);
   }
@@ -180,6 +181,7 @@ final class Survey {
         shifted(one.narrowed(), by),
         one.saved(),
         one.refused(),
-        one.copies());
+        one.copies(),
+        one.gone());
   }
 }

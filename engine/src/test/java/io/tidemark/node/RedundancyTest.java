@@ -57,6 +57,33 @@ class RedundancyTest {
     return IntStream.of(layout.lanesHeldBy(one)).anyMatch(lane -> has(layout.holders(lane), other));
   }
 
+  @Test
+  void theClocksNeedNoNodeThatAllOthersKnowToBeGone() {
+    String stall = "Only 3 of 6 regions are there to agree on the time.";
+    List<Integer> gone = List.of(3, 4, 5);
+
+    assertThat(firstThreeKnowingGone(List.of(gone, gone, List.of())).stalls()).contains(stall);
+    assertThat(firstThreeKnowingGone(List.of(gone, gone, gone)).stalls())
+        .noneMatch(why -> why.contains("time"));
+  }
+
+  private Redundancy firstThreeKnowingGone(List<List<Integer>> gone) {
+    return new Redundancy(
+        layout,
+        IntStream.range(0, 3)
+            .mapToObj(
+                node ->
+                    new Sighting(
+                        node,
+                        null,
+                        null,
+                        0,
+                        0,
+                        sighting(node, any -> true).copies(),
+                        gone.get(node)))
+            .toList());
+  }
+
   private Redundancy without(int... down) {
     return new Redundancy(
         layout,
@@ -81,7 +108,13 @@ class RedundancyTest {
             .boxed()
             .toList();
     return new Sighting(
-        node, null, new Stamp(0, 0), 0, 0, new Copies(0, lanes, partitions, List.of(), List.of()));
+        node,
+        null,
+        new Stamp(0, 0),
+        0,
+        0,
+        new Copies(0, lanes, partitions, List.of(), List.of()),
+        List.of());
   }
 
   private static boolean has(int[] nodes, int node) {
