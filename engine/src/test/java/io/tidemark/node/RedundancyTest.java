@@ -60,7 +60,7 @@ class RedundancyTest {
   @Test
   void theClocksNeedNoNodeThatAllOthersKnowToBeGone() {
     String stall = "Only 3 of 6 regions are there to agree on the time.";
-    List<Integer> gone = List.of(3, 4, 5);
+    List<Integer> gone = List.of(3, 4, 5, 9, 10, 11);
 
     assertThat(firstThreeKnowingGone(List.of(gone, gone, List.of())).stalls()).contains(stall);
     assertThat(firstThreeKnowingGone(List.of(gone, gone, gone)).stalls())
