@@ -324,7 +324,8 @@ class CheckedClockTest {
     world.machine(0).crash();
     world.machine(0).clock().jump(HOUR);
 
-    world.machines().forEach(Machine::start);
+    world.machine(0).start();
+    world.loop().schedule(SECOND, () -> world.machines().forEach(Machine::start));
     for (int step = 0; step < 500; step++) {
       world.runFor(10 * MILLI);
       assertThat(clocks[0].passed()).isLessThanOrEqualTo(world.now());
