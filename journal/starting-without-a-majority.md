@@ -32,3 +32,10 @@ Ties are counted only if the other regions give no majority. A wrong time still 
 assumption is unchanged. If exactly half of all clocks agree on a wrong time, nothing can tell which half is right. Running nodes
 keep the time that they had. A starting node takes the first majority that it hears, within the [limit on jumps](clock-jumps.md),
 or else waits and names the clocks that differ from its own.
+
+## Checks
+
+`WayOutOfStallsTest` plays the stalls on whole nodes: half of the regions gone, four of six nodes replaced by empty ones, and two of three.
+
+The simulation's `ClockWatch` used to ask each node whether it knew the time, and now works that out from the simulated faults. It must allow a start
+as long as the guarantees do, so it excuses a little more: the time may have been lost in 99 of the seeds 301 to 600, against 87 before.
