@@ -141,3 +141,4 @@
 | In regions of two nodes, one wrong clock made the region abstain, so three wrong clocks among twelve kept every node from starting | an outside review | a tied region backs each of its readings; `CheckedClockTest` |
 | After a power cut with one machine missing, `tidemark_frontier_lag_seconds` was NaN, so no critical alert fired while all finals were stopped. None fired either with every node down, with a partition that no node computed, or while one node kept restarting | an outside review, and then reading the other rules | the lag is the node's uptime until it is known; two new rules; `MetricsTest` |
 | The simulation's `ClockWatch` asked the nodes whether they knew the time, so a node that failed to learn it excused itself | an outside review | it works that out from the simulated machines, links and clocks; `ClockWatchTest` |
+| A node that started just before a lane was forced never became whole, so the removal never ended. It had the survivor's answer from before the force, and did not ask again | random outages played as in `WayOutOfStallsTest`, 9 of 300 | `LaneDirectory` asks all voters again until it has a quorum |

@@ -119,8 +119,29 @@ class WayOutOfStallsTest {
     assertAllAreWholeAndSaveEvents();
   }
 
+  /** A node that does not hold a lane first hears of its old holders, and must ask again. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 394})
+  void twoOfSixNodesGoAndTheOthersRestartBeforeALaneIsForced(long seed) {
+    boot(6, seed);
+    Set<Integer> gone = Set.of(1, 2);
+    for (int node : List.of(1, 2)) {
+      world.machine(node).crash();
+      world.runFor(2 * SECOND);
+    }
+    cutPower();
+    assertStalls();
+
+    declareGoneUntilFinalsFlow(gone);
+    remove(gone);
+  }
+
   private void boot(int size) {
-    world = new World(1, Cluster.standard(size, Settings.of(Map.of("horizon", "2s"))));
+    boot(size, 1);
+  }
+
+  private void boot(int size, long seed) {
+    world = new World(seed, Cluster.standard(size, Settings.of(Map.of("horizon", "2s"))));
     nodes = new Node[size];
     world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
     assertAllAreWholeAndSaveEvents();

@@ -137,10 +137,11 @@ final class LaneDirectory {
       learnt.set(lane);
       saveIfComplete();
     } else if (laneHasItsTurn || now.configuration() != before.configuration()) {
+      // Those that have answered are asked again at each turn, since the lane may have been forced.
       IntStream.concat(
               configuration.voters().stream().mapToInt(node -> node),
               IntStream.of(host.layout().holders(lane, available)))
-          .filter(told.negate())
+          .filter(node -> laneHasItsTurn || !told.test(node))
           .forEach(node -> poll.ask(node, now));
     }
   }
