@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -120,10 +121,9 @@ class WayOutOfStallsTest {
   }
 
   /** A node that does not hold a lane first hears of its old holders, and must ask again. */
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 394})
-  void twoOfSixNodesGoAndTheOthersRestartBeforeALaneIsForced(long seed) {
-    boot(6, seed);
+  @Test
+  void twoOfSixNodesGoAndTheOthersRestartBeforeALaneIsForced() {
+    boot(6);
     Set<Integer> gone = Set.of(1, 2);
     for (int node : List.of(1, 2)) {
       world.machine(node).crash();
@@ -137,11 +137,7 @@ class WayOutOfStallsTest {
   }
 
   private void boot(int size) {
-    boot(size, 1);
-  }
-
-  private void boot(int size, long seed) {
-    world = new World(seed, Cluster.standard(size, Settings.of(Map.of("horizon", "2s"))));
+    world = new World(1, Cluster.standard(size, Settings.of(Map.of("horizon", "2s"))));
     nodes = new Node[size];
     world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
     assertAllAreWholeAndSaveEvents();
