@@ -142,3 +142,4 @@
 | After a power cut with one machine missing, `tidemark_frontier_lag_seconds` was NaN, so no critical alert fired while all finals were stopped. None fired either with every node down, with a partition that no node computed, or while one node kept restarting | an outside review, and then reading the other rules | the lag is the node's uptime until it is known; two new rules; `MetricsTest` |
 | The simulation's `ClockWatch` asked the nodes whether they knew the time, so a node that failed to learn it excused itself | an outside review | it works that out from the simulated machines, links and clocks; `ClockWatchTest` |
 | A node that started just before a lane was forced never became whole, so the removal never ended. It had the survivor's answer from before the force, and did not ask again | random outages played as in `WayOutOfStallsTest`, 9 of 300 | `LaneDirectory` asks all voters again until it has a quorum |
+| A directory that was filled at a lane's birth did not show that the lane had run. If all of its holders were then emptied, they took it for new, or `--accept-loss` never forced it | 800 random outages | only an answer counts that shows a leader, and a change of members proves one too; `WayOutOfStallsTest` |

@@ -94,8 +94,7 @@ public final class Node implements Service {
     gossip = new Gossip(host, seats, checkedClock, progress, changes);
     gossip.liveness().countAsAwayWhile(store::isStalled);
     lanes =
-        new FencedLanes(
-            PacedHost.of(host), store, this::knowsTheTime, gossip.liveness()::isAvailable);
+        new FencedLanes(PacedHost.of(host), store, clock::passed, gossip.liveness()::isAvailable);
     store.takeHints(progress::storedBefore, gossip.liveness()::isAway);
     routes = new Routes(PacedHost.of(host), clock, lanes, progress, gossip.liveness(), changes);
 
@@ -282,11 +281,6 @@ public final class Node implements Service {
   public void shutDown(Runnable done) {
     gossip.announceShutdown();
     Shutdown.run(host.loop(), ingest, lanes, routes, queries, done);
-  }
-
-  /** False from the start until most clocks, or the peers that run, have told it. */
-  private boolean knowsTheTime() {
-    return clock.passed() != Micros.BEGINNING;
   }
 
   public Owner owner() {

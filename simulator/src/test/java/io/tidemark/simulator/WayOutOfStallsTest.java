@@ -14,10 +14,15 @@ import io.tidemark.node.Node;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.World;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -136,8 +141,57 @@ class WayOutOfStallsTest {
     remove(gone);
   }
 
+  /** Seeds 238 and 411 lose all holders of a lane, of which the others knew only the founding. */
+  @Tag("slow")
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 238, 411})
+  void anyNodesGoAtAnyPaceAndSomeAreReplaced(long seed) {
+    Random random = new Random(seed * 7919 + 13);
+    random.nextInt();
+    int size = new int[] {3, 4, 5, 6, 6, 6, 7, 9, 12}[random.nextInt(9)];
+    boot(size, seed);
+    List<Integer> order = new ArrayList<>(IntStream.range(0, size).boxed().toList());
+    Collections.shuffle(order, random);
+    List<Integer> lost = order.subList(0, 1 + random.nextInt(size - 1));
+    int needed = Math.max(0, 3 - (size - lost.size()));
+    int replaced =
+        random.nextBoolean() ? needed : needed + random.nextInt(lost.size() - needed + 1);
+    long gapMicros = new long[] {0, 0, 2, 7, 12}[random.nextInt(5)] * SECOND;
+    Set<Integer> gone = new TreeSet<>(lost);
+
+    for (int node : lost) {
+      world.machine(node).crash();
+      world.runFor(gapMicros);
+    }
+    if (random.nextBoolean()) {
+      cutPower();
+    }
+    world.runFor(10 * SECOND);
+    if (random.nextInt(4) == 0) {
+      running().forEach(node -> node.declareGone(gone, true));
+      world.runFor(5 * SECOND);
+    }
+    startEmpty(new TreeSet<>(lost.subList(0, replaced)));
+    world.runFor(5 * SECOND);
+    declareGoneUntilFinalsFlow(gone);
+    if (random.nextInt(3) == 0) {
+      cutPower();
+      declareGoneUntilFinalsFlow(gone);
+    }
+    if (replaced == lost.size()) {
+      assertAllAreWholeAndSaveEvents();
+    } else {
+      world.runFor(3 * SECOND);
+      remove(new TreeSet<>(lost.subList(replaced, lost.size())));
+    }
+  }
+
   private void boot(int size) {
-    world = new World(1, Cluster.standard(size, Settings.of(Map.of("horizon", "2s"))));
+    boot(size, 1);
+  }
+
+  private void boot(int size, long seed) {
+    world = new World(seed, Cluster.standard(size, Settings.of(Map.of("horizon", "2s"))));
     nodes = new Node[size];
     world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
     assertAllAreWholeAndSaveEvents();

@@ -80,6 +80,11 @@ record Configuration(
     return generation > 0 && term == 0;
   }
 
+  /** Whether it shows that the lane has had a leader. */
+  boolean hasRun() {
+    return term > 0 || generation > 0;
+  }
+
   boolean isJoint() {
     return !next.isEmpty();
   }

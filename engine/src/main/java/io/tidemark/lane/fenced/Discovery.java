@@ -47,12 +47,11 @@ final class Discovery {
    */
   void foundIfNew(boolean ownDataIsUnreadable) {
     Layout layout = host.layout();
-    // A change to the members is accepted only once every lane that is counted has run.
+    boolean unreadable =
+        ownDataIsUnreadable || holders.peers().stream().anyMatch(Peer::hasUnreadableData);
+    // A joining node's lane has saved no event, so nothing of it can have been set aside.
     boolean mayBeNew =
-        layout.state(holders.lane) == MemberState.JOINING
-            || layout.version() == 0
-                && !ownDataIsUnreadable
-                && holders.peers().stream().noneMatch(Peer::hasUnreadableData);
+        holders.mayBeUnborn() && (!unreadable || layout.state(holders.lane) == MemberState.JOINING);
     if (holders.self == holders.lane
         && !holders.configuration().exists()
         && mayBeNew

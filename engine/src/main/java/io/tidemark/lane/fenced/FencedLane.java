@@ -15,9 +15,9 @@ import io.tidemark.wire.Reader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +48,7 @@ final class FencedLane implements Lane {
       Host host,
       LaneStore store,
       AwakeClock clock,
-      BooleanSupplier knowsTime,
+      LongSupplier passedMicros,
       IntPredicate available,
       MembershipPolls polls,
       LaneDirectory directory) {
@@ -315,14 +315,14 @@ final class FencedLane implements Lane {
     if (!leads() && unconfirmed.longestWait() > patience.contact() + holders.longestRoundTrip()) {
       unconfirmed.abandon();
     }
-    forcedChange.tick().ifPresent(this::force);
+    forcedChange.tick(shared.passedMicros().getAsLong()).ifPresent(this::force);
     if (!takesPart()) {
       return;
     }
     long delay = holders.delay();
     patience.tick(delay);
     prompt = delay < patience.contact() / 2;
-    timeless = timeless && !shared.knowsTime().getAsBoolean();
+    timeless = timeless && shared.passedMicros().getAsLong() == Micros.BEGINNING;
     if (role instanceof Leader leader) {
       tickAsLeader(leader);
     }
@@ -506,7 +506,10 @@ final class FencedLane implements Lane {
       admission.forgetFormerVoters();
       forcedChange.lapse();
     }
-    if (now.term() > log.term()) {
+    if (now.isForced() && !before.isForced()) {
+      // Entries of the last generation may still be on their way.
+      fence(Terms.next(log.term(), now.holders().get(0), id));
+    } else if (now.term() > log.term()) {
       fence(now.term());
     } else if (leads()) {
       role = new Role.Follower(clock.now(), clock.now());

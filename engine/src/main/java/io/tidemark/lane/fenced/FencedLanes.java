@@ -19,9 +19,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -43,17 +43,18 @@ public final class FencedLanes implements Lanes {
   /**
    * Reads the disk.
    *
-   * @param knowsTime whether this node could move a frontier. Once true, it stays so
+   * @param passedMicros a time that has surely passed, or {@code BEGINNING} until this node knows
+   *     one
    * @param available the failure detector's verdict on a node, for choosing stand-ins
    */
-  public FencedLanes(Host host, LaneStore store, BooleanSupplier knowsTime, IntPredicate available)
+  public FencedLanes(Host host, LaneStore store, LongSupplier passedMicros, IntPredicate available)
       throws IOException {
     this.host = host;
     this.store = store;
     AwakeClock clock = new AwakeClock(host.loop());
     MembershipPolls polls = new MembershipPolls(host, clock);
     LaneDirectory directory = new LaneDirectory(host, polls, available, new OpenLanes());
-    shared = new FencedLane.Shared(host, store, clock, knowsTime, available, polls, directory);
+    shared = new FencedLane.Shared(host, store, clock, passedMicros, available, polls, directory);
     home = open(host.self());
     followLayout();
     host.loop().every(AwakeClock.TICK, this::tick);

@@ -5,7 +5,6 @@ import io.tidemark.host.Host;
 import io.tidemark.lane.Lane.Loss;
 import io.tidemark.lane.fenced.MembershipPolls.Poll;
 import io.tidemark.time.Micros;
-import io.tidemark.time.Stamp;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -79,8 +78,12 @@ final class ForcedChange {
     acceptance = Optional.empty();
   }
 
-  /** At every tick. Returns the configuration that this node should force now, if any. */
-  Optional<Configuration> tick() {
+  /**
+   * At every tick. Returns the configuration that this node should force now, if any.
+   *
+   * @param passedMicros a time that has surely passed, or {@code BEGINNING}
+   */
+  Optional<Configuration> tick(long passedMicros) {
     if (acceptance.isEmpty()) {
       return Optional.empty();
     }
@@ -108,17 +111,18 @@ final class ForcedChange {
       return Optional.empty();
     }
     List<Integer> next = nextVoters(poll);
-    Stamp now = host.clock().read();
     if (unheard(accepted).isEmpty() && !accepted.covered().containsAll(lost)) {
       lapse();
       return Optional.empty();
     }
-    if (!unheard(accepted).isEmpty() || next.size() < holders.usual().size() || now == null) {
+    if (!unheard(accepted).isEmpty()
+        || next.size() < holders.usual().size()
+        || passedMicros == Micros.BEGINNING) {
       return Optional.empty();
     }
     lapse();
     long kept = next.stream().mapToLong(node -> committedOn(poll, node)).max().orElseThrow();
-    return Optional.of(configuration().forcedTo(next, acceptLoss(kept, now)));
+    return Optional.of(configuration().forcedTo(next, acceptLoss(kept, passedMicros)));
   }
 
   /** What an accepted loss still waits for, in words for an operator. */
@@ -212,9 +216,9 @@ final class ForcedChange {
     return node == holders.self ? replica.log.committed() : poll.answer(node).committed();
   }
 
-  private Loss acceptLoss(long kept, Stamp now) {
+  private Loss acceptLoss(long kept, long passedMicros) {
     // No promise was ahead of true time when it was made. The margin is for this node's clock.
-    long resumeAt = now.latest() + 2 * host.layout().settings().maxUncertainty();
+    long resumeAt = passedMicros + 3 * host.layout().settings().maxUncertainty();
     LOG.warn(
         "Lane {} goes on without most of its disks. Its entries after number {} may be lost. Its frontier resumes at {}.",
         name(holders.lane),

@@ -1,6 +1,7 @@
 package io.tidemark.lane.fenced;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Host;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -150,11 +151,16 @@ final class Holders {
 
   /** Whether the lane has ever had a leader, as far as is known here. */
   boolean hasLived() {
-    return configuration().term() > 0
-        || configuration().generation() > 0
+    return configuration().hasRun()
+        || !mayBeUnborn()
         || replica.end().number() > 0
         || otherVoters().stream()
             .anyMatch(peer -> peer.lastKnown() != null && peer.lastKnown().end().number() > 0);
+  }
+
+  /** A change to the members is accepted only once every lane that is counted has run. */
+  boolean mayBeUnborn() {
+    return host.layout().version() == 0 || host.layout().state(lane) == MemberState.JOINING;
   }
 
   /** The holders that the layout gives when all are well. */

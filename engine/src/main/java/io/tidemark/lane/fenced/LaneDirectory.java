@@ -154,12 +154,13 @@ final class LaneDirectory {
   }
 
   /**
-   * An answer counts if its sender knows the lane, is not a replaced process, and has saved what
-   * silences this node's earlier ones. The lane of a joining node may not have been founded yet.
+   * An answer counts if its sender knows that the lane has run, is not a replaced process, and has
+   * saved what silences this node's earlier ones. The lane of a joining node may not have been
+   * founded yet.
    */
   private boolean counts(int lane, int sender, LaneMembership answer) {
     Incarnation needed = get(lane).incarnationOf(host.self());
-    return (answer.configuration().exists() || host.layout().state(lane) == MemberState.JOINING)
+    return (answer.configuration().hasRun() || host.layout().state(lane) == MemberState.JOINING)
         && answer.incarnationOf(sender).number() == get(lane).incarnationOf(sender).number()
         && !needed.supersedes(answer.incarnationOf(host.self()));
   }

@@ -95,6 +95,7 @@ final class Replica {
       long kept = missed == 1 ? newer.loss().keptEntries() : 0;
       log.truncateAfter(Math.max(kept, log.removed()));
       matched = log.committed();
+      leaderSynced = 0;
       save();
     }
   }

@@ -189,7 +189,7 @@ final class LaneRig {
         new FencedLanes(
             host,
             Journal.open(host, SEGMENT_BYTES),
-            () -> !timeless.contains(host.self()),
+            () -> timeless.contains(host.self()) ? Micros.BEGINNING : world.now(),
             node -> !away.contains(node));
     lanes[host.self()] = opened;
     long[] checkedHere = new long[lanes.length];

@@ -55,7 +55,8 @@ final class RouteRig {
           ChangeLog changes = new ChangeLog(host);
           Gossip gossip = new Gossip(host, seats, clock, progress, changes);
           Lanes lanes =
-              new FencedLanes(host, Journal.open(host), () -> true, gossip.liveness()::isAvailable);
+              new FencedLanes(
+                  host, Journal.open(host), () -> World.EPOCH, gossip.liveness()::isAvailable);
           Routes routes = new Routes(host, clock, lanes, progress, gossip.liveness(), changes);
           routesOf[host.self()] = routes;
           ingests[host.self()] = new Ingest(host, clock, lanes, routes::ownersStrained);
