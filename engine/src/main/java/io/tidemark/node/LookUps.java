@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import io.tidemark.clock.Clock;
 import io.tidemark.host.Host;
+import io.tidemark.owner.answers.Desk;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.route.Feeds;
@@ -77,7 +78,11 @@ final class LookUps implements Queries.Local {
               token,
               waitMicros,
               answer -> {
-                if (upToDate || !(answer instanceof Answer.NotFound)) {
+                if (answer == Desk.CHECKING_FOR_REPEAT && host.loop().now() < giveUpAt) {
+                  // The read from the disk usually ends within milliseconds.
+                  unconfirmed.add(this);
+                  alarm.ringBy(host.loop().now() + POLL_MICROS);
+                } else if (upToDate || !(answer instanceof Answer.NotFound)) {
                   reply.accept(answer);
                 } else {
                   unconfirmed.add(this);

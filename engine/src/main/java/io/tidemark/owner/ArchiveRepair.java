@@ -1,5 +1,6 @@
 package io.tidemark.owner;
 
+import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
@@ -48,6 +49,7 @@ final class ArchiveRepair {
 
   private final Host host;
   private final Settings settings;
+  private final Clock clock;
   private final Feeds.Opener opener;
   private final Liveness liveness;
   private final OtherOwners others;
@@ -60,6 +62,7 @@ final class ArchiveRepair {
 
   ArchiveRepair(
       Host host,
+      Clock clock,
       Feeds.Opener opener,
       Liveness liveness,
       OtherOwners others,
@@ -67,6 +70,7 @@ final class ArchiveRepair {
       Function<ArchiveFolder, Station> stations) {
     this.host = host;
     this.settings = host.layout().settings();
+    this.clock = clock;
     this.opener = opener;
     this.liveness = liveness;
     this.others = others;
@@ -164,10 +168,15 @@ final class ArchiveRepair {
   /** Where a partition's windows may be had. This node stands for its own recomputation. */
   List<Integer> sources(int partition) {
     List<Integer> sources = new ArrayList<>(others.sources(partition));
-    if (recomputation != null && recomputation.covers(partition)) {
+    if (recomputation != null && recomputation.isReadable(partition)) {
       sources.add(0, host.self());
     }
     return sources;
+  }
+
+  /** By the clock, this node's {@code keep} has passed all before this time. */
+  long keptFrom() {
+    return settings.keep() == 0 ? Micros.BEGINNING : clock.passed() - settings.keep();
   }
 
   Recomputation recomputation() {

@@ -67,6 +67,10 @@ final class Backfill {
 
   private long fruitlessSince = Micros.NEVER;
   private boolean nobodyHasIt;
+
+  /** The end of what the last recomputation could not fill. Later gaps have their turn first. */
+  private long recomputedBefore = Micros.BEGINNING;
+
   private long demanded;
   private long demandedAt = Micros.BEGINNING;
   private long demandUnmetSince = Micros.NEVER;
@@ -116,11 +120,17 @@ final class Backfill {
 
   /** The windows that should be computed again, since no other node has them. */
   Optional<Gaps.Range> toRecompute() {
-    return nobodyHasIt
-        ? wanted().ranges().stream()
+    if (!nobodyHasIt) {
+      return Optional.empty();
+    }
+    List<Gaps.Range> kept =
+        wanted().ranges().stream()
             .filter(range -> range.until() > shard.report().oldest())
-            .findFirst()
-        : Optional.empty();
+            .toList();
+    return kept.stream()
+        .filter(range -> range.until() > recomputedBefore)
+        .findFirst()
+        .or(() -> kept.stream().findFirst());
   }
 
   private boolean isWaitedFor() {
@@ -188,6 +198,7 @@ final class Backfill {
       sendRequest(hop);
       return;
     }
+    giveUpExpiredWindows();
     requested = repair.recomputation().narrowTo(partition, fillable());
     scratchWasComplete = requested.isEmpty() || repair.recomputation().hasStoredAll(partition);
     long id = request;
@@ -196,6 +207,19 @@ final class Backfill {
         requested,
         resume,
         excerpt -> take(host.self(), id, excerpt));
+  }
+
+  /**
+   * Windows that neither an archive nor the lanes can give count as removed, as far as they are
+   * older than this node's own {@code keep}. {@code Retention} would come to them too, but perhaps
+   * days later, since each node counts running time by itself and only roughly.
+   */
+  private void giveUpExpiredWindows() {
+    long expiredBefore =
+        Math.min(repair.recomputation().lacksEventsBefore(shard.partition()), repair.keptFrom());
+    if (fillable().firstFrom(shard.report().oldest()) < expiredBefore) {
+      shard.tell(one -> one.removeBefore(expiredBefore));
+    }
   }
 
   /** Each request that stays unanswered moves the next detour on to another node. */
@@ -220,11 +244,9 @@ final class Backfill {
       return;
     }
     hop = via;
-    if (requested.firstFrom(shard.report().oldest()) < excerpt.oldest()) {
-      // They are older than `keep`, so there is no point in looking for them any further.
-      shard.tell(one -> one.removeBefore(excerpt.oldest()));
-    } else if (excerpt.parts().isEmpty()) {
+    if (excerpt.parts().isEmpty()) {
       if (source == host.self() && scratchWasComplete) {
+        recomputedBefore = requested.end();
         repair.finishRecomputing(shard.partition());
         madeProgress();
       }
@@ -241,7 +263,7 @@ final class Backfill {
         copied -> {
           resume = copied == null ? Excerpt.Resume.NONE : copied.resume();
           madeProgress();
-          if (copied == null || excerpt.parts().isEmpty()) {
+          if (copied == null) {
             state = State.IDLE;
             dueAt = host.loop().now() + settings.paced(BETWEEN_ROUNDS_MICROS);
           } else {

@@ -86,7 +86,7 @@ public final class Owner {
     this.clock = clock;
     this.liveness = liveness;
     this.others = new OtherOwners(host, liveness);
-    this.repair = new ArchiveRepair(host, opener, liveness, others, throttle, this::station);
+    this.repair = new ArchiveRepair(host, clock, opener, liveness, others, throttle, this::station);
     this.context = new PartitionGroup.Context(host, clock, opener, progress, others, this::usage);
   }
 

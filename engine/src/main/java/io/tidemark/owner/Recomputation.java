@@ -56,6 +56,26 @@ final class Recomputation implements Crew.Policy {
     return left.containsKey(partition);
   }
 
+  /**
+   * Whether the partition's scratch archive is this recomputation's. Until its shard has opened,
+   * the folder may still hold that of an earlier one, which is waiting to be deleted.
+   */
+  boolean isReadable(int partition) {
+    return covers(partition) && crew.shard(partition).openedFrom().isPresent();
+  }
+
+  /**
+   * The end of the wanted windows whose events have been removed from the lanes, or {@code
+   * BEGINNING}.
+   */
+  long lacksEventsBefore(int partition) {
+    return crew.shard(partition)
+        .report()
+        .gaps()
+        .within(left.get(partition).from(), Micros.NEVER)
+        .end();
+  }
+
   /** Whether a new recomputation would not come to the window any sooner. */
   boolean isAboutToFill(int partition, long window) {
     Gaps.Range range = left.get(partition);

@@ -250,6 +250,8 @@ final class Shard {
   void missesEventsBefore(long time) {
     if (time > fedBefore) {
       ledger.missEventsBefore(time);
+      // This saves the gap, ahead of the seals that would else be taken for damage after a crash.
+      report();
     }
   }
 

@@ -57,6 +57,28 @@ class HonestAnswersTest {
   }
 
   @Test
+  void anEventIsNotDeniedWhileItsOwnerReadsTheDiskToSeeWhetherItIsARepeat() {
+    boot(3, Map.of("horizon", "4s"));
+    world.machines().forEach(machine -> machine.setClock(0, Micros.MILLI, 0));
+    long start = world.layout().settings().windowOf(world.now()) + 2 * SECOND;
+    // The second copy repeats the first. The third follows it by just over two horizons, and
+    // counts.
+    for (long at : new long[] {100, 2_100}) {
+      world.runFor(start + at * Micros.MILLI - world.now());
+      save(1, "again");
+    }
+    world.runFor(start + 10_600 * Micros.MILLI - world.now());
+    world.machine(0).disk().failReads(1);
+    Event third = Event.authorization("again", KEY, 42).withStamp(save(1, "again").stamp());
+
+    assertThat(askOwner(0, find("again", null))).isInstanceOf(Answer.Unavailable.class);
+    world.loop().schedule(SECOND / 4, () -> world.machine(0).disk().failReads(0));
+    assertThat(askOwner(0, find("again", null)))
+        .isInstanceOfSatisfying(
+            Answer.Found.class, found -> assertThat(found.event()).isEqualTo(third));
+  }
+
+  @Test
   void neitherAHoldNorGraceKeepsALookUpFromAnswering() {
     boot(3, Map.of("grace", "10s"));
     onLoop(1, node -> assertThat(node.hold("slow", node.promised() + SECOND, "token")).isNull());

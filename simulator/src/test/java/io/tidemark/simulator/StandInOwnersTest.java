@@ -75,6 +75,28 @@ class StandInOwnersTest {
   }
 
   @Test
+  void whatTheOtherOwnersHaveRemovedIsStillServedByOneWhoseKeepIsUnset() {
+    boot(3, Map.of());
+    Query old = new Query.Window(PARTITION, World.EPOCH + 10 * SECOND);
+    world.runFor(40 * SECOND);
+    fleet.removeOldFinals(1);
+    fleet.removeOldFinals(2);
+    world.runFor(3 * SECOND);
+    assertThat(ask(1, old)).isInstanceOf(Answer.Removed.class);
+
+    world
+        .machines()
+        .forEach(
+            machine ->
+                machine.setTuning(size -> size == Size.LANE_READ_BYTES ? 200 : size.usual()));
+    microsToCatchUpWithoutArchives(0);
+    assertThat(world.runUntil(() -> fleet.archiveFaults(0).isEmpty(), 30 * SECOND)).isTrue();
+    assertThat(count(Counter.ARCHIVE_BYTES_COPIED)).isPositive();
+    assertThat(ask(0, old)).isInstanceOf(Answer.Blocks.class);
+    reckon();
+  }
+
+  @Test
   void anEmptiedOwnerComputesOnlyThePresentAndCopiesThePast() {
     boot(3, Map.of());
     // History then takes many reads, and a window is often too large for one message.

@@ -6,6 +6,7 @@ import io.tidemark.lane.Lane;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.Range;
 import io.tidemark.lane.store.Ranges;
+import io.tidemark.lane.store.SetAside;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -76,6 +77,7 @@ public final class CommittedLane {
       findings.damage(name, "none of the data folders holds its lane");
       return;
     }
+    checkSetAside();
     passWhatKeepRemoved();
     for (Copy copy : copies) {
       Lane.Start start = copy.journal.seek(lane, from);
@@ -228,6 +230,35 @@ public final class CommittedLane {
       findings.damage(copy.node, "committed " + place() + " is of another term on " + best.node);
     }
     return !contradicts && copy.cursor.isCommitted();
+  }
+
+  /** Logs that were set aside do no harm only if the lane still has all that they had committed. */
+  private void checkSetAside() throws IOException {
+    if (last == 0 && !folders.setAside().isEmpty()) {
+      findings.damage(name, "its lane is empty, and logs that can't be read were set aside");
+    }
+    for (var ofNode : folders.setAside().entrySet()) {
+      for (SetAside.CommittedEntry entry : ofNode.getValue()) {
+        if (entry.lane() == lane && isLost(entry)) {
+          findings.damage(
+              folders.name(ofNode.getKey()),
+              "%s was set aside with the committed entry %d of lane %s, which no readable log has"
+                  .formatted(entry.path(), entry.number(), name));
+        }
+      }
+    }
+  }
+
+  /** If all holders fell back, the lane has since given the same numbers to later entries. */
+  private boolean isLost(SetAside.CommittedEntry entry) throws IOException {
+    for (Copy copy : copies) {
+      if (copy.committed() >= entry.number()
+          && copy.moveTo(entry.number())
+          && copy.cursor.entry() != null) {
+        return copy.cursor.entry().frontier() != entry.frontier();
+      }
+    }
+    return entry.number() > last;
   }
 
   private void checkEnd(Copy copy) {

@@ -27,6 +27,7 @@ final class Comparison {
   private final CopyComparison copies;
   private MissingFinals missing;
   private Span span;
+  private long nowMicros;
   private long window = Micros.BEGINNING;
   private long compared;
 
@@ -40,6 +41,7 @@ final class Comparison {
       owners.add(
           new StoredFinals(
               folders.name(node),
+              folders.keepMicros(node),
               new ArchiveReader(folders.disk(node).orElseThrow(), settings, partition),
               findings));
     }
@@ -50,6 +52,8 @@ final class Comparison {
    */
   void begin(Span comparable, long frontier) {
     span = comparable;
+    // In a stall the clock is ahead of the logs, and on another machine it may be behind them.
+    nowMicros = Math.max(frontier, System.currentTimeMillis() * Micros.MILLI);
     missing = new MissingFinals(settings, partition, frontier, owners, findings);
     for (StoredFinals owner : owners) {
       if (owner.until() > frontier) {
@@ -108,7 +112,7 @@ final class Comparison {
     for (StoredFinals owner : owners) {
       Optional<List<Result>> finals = owner.finals(window);
       finals.ifPresent(stored -> compare(owner.node(), stored, digests));
-      accountedFor |= finals.isPresent() || owner.hasRemoved(window);
+      accountedFor |= finals.isPresent() || owner.hasRemoved(window, nowMicros);
     }
     if (!accountedFor) {
       missing.add(window);

@@ -6,6 +6,8 @@ import io.tidemark.cluster.Member;
 import io.tidemark.host.Disk;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.SavedCluster;
+import io.tidemark.lane.store.SetAside;
+import io.tidemark.lane.store.UnusableFolderException;
 import io.tidemark.membership.SavedChanges;
 import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.server.runtime.SetupException;
@@ -29,7 +31,9 @@ public final class DataFolders {
   private final Map<Integer, Path> byNode = new TreeMap<>();
   private final Map<Path, String> unreadable = new TreeMap<>();
   private final Map<String, Set<Integer>> nodesByPartition = new HashMap<>();
+  private final Map<Integer, Long> keepMicros = new HashMap<>();
   private Map<Integer, List<Integer>> nodesByLane;
+  private final Map<Integer, List<SetAside.CommittedEntry>> setAside = new TreeMap<>();
   private Layout layout;
   private String clusterId;
 
@@ -83,12 +87,28 @@ public final class DataFolders {
       for (int node : byNode.keySet()) {
         JournalReader journal = JournalReader.open(disk(node).orElseThrow());
         journal.damage().forEach(what -> findings.damage(name(node), what));
+        if (SetAside.exists(disk(node).orElseThrow())) {
+          setAside.put(node, SetAside.lastCommittedEntries(disk(node).orElseThrow()));
+        }
         for (int held : journal.lanes()) {
           nodesByLane.computeIfAbsent(held, unused -> new ArrayList<>()).add(node);
         }
       }
     }
     return nodesByLane.getOrDefault(lane, List.of());
+  }
+
+  /**
+   * The nodes that have set logs aside, with what can still be read of those. Call it after {@link
+   * #nodesWithLane}.
+   */
+  synchronized Map<Integer, List<SetAside.CommittedEntry>> setAside() {
+    return setAside;
+  }
+
+  /** The setting {@code keep} with which the node last started. */
+  long keepMicros(int node) {
+    return keepMicros.get(node);
   }
 
   /** Takes the newest layout that any folder has, since nodes may have been added or removed. */
@@ -160,10 +180,17 @@ public final class DataFolders {
 
   private void add(Path folder) throws IOException {
     Disk disk = FolderDisk.forReading(folder);
-    Optional<SavedCluster> saved = SavedCluster.read(disk);
+    Optional<SavedCluster> saved;
+    try {
+      saved = SavedCluster.read(disk);
+    } catch (UnusableFolderException otherFormat) {
+      throw new SetupException(
+          "Can't audit " + folder + ". " + otherFormat.getMessage(), otherFormat);
+    }
     if (saved.isEmpty()) {
-      // A node that is just starting on an empty disk has written nothing but a draft of that file.
-      if (disk.list("lanes").size() > 1) {
+      // A node that is just starting on an empty disk has written only its format and a draft of
+      // that file.
+      if (disk.list("lanes").stream().anyMatch(name -> !name.matches("format-.*|cluster.*"))) {
         unreadable.put(folder, "lanes/cluster is missing or damaged");
       }
       return;
@@ -188,6 +215,7 @@ public final class DataFolders {
           .computeIfAbsent(partition, unused -> new TreeSet<>())
           .add(saved.get().node());
     }
+    keepMicros.put(saved.get().node(), cluster.settings().keep());
     Path other = byNode.put(saved.get().node(), folder);
     if (other != null && !other.equals(folder)) {
       throw new SetupException(

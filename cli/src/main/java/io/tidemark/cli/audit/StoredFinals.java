@@ -16,10 +16,12 @@ import java.util.function.Consumer;
 /** What one node has stored of one partition. What can't be read is reported, and passed over. */
 final class StoredFinals implements Closeable {
   private final String node;
+  private final long keepMicros;
   private final ArchiveReader archive;
   private final Findings findings;
 
-  StoredFinals(String node, ArchiveReader archive, Findings findings) {
+  StoredFinals(String node, long keepMicros, ArchiveReader archive, Findings findings) {
+    this.keepMicros = keepMicros;
     this.node = node;
     this.archive = archive;
     this.findings = findings;
@@ -64,9 +66,9 @@ final class StoredFinals implements Closeable {
     }
   }
 
-  /** Whether the node says that {@code keep} has removed the window. */
-  boolean hasRemoved(long window) {
-    return window < archive.from();
+  /** Whether the node says that it has removed the window, and its {@code keep} allows that. */
+  boolean hasRemoved(long window, long nowMicros) {
+    return window < archive.from() && keepMicros > 0 && window < nowMicros - keepMicros;
   }
 
   /** Checks every checksum, those of the events that are stored with the finals too. */

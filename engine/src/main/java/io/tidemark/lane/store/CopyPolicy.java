@@ -33,9 +33,17 @@ final class CopyPolicy {
   }
 
   Duty duty(int lane, int[] holders) {
+    if (isAbandoned(lane)) {
+      return Duty.FORMER_HOLDER;
+    }
     return contains(properHolders(lane), host.self())
         ? Duty.PROPER_HOLDER
         : contains(holders, host.self()) ? Duty.STAND_IN : Duty.FORMER_HOLDER;
+  }
+
+  /** Whether the lane's node was removed while it was joining, and so before it saved any event. */
+  boolean isAbandoned(int lane) {
+    return lane < host.layout().cluster().size() && host.layout().holders(lane).length == 0;
   }
 
   /** None for a lane of which this node's layout has not heard yet. */

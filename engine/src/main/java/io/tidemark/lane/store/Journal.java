@@ -48,6 +48,7 @@ public final class Journal implements LaneStore {
   private final Map<Integer, JournalLog> logs = new TreeMap<>();
   private final JournalLog.Shared shared;
   private final CopyThrottle copyThrottle;
+  private final boolean hasSetAsideData;
   private long firstSegment;
   private long removalSavedBefore;
   private long addedAtLastTend;
@@ -60,7 +61,8 @@ public final class Journal implements LaneStore {
   /**
    * Blocks while it reads the folder.
    *
-   * @throws UnusableFolderException if the folder is another node's, or has other settings
+   * @throws UnusableFolderException if the folder is another node's, or has other settings or
+   *     another format
    */
   public static Journal open(Host host) throws IOException {
     return open(host, SEGMENT_BYTES);
@@ -81,6 +83,7 @@ public final class Journal implements LaneStore {
     this.host = host;
     List<HistoryFile> redundant = new ArrayList<>();
     copies = LaneCopy.load(host.disk(), replay.lanes(), redundant::add);
+    hasSetAsideData = SetAside.exists(host.disk());
     firstSegment = replay.first();
     removalSavedBefore = firstSegment;
     stalls = new StallDetector(host);
@@ -165,6 +168,10 @@ public final class Journal implements LaneStore {
   @Override
   public void receive(int from, Reader message) {
     backfill.receive(from, message);
+  }
+
+  public boolean hasSetAsideData() {
+    return hasSetAsideData;
   }
 
   @Override

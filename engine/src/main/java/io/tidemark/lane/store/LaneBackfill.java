@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
  *       throttle.
  * </ol>
  *
- * On a former holder it deletes those files, once every proper holder has the whole lane.
+ * On a former holder it deletes those files, once every proper holder has the whole lane, or at
+ * once if the lane has no holders.
  */
 final class LaneBackfill {
   private static final Logger LOG = LoggerFactory.getLogger(LaneBackfill.class);
@@ -144,7 +145,10 @@ final class LaneBackfill {
     }
     watchUncommittedDamage(now);
     advance();
-    if (mayHaveFilesToFree() && now - surveyedAt >= paced(RELEASE_SURVEY_PERIOD_MICROS)) {
+    if (mayHaveFilesToFree() && shared.policy().isAbandoned(lane)) {
+      LOG.info("Lane {} has no holders and no events. This node deletes what it copied.", lane);
+      deleteCopiedFiles();
+    } else if (mayHaveFilesToFree() && now - surveyedAt >= paced(RELEASE_SURVEY_PERIOD_MICROS)) {
       survey(false);
     }
   }
@@ -153,7 +157,7 @@ final class LaneBackfill {
     sources.heard(source);
     if (mayHaveFilesToFree() && properHoldersAreWhole()) {
       LOG.info("The holders of lane {} have all of it. This node deletes what it copied.", lane);
-      List.copyOf(copy.files()).forEach(shared.files()::delete);
+      deleteCopiedFiles();
     }
     advance();
   }
@@ -266,12 +270,13 @@ final class LaneBackfill {
 
   /**
    * For a gap that no known node has anything of. If another node says that {@code keep} removed
-   * it, that is believed when it would be removed here too, or when no holder has it any more.
+   * it, that is believed when it would be removed here too, or when every member has answered that
+   * it lacks it. The holders are not enough, since a former holder may have the only copy.
    */
   private boolean acceptRemoval(Range gap) {
     Boundary removed = sources.firstRemovalAfter(gap.after()).orElse(null);
     if (removed != null
-        && (shared.policy().hasExpired(removed) || sources.haveAnswered(holdersOfBothKinds()))) {
+        && (shared.policy().hasExpired(removed) || sources.haveAnswered(host.layout().members()))) {
       Boundary own = copy.boundaryFrom(gap.upTo());
       log.removeUpTo(own.number() < removed.number() ? own : removed);
       return true;
@@ -383,6 +388,10 @@ final class LaneBackfill {
               .formatted(damaged.lastKey(), lane);
       host.halt(reason, new BeyondRepairException(reason));
     }
+  }
+
+  private void deleteCopiedFiles() {
+    List.copyOf(copy.files()).forEach(shared.files()::delete);
   }
 
   private boolean mayHaveFilesToFree() {

@@ -14,16 +14,17 @@ import org.slf4j.LoggerFactory;
  */
 final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
-  private static final String SET_ASIDE = ".damaged";
 
   private Recovery() {}
 
   static void run(Host host, Replay replay) throws IOException {
     Disk disk = host.disk();
-    SyncedMark.forget(disk);
-    if (replay.tailScan().damaged()) {
+    // Without the mark, a log of which nothing can be read would pass for one torn write.
+    if (replay.tailScan().damaged()
+        || SyncedMark.read(disk).isBeyond(replay.tail(), replay.tailScan().end())) {
       setAside(host, replay);
     }
+    SyncedMark.forget(disk);
     // A killed process leaves writes that can be read but are not yet on the disk.
     for (long number : replay.unsummarized()) {
       try (Segment segment = new Segment(disk, number)) {
@@ -64,26 +65,18 @@ final class Recovery {
         "{} is damaged at byte {}. All after that is set aside as *{}, and fetched again.",
         path,
         end,
-        SET_ASIDE);
+        SetAside.SUFFIX);
+    // This goes first: once the later segments are gone, the damage may look like a torn write.
+    SetAside.copy(disk, path);
     List<String> names = disk.list(Folder.NAME);
     for (long number : Folder.numbers(names, Folder.SUMMARY).tailSet(replay.tail(), true)) {
       disk.delete(Folder.path(number, Folder.SUMMARY));
     }
     for (long number : Folder.numbers(names, Folder.IDLE).tailSet(replay.tail(), true)) {
-      disk.rename(IdleSegment.path(number), IdleSegment.path(number) + SET_ASIDE);
+      SetAside.move(disk, IdleSegment.path(number));
     }
     for (long number : Folder.numbers(names, Folder.SEGMENT).tailSet(replay.tail(), false)) {
-      disk.rename(Folder.segment(number), Folder.segment(number) + SET_ASIDE);
-    }
-    try (Disk.File from = disk.open(path);
-        Disk.File to = disk.open(path + SET_ASIDE)) {
-      byte[] buffer = new byte[1 << 16];
-      for (long at = 0, size = from.size(); at < size; at += buffer.length) {
-        int length = (int) Math.min(buffer.length, size - at);
-        from.read(at, buffer, 0, length);
-        to.write(at, buffer, 0, length);
-      }
-      to.sync();
+      SetAside.move(disk, Folder.segment(number));
     }
   }
 }

@@ -38,8 +38,13 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
     return new SavedCluster(host.clusterId(), then, host.self());
   }
 
-  /** Empty if the file is missing or damaged. */
+  /**
+   * Empty if the file is missing or damaged. Whoever opens a data folder calls this first.
+   *
+   * @throws UnusableFolderException if the folder has another format
+   */
   public static Optional<SavedCluster> read(Disk disk) throws IOException {
+    FolderFormat.require(disk);
     Optional<byte[]> content = AtomicFiles.read(disk, PATH, MAX_BYTES);
     try {
       return content.map(bytes -> decode(Checksums.verified(bytes)));
@@ -54,6 +59,7 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
     saved.ifPresent(this::requireSameAs);
     if (!saved.equals(Optional.of(this))) {
       try {
+        FolderFormat.mark(disk);
         AtomicFiles.replace(disk, PATH, Checksums.prefixed(encode()));
       } catch (DiskUnavailableException e) {
         // Only settings that may change have changed, such as keep, which a full disk is waiting
@@ -93,7 +99,8 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
   }
 
   private byte[] encode() {
-    Writer out = new Writer().int8(Header.VERSION).string(clusterId);
+    // Programs of format 1 look for the version only here, and refuse any other.
+    Writer out = new Writer().int8(FolderFormat.VERSION).string(clusterId);
     Map<String, String> settings = cluster.settings().toMap();
     out.varint(settings.size());
     settings.forEach((name, value) -> out.string(name).string(value));
@@ -106,11 +113,8 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
   }
 
   private static SavedCluster decode(Reader in) {
-    int version = in.int8();
-    if (version != Header.VERSION) {
-      throw new UnusableFolderException(
-          "The data folder has format %d, and this program reads format %d. Run the release that wrote it."
-              .formatted(version, Header.VERSION));
+    if (in.int8() != FolderFormat.VERSION) {
+      throw new MalformedException("Its version is not that of its folder.");
     }
     String clusterId = in.string();
     Map<String, String> settings = new LinkedHashMap<>();

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** One open segment file: headers and bodies, back to back. Its calls block. */
 final class Segment implements Closeable {
@@ -142,13 +143,19 @@ final class Segment implements Closeable {
   }
 
   private boolean syncedBeyond(long position) throws IOException {
+    return findHeader(file, number, position, header -> header.batchStart() > position);
+  }
+
+  /** Tests each sound header from a position on, whatever lies between them, until one passes. */
+  static boolean findHeader(Disk.File file, long segment, long position, Predicate<Header> wanted)
+      throws IOException {
     long size = file.size();
     for (long start = position; start < size; start += SEARCH_BYTES) {
       byte[] bytes = new byte[(int) Math.min(SEARCH_BYTES + Header.BYTES, size - start)];
       file.read(start, bytes, 0, bytes.length);
-      for (int at = 0; at < bytes.length; at++) {
-        Header header = Header.parse(bytes, at, number, start + at);
-        if (header != null && header.batchStart() > position) {
+      for (int at = 0; at < Math.min(bytes.length, SEARCH_BYTES); at++) {
+        Header header = Header.parse(bytes, at, segment, start + at);
+        if (header != null && wanted.test(header)) {
           return true;
         }
       }

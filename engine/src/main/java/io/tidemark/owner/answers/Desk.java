@@ -24,6 +24,10 @@ public final class Desk {
   public static final Answer.Unavailable CATCHING_UP =
       new Answer.Unavailable("This owner is catching up. Ask another, or again soon.");
 
+  public static final Answer.Unavailable CHECKING_FOR_REPEAT =
+      new Answer.Unavailable(
+          "This owner waits for its disk to tell whether a copy of the event is a repeat. Ask another, or again soon.");
+
   private static final int MOST_QUESTIONS = 20_000;
   private static final int SMALL_ANSWER_BYTES = 4 << 10;
 

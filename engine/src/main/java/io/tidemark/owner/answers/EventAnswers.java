@@ -53,13 +53,19 @@ final class EventAnswers {
 
   /** A preview stores nothing, so what it has forgotten is in no archive. */
   private long searchUntil() {
-    return Math.min(ledger.expiredBefore(), ledger.storedBefore());
+    return Math.max(ledger.fedFrom(), Math.min(ledger.expiredBefore(), ledger.storedBefore()));
   }
 
   void find(Question question, Query.FindEvent query) {
     Event wanted = new Event(query.id(), query.key(), query.kind(), 0, null, null, null);
     long identity = Page.identity(Copy.cursorAt(wanted));
     long tableIdentity = Page.tableIdentity(Copy.cursorAt(wanted), ledger.hash);
+    if (ledger.withholdsCopyOf(tableIdentity)) {
+      if (!desk.putOff(question, () -> !ledger.withholdsCopyOf(tableIdentity))) {
+        question.answer(Desk.CHECKING_FOR_REPEAT);
+      }
+      return;
+    }
     List<Candidate> candidates = candidates(ledger, tableIdentity);
     long frontier = ledger.frontier();
     Long sent = sentOf(query);

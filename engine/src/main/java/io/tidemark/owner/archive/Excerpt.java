@@ -14,10 +14,11 @@ import java.util.List;
  * Some windows of one archive, on their way to fill gaps in another. The source checks every
  * checksum as it reads, and the receiver checks them again.
  *
- * @param oldest the source no longer keeps windows before this
+ * <p>It does not say which windows the source has removed. That is the source's own business, and
+ * another archive or the lanes may still have them.
  */
-public record Excerpt(long oldest, List<Part> parts) {
-  public static final Excerpt EMPTY = new Excerpt(Micros.BEGINNING, List.of());
+public record Excerpt(List<Part> parts) {
+  public static final Excerpt EMPTY = new Excerpt(List.of());
 
   private static final int MOST_PARTS = 256;
 
@@ -77,7 +78,7 @@ public record Excerpt(long oldest, List<Part> parts) {
       }
       next = wanted.firstFrom(until);
     }
-    return new Excerpt(last.oldest(), parts);
+    return new Excerpt(parts);
   }
 
   private static Part part(Archive archive, long from, Seal seal, Resume resume, long room)
@@ -112,7 +113,7 @@ public record Excerpt(long oldest, List<Part> parts) {
   }
 
   public Writer writeTo(Writer out) {
-    return out.int64(oldest).list(parts, Excerpt::writePart);
+    return out.list(parts, Excerpt::writePart);
   }
 
   private static void writePart(Writer out, Part part) {
@@ -130,11 +131,7 @@ public record Excerpt(long oldest, List<Part> parts) {
   }
 
   public static Excerpt read(Reader in, Settings settings) {
-    long oldest = in.int64();
-    if (!Micros.isTime(oldest)) {
-      throw new MalformedException("An excerpt's oldest window is out of range.");
-    }
-    return new Excerpt(oldest, in.list(from -> readPart(from, settings)));
+    return new Excerpt(in.list(from -> readPart(from, settings)));
   }
 
   private static Part readPart(Reader in, Settings settings) {

@@ -51,6 +51,11 @@ public record Gaps(List<Range> ranges) {
     return Micros.NEVER;
   }
 
+  /** The end of the last gap, or {@code BEGINNING} if there is none. */
+  public long end() {
+    return ranges.isEmpty() ? Micros.BEGINNING : ranges.get(ranges.size() - 1).until;
+  }
+
   public Gaps with(long from, long until) {
     if (Math.max(from, Micros.BEGINNING) >= until) {
       return this;

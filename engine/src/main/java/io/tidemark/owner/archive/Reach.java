@@ -24,11 +24,6 @@ public record Reach(Settings settings) {
     return roundUp(Math.max(repeats(), neighbours()));
   }
 
-  /** The first window that is right without any of the events before {@code time}. */
-  public long firstWholeWindow(long time) {
-    return roundUp(time + repeats() + neighbours());
-  }
-
   /** How long before its first whole window an owner must start to read the lanes. */
   public long warmUp() {
     return roundUp(repeats() + neighbours());

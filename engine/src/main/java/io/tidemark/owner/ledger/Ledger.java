@@ -11,6 +11,8 @@ import io.tidemark.owner.archive.Scope;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;
 import io.tidemark.window.WindowTotals;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +45,7 @@ public final class Ledger {
   /** The pages of earlier windows are known only to the archive. */
   long expiredBefore = Micros.BEGINNING;
 
-  /** Earlier windows were removed by {@code keep}, or lack events that were. */
+  /** Earlier windows were removed by this node's own {@code keep}. */
   long oldest = Micros.BEGINNING;
 
   /**
@@ -58,6 +60,12 @@ public final class Ledger {
    * {@code keep} passes it, since the archive learns of that only with its next seal.
    */
   Gaps gaps = Gaps.NONE;
+
+  /**
+   * The locators of copies that may be repeats of ones on the disk. They are marked as dropped
+   * until those have been read, or provisional results would double.
+   */
+  final IntSet withheld = new IntOpenHashSet();
 
   /** Rises with every delivery of events. */
   long version = 1;
@@ -102,6 +110,16 @@ public final class Ledger {
     return expiredBefore;
   }
 
+  /** Whether a copy that may have this identity is marked as dropped, but may yet count. */
+  public boolean withholdsCopyOf(long tableIdentity) {
+    for (int locator : ids.find(tableIdentity)) {
+      if (withheld.contains(locator)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public void settleBefore(long time) {
     frontier = time;
   }
@@ -115,11 +133,18 @@ public final class Ledger {
     return Math.max(Micros.BEGINNING, oldest - reach.margin());
   }
 
-  /** Events before {@code time} have been removed from the lanes before this ledger got them. */
+  /**
+   * Events before {@code time} have been removed from some copy of a lane before this ledger got
+   * them. That was another node's decision, so the windows that need them are only a gap here.
+   */
   public void missEventsBefore(long time) {
-    exactFrom = Math.max(exactFrom, reach.firstWholeWindow(time));
+    exactFrom = Math.max(exactFrom, reach.roundUp(time) + reach.warmUp());
     gaps = gaps.with(storedBefore, exactFrom);
-    removeBefore(reach.firstWholeWindow(time));
+  }
+
+  /** Of earlier copies, this ledger may have been given only some, or none. */
+  public long fedFrom() {
+    return exactFrom - reach.warmUp();
   }
 
   public long exactFrom() {

@@ -12,8 +12,6 @@ import io.tidemark.owner.archive.Page;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -45,9 +43,6 @@ public final class Once {
   private final Lookahead lookahead;
   private final Arrivals arrivals;
   private final IntArrayList matches = new IntArrayList();
-
-  /** Copies in doubt. They are marked as dropped meanwhile, or provisional results would double. */
-  private final IntSet withheld = new IntOpenHashSet();
 
   private List<Doubt> waiting = new ArrayList<>();
   private long waitingFrom = Micros.NEVER;
@@ -156,7 +151,7 @@ public final class Once {
         waiting.add(new Doubt(copy, there, PageSlot.indexOf(locator)));
         waitingFrom = Math.min(waitingFrom, copy.earliest());
         if (copy.counts()) {
-          withheld.add(copy.locator());
+          ledger.withheld.add(copy.locator());
           setCounted(copy, false);
         }
       }
@@ -191,7 +186,7 @@ public final class Once {
     Copy second = Copy.ORDER.compare(older.event(), newer.event()) <= 0 ? newer : older;
     if (Math.abs(newer.earliest() - older.earliest()) <= ledger.reach.repeats()
         && mayCount(second)) {
-      if (!withheld.remove(second.locator())) {
+      if (!ledger.withheld.remove(second.locator())) {
         setCounted(second, false);
       }
       counters.add(Counter.REPEATED_COPIES, 1);
@@ -203,7 +198,7 @@ public final class Once {
   }
 
   private boolean mayCount(Copy copy) {
-    return copy.counts() || withheld.contains(copy.locator());
+    return copy.counts() || ledger.withheld.contains(copy.locator());
   }
 
   private void setCounted(Copy copy, boolean counts) {
@@ -273,7 +268,7 @@ public final class Once {
       }
     }
     for (Doubt doubt : doubts) {
-      if (withheld.remove(doubt.copy().locator())) {
+      if (ledger.withheld.remove(doubt.copy().locator())) {
         setCounted(doubt.copy(), true);
       }
     }

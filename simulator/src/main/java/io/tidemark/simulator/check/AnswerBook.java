@@ -47,6 +47,9 @@ public final class AnswerBook {
   }
 
   public void heard(int owner, Query query, long askedAt, Answer answer) {
+    if (ledger.excuses().removedByOwnKeep(owner, answer)) {
+      return;
+    }
     note(List.of(query, "from node", owner), () -> judge(query, answer));
     if (answer instanceof Answer.NotFound) {
       note(List.of(query, "from node", owner), () -> judgeDenial((Query.FindEvent) query, askedAt));

@@ -1,5 +1,6 @@
 package io.tidemark.simulator.check;
 
+import io.tidemark.query.Answer;
 import io.tidemark.time.Micros;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ public final class Excuses {
   private final BitSet failedSyncs = new BitSet();
   private final Map<Integer, Long> liedUntil = new HashMap<>();
   private final Set<Set<Integer>> brokenLinks = new HashSet<>();
+  private final Map<Integer, Long> keptFrom = new HashMap<>();
   private boolean membersMayChange;
   private Liars liars = Liars.NONE;
   private boolean mostLieNow;
@@ -65,6 +67,18 @@ public final class Excuses {
   Runnable mending(int node) {
     Object soFar = damage.get(node);
     return () -> damage.remove(node, soFar);
+  }
+
+  void keepsOnlyFrom(int node, long time) {
+    keptFrom.merge(node, time, Math::max);
+  }
+
+  /**
+   * Whether the answer tells of a removal by a shorter {@code keep} that this very node has had.
+   */
+  public boolean removedByOwnKeep(int node, Answer answer) {
+    return answer instanceof Answer.Removed removed
+        && removed.oldestWindow() <= keptFrom.getOrDefault(node, Micros.BEGINNING - 1);
   }
 
   /** Whether the node's own clock has ever left its bound. */

@@ -106,6 +106,18 @@ public final class Fleet {
     }
   }
 
+  /** Has one node remove all the finals that a {@code keep} of its own could let go. */
+  public void removeOldFinals(int node) {
+    Node process = nodes.get(node);
+    call(
+        node,
+        service -> {
+          long time = service.status().frontier() - world.layout().settings().recomputeMicros();
+          excuses.keepsOnlyFrom(node, time);
+          process.owner().removeBefore(time);
+        });
+  }
+
   /** Sends a batch. The receipts are checked as the node gives them, and then passed on. */
   public void submit(int node, List<Event> batch, Consumer<Receipts> done) {
     EventWriter events = new EventWriter(256);

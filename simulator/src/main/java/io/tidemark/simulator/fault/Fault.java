@@ -44,5 +44,6 @@ public enum Fault {
   REPLACED_MACHINE,
   LOST_OWNERS,
   LOST_ARCHIVES,
+  SHORT_KEEP,
   ATTRITION
 }

@@ -61,6 +61,20 @@ final class LostOwners {
     return restart;
   }
 
+  /**
+   * For a while, the node removes finals as it would with the shortest {@code keep}. Then another
+   * node may lose its archives, and must not take that removal for its own.
+   */
+  Runnable keepLess(int node) {
+    Cancellable removing = world.loop().every(Micros.SECOND / 4, () -> fleet.removeOldFinals(node));
+    return () -> {
+      removing.cancel();
+      if (dice.oneIn(2)) {
+        deleteArchives(dice.pick(world.layout().members())).run();
+      }
+    };
+  }
+
   private void step(int partition) {
     int[] left =
         IntStream.concat(

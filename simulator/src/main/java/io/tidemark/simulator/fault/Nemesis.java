@@ -138,6 +138,7 @@ public final class Nemesis {
       case PLANNED_REGION_RESTART -> restartAsPlanned(region);
       case REPLACED_MACHINE -> new ReplacedMachine(fleet, damage, dice).start(node);
       case LOST_OWNERS -> new LostOwners(fleet, power, damage, dice).start();
+      case SHORT_KEEP -> new LostOwners(fleet, power, damage, dice).keepLess(node);
       case LOST_ARCHIVES -> new LostOwners(fleet, power, damage, dice).deleteArchives(node);
       case ATTRITION -> new Attrition(fleet, power, damage, dice).start(node);
     };

@@ -4,7 +4,10 @@ import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cluster.Change;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.lane.Entry;
@@ -43,6 +46,7 @@ class BackfillTest {
   private final int second = holders[1];
   private final int third = holders[2];
   private final int standIn = world.layout().holders(0, node -> node != third)[2];
+  private int lane;
   private long segmentBytes = 1 << 20;
   private IntPredicate isAway = node -> false;
 
@@ -217,6 +221,43 @@ class BackfillTest {
   }
 
   @Test
+  void aGapThatOneHolderHasRemovedIsCopiedFromAFormerHolder() {
+    replicate(LAST, first, standIn);
+    journals[first].removeBefore(400 * SECOND);
+    skip(second, first);
+    skip(third, first);
+    world.machine(standIn).kill();
+
+    world.runFor(10 * SECOND);
+    world.machine(standIn).start();
+    world.runFor(30 * SECOND);
+    assertThat(log(third).removed()).isZero();
+    assertWhole(third);
+  }
+
+  @Test
+  void copiesOfALaneWhoseNodeWasRemovedWhileJoiningAreFreedAndNotFetchedAgain() {
+    Change join = new Change.Join(List.of(new Change.Joiner("joiner", 0, Map.of())));
+    Layout joining = world.layout().after(new Proposal(SECOND, 1, join));
+    IntStream.range(0, NODES).forEach(node -> world.machine(node).host().adopt(joining));
+    lane = NODES;
+    int source = joining.holders(lane)[1];
+    int copier = joining.holders(lane, node -> node != source)[2];
+    replicate(50, source);
+    log(copier).heldBy(new int[] {source, copier});
+    skip(copier, source);
+    world.runFor(2 * SECOND);
+    assertThat(copiedFiles(copier)).isNotEmpty();
+
+    Layout removed = joining.after(new Proposal(2 * SECOND, 2, new Change.Leave(List.of(lane))));
+    IntStream.range(0, NODES).forEach(node -> world.machine(node).host().adopt(removed));
+    for (int second = 0; second < 30; second++) {
+      world.runFor(SECOND);
+      assertThat(copiedFiles(copier)).isEmpty();
+    }
+  }
+
+  @Test
   void aFormerHoldersUncommittedTailDoesNotStopKeep() {
     replicate(10, standIn);
     log(standIn).append(term(11), entry(11));
@@ -356,8 +397,8 @@ class BackfillTest {
   }
 
   private List<String> missing(int node) {
-    String lane = world.layout().cluster().name(0) + "'s lane";
-    return journals[node].missingHistory().stream().filter(line -> line.contains(lane)).toList();
+    String name = world.layout().cluster().name(lane) + "'s lane";
+    return journals[node].missingHistory().stream().filter(line -> line.contains(name)).toList();
   }
 
   private List<String> copiedFiles(int node) {
@@ -370,7 +411,7 @@ class BackfillTest {
   }
 
   private LaneLog log(int node) {
-    return journals[node].log(0);
+    return journals[node].log(lane);
   }
 
   private SimulatedDisk disk(int node) {

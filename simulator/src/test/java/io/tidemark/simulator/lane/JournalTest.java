@@ -25,11 +25,15 @@ import io.tidemark.wire.Reader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three journals with no replication above them. Segments and caches hold a few dozen entries. */
 class JournalTest {
@@ -117,6 +121,68 @@ class JournalTest {
     assertThat(readAll()).hasSize((int) log().last()).hasSizeBetween(20, 60);
     assertThat(disk().paths())
         .contains(SECOND_SEGMENT + ".damaged", "lanes/0000000003.log.damaged");
+  }
+
+  @Test
+  void whatIsSetAsideIsNeverOverwrittenAndIsRememberedUntilItIsDeleted() throws IOException {
+    assertThat(journals[0].hasSetAsideData()).isFalse();
+    Map<String, String> setAside = new TreeMap<>();
+    for (int time = 1; time <= 3; time++) {
+      for (long name = 1; name <= 100; name++) {
+        log().append(time, entry(1_000 * time + name));
+        journals[0].sync(() -> {});
+        world.runFor(SECOND / 100);
+      }
+      world.machine(0).kill();
+      disk().lose("lanes/0000000001.sum");
+      disk().corrupt("lanes/0000000001.log", 5);
+      restart();
+      restart();
+
+      assertThat(journals[0].hasSetAsideData()).isTrue();
+      Map<String, String> now = contents();
+      now.keySet().removeIf(path -> !path.endsWith(".damaged"));
+      assertThat(now).containsAllEntriesOf(setAside).hasSizeGreaterThan(setAside.size() + 1);
+      setAside = now;
+    }
+    setAside.keySet().forEach(disk()::delete);
+    restart();
+    assertThat(journals[0].hasSetAsideData()).isFalse();
+  }
+
+  @Test
+  void aLogOfWhichNothingCanBeReadIsNotTakenForATornWrite() throws IOException {
+    fill(10);
+    world.machine(0).kill();
+    String path = "lanes/0000000001.log";
+    LongStream.range(0, disk().size(path)).forEach(at -> disk().corrupt(path, at));
+    String unreadable = contents().get(path);
+    world.machine(0).start();
+
+    assertThat(journals[0].hasSetAsideData()).isTrue();
+    assertThat(contents()).containsEntry(path + ".damaged", unreadable);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "lanes/format-999"})
+  void aFolderOfAnotherFormatIsRefusedUntouchedEvenIfItLooksDamaged(String otherMark)
+      throws IOException {
+    fill(300);
+    world.machine(0).kill();
+    disk().lose("lanes/format-");
+    if (!otherMark.isEmpty()) {
+      disk().open(otherMark).close();
+    }
+    disk().corrupt("lanes/cluster", 5);
+    disk().delete(SECOND_SUMMARY);
+    disk().corrupt(SECOND_SEGMENT, 5);
+    Map<String, String> before = contents();
+
+    assertThatThrownBy(world.machine(0)::start)
+        .cause()
+        .isInstanceOf(UnusableFolderException.class)
+        .hasMessageContaining("format");
+    assertThat(contents()).isEqualTo(before);
   }
 
   @Test
@@ -430,6 +496,17 @@ class JournalTest {
       assertThat(cursor.number()).isLessThanOrEqualTo(reader.last(0));
     }
     return reader.damage();
+  }
+
+  /** Each file's bytes, in hexadecimal. */
+  private Map<String, String> contents() throws IOException {
+    Map<String, String> files = new TreeMap<>();
+    for (String path : disk().paths()) {
+      byte[] bytes = new byte[(int) disk().size(path)];
+      disk().open(path).read(0, bytes, 0, bytes.length);
+      files.put(path, HexFormat.of().formatHex(bytes));
+    }
+    return files;
   }
 
   private void restart() {

@@ -30,6 +30,7 @@ import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class OwnerStorageTest {
@@ -370,7 +371,42 @@ class OwnerStorageTest {
     rig.settle(ms(100_000));
 
     assertThat(rig.ask(new Query.KeyResult(rig.partitionOf(KEY), KEY, ms(70_000)), 0))
-        .isEqualTo(new Answer.Removed(ms(72_000)));
+        .isInstanceOfSatisfying(
+            Answer.Missing.class, missing -> assertThat(missing.until()).isEqualTo(ms(72_000)));
+    assertThat(rig.result(KEY, ms(72_000)).totals()).isEqualTo(FOUR);
+
+    rig.removedBefore = Micros.BEGINNING;
+    rig.fillGaps(ms(100_000));
+    assertThat(rig.result(KEY, ms(5_000)).totals()).as("from a whole lane").isEqualTo(FOUR);
+  }
+
+  @Test
+  void anEventThatAFeedLeftOutIsNotDenied() {
+    OwnerRig rig = new OwnerRig(steady(100, 4));
+    rig.removedBefore = ms(40_000);
+    rig.settle(ms(45_000));
+
+    Query find =
+        new Query.FindEvent(rig.partitionOf(KEY), KEY, Kind.AUTHORIZATION, "a140", ms(35_000));
+    assertThat(rig.ask(find, 0)).isInstanceOf(Answer.Missing.class);
+  }
+
+  @Test
+  void windowsThatNobodyCanGiveAreRemovedOnlyAsFarAsItsOwnKeepHasPassedThem() {
+    OwnerRig rig = new OwnerRig(1, Settings.of(Map.of("keep", "1h")), 64 << 20, steady(100, 4));
+    rig.removedBefore = ms(10_000);
+    rig.passed = ms(3_650_000);
+    for (int second = 0; second < 10; second++) {
+      List.copyOf(rig.feeds).forEach(feed -> feed.deliver(ms(100_000), ms(100_000), 1));
+      rig.world.runFor(Micros.SECOND);
+    }
+    assertThat(rig.ask(new Query.Window(rig.partitionOf(KEY), ms(49_000)), 0))
+        .isEqualTo(new Answer.Removed(ms(50_000)));
+    assertThat(rig.ask(new Query.Window(rig.partitionOf(KEY), ms(50_000)), 0))
+        .isInstanceOf(Answer.Missing.class);
+
+    rig.passed = ms(3_700_000);
+    rig.fillGaps(ms(100_000));
     assertThat(rig.result(KEY, ms(72_000)).totals()).isEqualTo(FOUR);
   }
 
