@@ -76,16 +76,20 @@ final class Backfill {
       passOn(hop, envelope, in);
     } else if (logs.containsKey(envelope.lane())) {
       take(hop, envelope, in);
+    } else if (envelope.kind() == Envelope.Kind.SURVEY) {
+      answerSurvey(hop, envelope, in, Inventory.empty(layout.version()));
     }
+  }
+
+  private void answerSurvey(int hop, Envelope survey, Reader in, Inventory inventory) {
+    Writer out = survey.answer(Envelope.Kind.INVENTORY).message(64).int64(in.int64());
+    host.network().send(hop, inventory.writeTo(out));
   }
 
   private void take(int hop, Envelope envelope, Reader in) {
     LaneBackfill lane = lane(envelope.lane());
     switch (envelope.kind()) {
-      case SURVEY -> {
-        Writer out = envelope.answer(Envelope.Kind.INVENTORY).message(64).int64(in.int64());
-        host.network().send(hop, lane.inventory().writeTo(out));
-      }
+      case SURVEY -> answerSurvey(hop, envelope, in, lane.inventory());
       case INVENTORY ->
           lane.onInventory(
               new Sources.Source(envelope.sender(), hop, in.int64(), Inventory.read(in)));

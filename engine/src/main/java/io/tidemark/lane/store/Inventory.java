@@ -13,6 +13,12 @@ import io.tidemark.wire.Writer;
  * @param entries all that it can give, which leaves out those that it knows to be damaged
  */
 record Inventory(int layoutVersion, Boundary removed, long committed, Ranges entries) {
+  /** That of a node which has never held the lane. */
+  static Inventory empty(int layoutVersion) {
+    return new Inventory(
+        layoutVersion, new Boundary(0, Micros.BEGINNING, Micros.BEGINNING), 0, new Ranges());
+  }
+
   static Inventory read(Reader in) {
     int layoutVersion = in.natural();
     Boundary removed = new Boundary(Envelope.natural(in), in.int64(), in.int64());

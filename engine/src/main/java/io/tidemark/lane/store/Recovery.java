@@ -23,8 +23,8 @@ final class Recovery {
     if (replay.tailScan().damaged()
         || SyncedMark.read(disk).isBeyond(replay.tail(), replay.tailScan().end())) {
       setAside(host, replay);
+      SyncedMark.forget(disk);
     }
-    SyncedMark.forget(disk);
     // A killed process leaves writes that can be read but are not yet on the disk.
     for (long number : replay.unsummarized()) {
       try (Segment segment = new Segment(disk, number)) {

@@ -18,6 +18,7 @@ final class SegmentWriter {
   private final Writer buffer = new Writer();
   private Disk.File file;
   private Disk.File markFile;
+  private boolean markIsSynced;
   private long size;
 
   SegmentWriter(Disk disk, int bufferBytes) {
@@ -50,7 +51,7 @@ final class SegmentWriter {
       }
     }
     file.sync();
-    if (first.offset() / MARK_BYTES != last.end() / MARK_BYTES) {
+    if (!markIsSynced || first.offset() / MARK_BYTES != last.end() / MARK_BYTES) {
       mark(last);
     }
     if (closes) {
@@ -77,6 +78,10 @@ final class SegmentWriter {
     try {
       markFile = markFile == null ? disk.open(SyncedMark.PATH) : markFile;
       new SyncedMark(last.segment(), last.end()).writeTo(markFile);
+      if (!markIsSynced) {
+        markFile.sync();
+        markIsSynced = true;
+      }
     } catch (DiskUnavailableException e) {
       // An old mark only says less, so the batch does not wait for a new one.
     }

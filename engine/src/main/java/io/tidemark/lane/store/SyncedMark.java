@@ -9,9 +9,9 @@ import java.io.IOException;
 import java.util.Arrays;
 
 /**
- * A place up to which the journal was once synced. It is kept in a file of its own, so that an
- * audit can tell a log that was cut short from one that merely lags. It is never synced itself: a
- * mark that is old, torn or absent only says less.
+ * A place up to which the journal was once synced. It is kept in a file of its own, so that a start
+ * or an audit can tell a log that was cut short or overwritten from one that merely lags. It is
+ * synced only after a process's first batch: a mark that is old, torn or absent only says less.
  *
  * <pre>
  * segment:int64  offset:int64  check:int64

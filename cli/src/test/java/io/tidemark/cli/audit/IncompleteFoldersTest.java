@@ -1,0 +1,114 @@
+package io.tidemark.cli.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.node.Node;
+import io.tidemark.server.runtime.SetupException;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.SimulatedDisk;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An audit does not pass on folders that lack what it should have checked. */
+class IncompleteFoldersTest {
+  private static final String LOG = "lanes/0000000001.log";
+
+  private final World world =
+      new World(1, Cluster.standard(3, Settings.of(Map.of("horizon", "1s"))));
+  private final Node[] nodes = new Node[3];
+
+  @TempDir Path folder;
+
+  IncompleteFoldersTest() {
+    world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
+    world.runFor(5 * Micros.SECOND);
+    EventWriter events = new EventWriter(64);
+    events.add(Event.authorization("paid", "shop", 1_200));
+    world
+        .machine(0)
+        .host()
+        .loop()
+        .execute(() -> nodes[0].submit(events.array(), 0, events.size(), receipts -> {}));
+    world.runFor(5 * Micros.SECOND);
+  }
+
+  @Test
+  void oneFolderOfAnotherFormatIsRefused() {
+    world.machine(1).disk().lose("lanes/format-");
+    assertThatThrownBy(this::audit)
+        .isInstanceOf(SetupException.class)
+        .hasMessageContainingAll("node-1", "format");
+  }
+
+  @Test
+  void finalsThatEveryOwnerRemovedWithoutKeepAreMissing() throws IOException {
+    for (Machine machine : world.machines()) {
+      machine.host().loop().execute(() -> nodes[machine.node()].owner().removeBefore(world.now()));
+    }
+    world.runFor(20 * Micros.SECOND);
+    assertThat(audit().findings())
+        .singleElement()
+        .asString()
+        .contains("no data folder has its finals");
+  }
+
+  @Test
+  void logsThatEachNodeSetAsideInTurnAndFetchedAgainAreNoDamage() throws IOException {
+    for (Machine machine : world.machines()) {
+      machine.kill();
+      machine.disk().corrupt(LOG, 5);
+      machine.start();
+      world.runFor(10 * Micros.SECOND);
+      assertThat(machine.disk().paths()).contains(LOG + ".damaged");
+    }
+    Report report = audit();
+    assertThat(report.findings()).isEmpty();
+    assertThat(report.finalsCompared()).isPositive().isEqualTo(3 * report.results());
+  }
+
+  @Test
+  void logsThatNoHolderCanReadAreDamageEvenWithoutFinalsToContradict() throws IOException {
+    world.machines().forEach(Machine::kill);
+    for (Machine machine : world.machines()) {
+      SimulatedDisk disk = machine.disk();
+      LongStream.range(0, disk.size(LOG)).forEach(at -> disk.corrupt(LOG, at));
+      disk.lose("finals/");
+      machine.start();
+    }
+    world.runFor(10 * Micros.SECOND);
+    assertThat(audit().ok()).isFalse();
+  }
+
+  @Test
+  void committedEntriesThatAreOnlyInWhatWasSetAsideAreDamage() throws IOException {
+    world.machines().forEach(Machine::kill);
+    for (Machine machine : world.machines()) {
+      SimulatedDisk disk = machine.disk();
+      LongStream.range(5_000, 6_000).forEach(at -> disk.corrupt(LOG, at));
+      disk.lose("finals/");
+      machine.start();
+    }
+    world.runFor(20 * Micros.SECOND);
+    assertThat(audit().findings())
+        .anyMatch(finding -> finding.detail().contains("which no readable log has"));
+  }
+
+  private Report audit() throws IOException {
+    for (Machine machine : world.machines()) {
+      Forger.export(machine.disk(), folder.resolve("node-" + machine.node()));
+    }
+    return new Audit(DataFolders.find(List.of(folder))).run();
+  }
+}
