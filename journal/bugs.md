@@ -129,7 +129,7 @@
 | The only active node of a cluster started while its clock was an hour behind. Its three peers were running, but were still joining and so had no say about the time. It believed its clock without waiting for them, took the clock's return for a jump, and waited for `clock accept`. Finals and the joins waited with it | the simulation, seed 307582 at 4a21367 (`RECOVERY`) | a cluster of one can no longer grow, so a joining node always has at least three peers with a say. The simulation's `ClockWatch` no longer counts joining nodes |
 | Two links into one node were broken for good among six nodes, and three other nodes were then removed. That node heard neither of the two that were left, so its finals waited. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among three nodes | the simulation, seed 319345 at 4a21367 (`RECOVERY`) | open, in the simulation: as for seed 119618, `BrokenLinks` does not count removals |
 | Two links of one node were broken for good among six nodes, two other nodes were removed, and the node restarted. With its own, it reached two of the four regions that were left, so it could not check its clock and refused events. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among four nodes, and need a starting node to reach most regions directly | the simulation, seed 300155 at 4a21367 (`RECOVERY`) | open, in the simulation: the same cause as seed 119618 |
-| A stand-in had copied 35 entries of a joining node's lane, and that node was removed before it became active. The stand-in kept the file: it deletes copies once the lane's usual holders have everything, and such a lane has none. This only wastes a little disk space | the simulation, seed 318235 at 4a21367 (`RECOVERY`) | open: `LaneBackfill` should delete the files of a lane that has no holders in the layout, and not fetch them again |
+| A stand-in had copied 35 entries of a joining node's lane, and that node was removed before it became active. The stand-in kept the file: it deletes copies once the lane's usual holders have everything, and such a lane has none. This only wastes a little disk space | the simulation, seed 318235 at 4a21367 (`RECOVERY`) | the files of a lane that has no holders in the layout are deleted, and not fetched again; `BackfillTest` |
 | The simulation reported a node that was ready, or led a lane, after its disk had hung for 9 s. The disk had in fact hung for 8 s, during which the node stepped aside, then worked for 16 ms, and had then hung for only 1 s more. The node has 5 s to notice | the simulation, seed 316806 at 4a21367 (`HUNG_DISK_STEPS_ASIDE`) | open, in the simulation: `DiskTrouble` looks at the disk every 100 ms, missed the break, and added the two hangs up. It should count from the start of the present hang |
 | **Safety.** A node that was restored from a backup revived an old configuration, with a former holder that had been emptied in the meantime. So did a replaced process, in a lane that had three holders throughout | an outside review of dee1ede | [a node is whole only once it has learnt every lane again](never-shrink-a-quorum.md); `OldConfigurationTest` |
 | **Safety.** A true `--gone` made a node that was cut off force its stale configuration on a healthy lane | the same | only `--accept-loss` forces, after every other member has answered; `ForcedChangeTest` |
@@ -143,3 +143,9 @@
 | The simulation's `ClockWatch` asked the nodes whether they knew the time, so a node that failed to learn it excused itself | an outside review | it works that out from the simulated machines, links and clocks; `ClockWatchTest` |
 | A node that started just before a lane was forced never became whole, so the removal never ended. It had the survivor's answer from before the force, and did not ask again | random outages played as in `WayOutOfStallsTest`, 9 of 300 | `LaneDirectory` asks all voters again until it has a quorum |
 | A directory that was filled at a lane's birth did not show that the lane had run. If all of its holders were then emptied, they took it for new, or `--accept-loss` never forced it | 800 random outages | only an answer counts that shows a leader, and a change of members proves one too; `WayOutOfStallsTest` |
+| **Safety.** On folders from 39d4feb, all nodes set their logs aside as damaged and began anew. A final of 1200 became 0, and `audit` passed. The format had changed, and its version had not. A second start overwrote the `.damaged` files | an outside review | [the folder has one format version](unreadable-data.md), which is checked first, and each file that is set aside gets a new name; `JournalTest`, `IncompleteFoldersTest` |
+| **Safety.** A newest segment of which nothing could be read was taken for one torn write, and cut to nothing | writing the test for the row above | a start checks `lanes/synced` too; `JournalTest` |
+| **Safety.** If every holder's log was damaged in the middle, all fell back, and the lane went on without its later entries | the same | a holder backs no log that ends before a committed entry in what it has set aside; `UnreadableLogsTest` |
+| With `keep = 0`, saved history gave 410, and `audit` passed. A recomputation read the scratch archive of the one before it, and took its oldest window for the work of `keep`. Every owner that copied from that node took it over, as it did after a short `keep` on one node | an outside review | [only a node's own `keep` removes a window](unreadable-data.md#who-may-call-a-window-removed); `StandInOwnersTest`, `OwnerStorageTest`, `IncompleteFoldersTest`, the plant `removal-spreads` |
+| A holder took a gap in a lane for removed when one holder had removed it and the others lacked it, though a former holder had it | reading, for the row above | every member must have answered; `BackfillTest` |
+| A look-up gave 404 for a saved event while its owner read an older page to see whether it was a repeat | an outside review | the look-up waits for that read, or gives 503; `HonestAnswersTest`, the plant `denial-during-repeat-check` |

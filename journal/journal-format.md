@@ -23,7 +23,7 @@ memory, only the first and last entry of each lane and term.
 
 **Torn or damaged.** Unsynced writes may land in any order, so a sound record after a bad one proves
 nothing. But each header says where its batch began, and a batch is written only after the one before
-it is synced. A fault with a later batch behind it is damage; any other is a torn tail.
+it is synced. A fault with a later batch behind it is damage; so is one before the place that `lanes/synced` names. Any other is a torn tail.
 
 | damaged | remedy |
 |---|---|

@@ -7,6 +7,7 @@ import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.Range;
 import io.tidemark.lane.store.Ranges;
 import io.tidemark.lane.store.SetAside;
+import io.tidemark.lane.store.TermEnd;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -239,18 +240,18 @@ public final class CommittedLane {
     }
     for (var ofNode : folders.setAside().entrySet()) {
       for (SetAside.CommittedEntry entry : ofNode.getValue()) {
-        if (entry.lane() == lane && isLost(entry)) {
+        if (entry.lane() == lane && isLost(entry.end())) {
           findings.damage(
               folders.name(ofNode.getKey()),
               "%s was set aside with the committed entry %d of lane %s, which no readable log has"
-                  .formatted(entry.path(), entry.number(), name));
+                  .formatted(entry.path(), entry.end().number(), name));
         }
       }
     }
   }
 
   /** If all holders fell back, the lane has since given the same numbers to later entries. */
-  private boolean isLost(SetAside.CommittedEntry entry) throws IOException {
+  private boolean isLost(TermEnd entry) throws IOException {
     for (Copy copy : copies) {
       if (copy.committed() >= entry.number()
           && copy.moveTo(entry.number())

@@ -114,7 +114,8 @@ public final class Journal implements LaneStore {
             new ColdReader(host.disk()),
             backfill::wantAgain,
             scrub::checkSummary,
-            stalls::isStalled);
+            stalls::isStalled,
+            SetAside.lastCommittedEntries(host.disk()));
     for (int lane : List.copyOf(copies.keySet())) {
       dropWhatCannotBeRepaired(lane);
     }

@@ -6,8 +6,10 @@ import io.tidemark.host.Worker;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -25,7 +27,8 @@ final class JournalLog implements LaneLog {
       ColdReader cold,
       Consumer<Header> onDamage,
       LongConsumer onHeadersLost,
-      BooleanSupplier stalled) {}
+      BooleanSupplier stalled,
+      List<SetAside.CommittedEntry> setAside) {}
 
   private static final int MOST_TERM_ENDS = 128;
 
@@ -139,6 +142,14 @@ final class JournalLog implements LaneLog {
             Appender.NO_BODY);
       }
     }
+  }
+
+  @Override
+  public Optional<TermEnd> committedInSetAsideData() {
+    return shared.setAside().stream()
+        .filter(entry -> entry.lane() == lane)
+        .map(SetAside.CommittedEntry::end)
+        .max(Comparator.comparingLong(TermEnd::term).thenComparingLong(TermEnd::number));
   }
 
   @Override

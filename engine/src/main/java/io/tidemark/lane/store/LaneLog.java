@@ -3,6 +3,7 @@ package io.tidemark.lane.store;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -58,6 +59,12 @@ public interface LaneLog {
    * acknowledged them, and be one of only two nodes that have them. The rest is a gap.
    */
   void skipTo(List<TermEnd> ends);
+
+  /**
+   * The newest entry that logs which were set aside show to have been committed, if there is one. A
+   * log that ends before it has lost saved entries.
+   */
+  Optional<TermEnd> committedInSetAsideData();
 
   /** What was last given to {@link #saveState}, or no bytes. */
   byte[] state();

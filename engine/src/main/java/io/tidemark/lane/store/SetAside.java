@@ -5,8 +5,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -18,11 +21,11 @@ public final class SetAside {
   static final String SUFFIX = ".damaged";
 
   private static final String DRAFT = Folder.NAME + "/set-aside.new";
-  private static final Pattern SEGMENT = Pattern.compile("(\\d{10})\\.log(\\.\\d+)?\\.damaged");
+  private static final Pattern SEGMENT = Pattern.compile("(\\d{10})(\\.log(\\.\\d+)?\\.damaged)");
   private static final int BUFFER_BYTES = 1 << 16;
 
   /** An entry that the file at {@code path} shows to have been committed. */
-  public record CommittedEntry(String path, int lane, long number, long frontier) {}
+  public record CommittedEntry(String path, int lane, TermEnd end) {}
 
   private SetAside() {}
 
@@ -59,15 +62,20 @@ public final class SetAside {
   }
 
   /**
-   * For each segment that was set aside and each lane in it, the last committed entry whose header
-   * can still be read. The lane has lost saved entries unless some holder has this one.
+   * For each lane, the last committed entries whose headers can still be read. The lane has lost
+   * saved entries unless some holder has these. Months of segments may have been set aside at once,
+   * so only the last two of each unbroken row are read. The very last may be nearly empty.
    */
   public static List<CommittedEntry> lastCommittedEntries(Disk disk) throws IOException {
     List<CommittedEntry> entries = new ArrayList<>();
-    for (String name : disk.list(Folder.NAME)) {
+    Set<String> names = new TreeSet<>(disk.list(Folder.NAME));
+    for (String name : names) {
       Matcher match = SEGMENT.matcher(name);
       if (match.matches()) {
-        entries.addAll(scan(disk, Folder.NAME + "/" + name, Long.parseLong(match.group(1))));
+        long segment = Long.parseLong(match.group(1));
+        if (!names.contains(String.format(Locale.ROOT, "%010d%s", segment + 2, match.group(2)))) {
+          entries.addAll(scan(disk, Folder.NAME + "/" + name, segment));
+        }
       }
     }
     return entries;
@@ -95,7 +103,10 @@ public final class SetAside {
             for (Header entry : committed.values()) {
               last.put(
                   entry.lane(),
-                  new CommittedEntry(path, entry.lane(), entry.number(), entry.frontier()));
+                  new CommittedEntry(
+                      path,
+                      entry.lane(),
+                      new TermEnd(entry.number(), entry.term(), entry.frontier(), entry.reach())));
             }
             committed.clear();
             return false;

@@ -1,0 +1,143 @@
+package io.tidemark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipt;
+import io.tidemark.lane.store.UnusableFolderException;
+import io.tidemark.node.Node;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.Stage;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.SimulatedDisk;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Whole nodes whose logs are damaged beyond repair. Their stored finals are lost too. */
+class UnreadableLogsTest {
+  private static final long SECOND = Micros.SECOND;
+  private static final String LOG = "lanes/0000000001.log";
+  private static final String KEY = "shop";
+
+  enum Damage {
+    FIRST_HEADER,
+    /** Before the event, and after the lanes were founded. */
+    MIDDLE,
+    EVERY_BYTE
+  }
+
+  private World world;
+  private Node[] nodes;
+  private long window;
+
+  @ParameterizedTest
+  @EnumSource
+  void finalsWaitThroughEveryRestartIfNoHolderCanReadALane(Damage damage) {
+    saveAnEventAndStop(3);
+    world.machines().forEach(machine -> inflict(damage, machine.disk()));
+    for (int start = 1; start <= 3; start++) {
+      world.machines().forEach(Machine::start);
+      world.runFor(20 * SECOND);
+      for (int node = 0; node < nodes.length; node++) {
+        assertThat(nodes[node].status().ready()).as("ready after start %d", start).isFalse();
+        assertThat(finalSum(node)).as("a final after start %d", start).isNull();
+      }
+      world.machines().forEach(Machine::crash);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneHoldersUnreadableLogIsFetchedAgain(Damage damage) {
+    saveAnEventAndStop(3);
+    inflict(damage, world.machine(0).disk());
+    world.machines().forEach(Machine::start);
+    world.runFor(20 * SECOND);
+    assertThat(nodes).allMatch(node -> node.status().whole());
+    assertThat(finalSum(0)).isEqualTo(1_200);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aClusterOfOneRefusesEveryStartAndChangesNothing(Damage damage) {
+    saveAnEventAndStop(1);
+    SimulatedDisk disk = world.machine(0).disk();
+    inflict(damage, disk);
+    List<SimulatedDisk.FileVersion> before = disk.syncedVersions(path -> true);
+    for (int start = 1; start <= 3; start++) {
+      assertThatThrownBy(world.machine(0)::start)
+          .cause()
+          .isInstanceOf(UnusableFolderException.class);
+      assertThat(disk.syncedVersions(path -> true)).isEqualTo(before);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anOperatorAcceptsTheLossByTakingAwayWhatWasSetAside(Damage damage) {
+    saveAnEventAndStop(3);
+    world.machines().forEach(machine -> inflict(damage, machine.disk()));
+    world.machines().forEach(Machine::start);
+    world.runFor(10 * SECOND);
+    world.machines().forEach(Machine::crash);
+    world.machines().forEach(machine -> machine.disk().lose(LOG + ".damaged"));
+    world.machines().forEach(Machine::start);
+    world.runFor(20 * SECOND);
+    assertThat(nodes).allMatch(node -> node.status().whole());
+  }
+
+  private void saveAnEventAndStop(int size) {
+    world = new World(1, Cluster.standard(size, Settings.DEFAULTS));
+    nodes = new Node[size];
+    world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
+    world.runFor(15 * SECOND);
+    EventWriter events = new EventWriter(64);
+    events.add(Event.authorization("paid", KEY, 1_200));
+    List<Receipt> receipts = new ArrayList<>();
+    onLoop(
+        0,
+        () -> nodes[0].submit(events.array(), 0, events.size(), all -> receipts.add(all.get(0))));
+    world.runFor(3 * SECOND);
+    window = ((Receipt.Saved) receipts.get(0)).stamp().window(SECOND);
+    assertThat(finalSum(0)).isEqualTo(1_200);
+    world.machines().forEach(Machine::crash);
+  }
+
+  private static void inflict(Damage damage, SimulatedDisk disk) {
+    long size = disk.size(LOG);
+    LongStream places =
+        switch (damage) {
+          case FIRST_HEADER -> LongStream.of(5);
+          case MIDDLE -> LongStream.range(size / 4, size / 4 + 500);
+          case EVERY_BYTE -> LongStream.range(0, size);
+        };
+    places.forEach(at -> disk.corrupt(LOG, at));
+    disk.lose("finals/");
+  }
+
+  /** Null unless the node gives a final for the event's window. */
+  private Long finalSum(int node) {
+    List<Answer> answers = new ArrayList<>();
+    Query query = new Query.KeyResult(world.layout().partitionOf(KEY), KEY, window);
+    onLoop(node, () -> nodes[node].asker().ask(node, query, 0, answers::add));
+    assertThat(world.runUntil(() -> !answers.isEmpty(), SECOND)).isTrue();
+    return answers.get(0) instanceof Answer.OneResult one
+            && one.result().stage() != Stage.PROVISIONAL
+        ? one.result().totals().sum()
+        : null;
+  }
+
+  private void onLoop(int node, Runnable task) {
+    world.machine(node).host().loop().execute(task);
+  }
+}
