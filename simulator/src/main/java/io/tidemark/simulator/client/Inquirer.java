@@ -39,7 +39,7 @@ public final class Inquirer {
     int partition = fleet.world().layout().partitionOf(key);
     long window = fleet.world().layout().settings().windowOf(event.sent());
     Query query =
-        switch (dice.below(10)) {
+        switch (dice.below(9)) {
           case 0 -> new Query.Finals(partition, window, interest().stage(), merchants.filter());
           case 1 -> new Query.Changes(partition, 0, merchants.filter(), dice.oneIn(2));
           case 2 -> new Query.Window(partition, window);
@@ -47,7 +47,6 @@ public final class Inquirer {
           case 4 -> new Query.Events(partition, key, window, 1 + dice.below(50));
           case 5 -> new Query.Busiest(partition, 1 + dice.below(5));
           case 6 -> find(event, dice.oneIn(2) ? event.sent() : null);
-          case 7 -> find(merchants.lastCareless(), null);
           default -> firstPage(event, window);
         };
     if (query instanceof Query.Pairs first) {

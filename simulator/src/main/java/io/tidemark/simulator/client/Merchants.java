@@ -23,7 +23,6 @@ public final class Merchants {
   private final Dice dice;
   private final List<String> keys;
   private final List<Event> invented = new ArrayList<>();
-  private Event lastCareless;
   private Stamp lastStamp = new Stamp(0, 0);
 
   public Merchants(World world, int count, Dice dice) {
@@ -87,13 +86,7 @@ public final class Merchants {
 
   /** One of a few ids that come without {@code sent}, and so count again after a long silence. */
   Event careless() {
-    lastCareless = Event.authorization("c" + dice.below(30), keys.get(0), amount());
-    return lastCareless;
-  }
-
-  /** Its owners may still be reading older copies from their disks, to see whether it counts. */
-  Event lastCareless() {
-    return lastCareless == null ? careless() : lastCareless;
+    return Event.authorization("c" + dice.below(30), keys.get(0), amount());
   }
 
   /** An event that must be refused. */

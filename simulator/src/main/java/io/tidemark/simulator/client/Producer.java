@@ -1,7 +1,10 @@
 package io.tidemark.simulator.client;
 
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
+import io.tidemark.query.Query;
 import io.tidemark.simulator.check.Fleet;
 import io.tidemark.simulator.fault.Dice;
 import io.tidemark.time.Cancellable;
@@ -36,6 +39,7 @@ public final class Producer {
    */
   public void start(long meanGap, long holdGap) {
     repeat(meanGap, () -> send(anyNode(), mixedBatch(), 1));
+    repeat(Micros.SECOND, this::reuseAnId);
     repeat(holdGap, this::workUnderHold);
   }
 
@@ -89,6 +93,30 @@ public final class Producer {
             later(0, () -> send(anyNode(), again, attempt + 1));
           }
         });
+  }
+
+  /**
+   * Sends an id, a repeat of it, and then, just over two horizons later, a copy that counts again.
+   * It looks that copy up at once, while its owners may be reading the repeat from their disks.
+   */
+  private void reuseAnId() {
+    Settings settings = fleet.world().layout().settings();
+    Event event = Event.authorization("reused" + loop.now(), merchants.key(), 1);
+    int node = anyNode();
+    long repeatAt = dice.between(0, 2 * settings.horizon());
+    long againAt = repeatAt + 2 * settings.horizon() + dice.between(0, settings.window() / 4);
+    fleet.submit(node, List.of(event), receipts -> {});
+    later(repeatAt, () -> fleet.submit(node, List.of(event), receipts -> {}));
+    later(againAt, () -> fleet.submit(node, List.of(event), receipts -> lookUp(event)));
+  }
+
+  private void lookUp(Event event) {
+    Layout layout = fleet.world().layout();
+    int partition = layout.partitionOf(event.key());
+    Query find = new Query.FindEvent(partition, event.key(), event.kind(), event.id(), null);
+    for (int owner : layout.owners(partition)) {
+      fleet.asker(owner).ask(owner, find, 0, answer -> {});
+    }
   }
 
   /** Sends old stamps to a node that was asked to wait for them. Now and then it never lifts. */
