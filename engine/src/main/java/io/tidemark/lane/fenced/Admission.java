@@ -38,6 +38,12 @@ final class Admission {
   /** Whether any later process of this node is sure to find this claim, being a voter itself. */
   private boolean claimedAsVoter;
 
+  /**
+   * An entry that was committed, and that this node has since set aside as unreadable. If the other
+   * holders have lost it too, the lane waits for an operator, and does not go on without it.
+   */
+  private Position setAside;
+
   /** The last forced change that this process saw before it had a leader, or 0. */
   private int forcedGeneration;
 
@@ -61,6 +67,12 @@ final class Admission {
     this.guard = guard;
     this.holders = holders;
     this.replica = replica;
+    setAside =
+        replica
+            .log
+            .committedInSetAsideData()
+            .map(end -> new Position(end.term(), end.number()))
+            .orElse(Position.START);
   }
 
   Phase phase() {
@@ -131,7 +143,7 @@ final class Admission {
 
   /** Whatever the node acknowledged before this process started is in a log that this covers. */
   Position floor() {
-    Position floor = Position.START;
+    Position floor = setAside;
     for (Peer peer : witnesses) {
       floor = holders.isGone(peer.node) ? floor : floor.max(peer.firstEnd());
     }
@@ -160,6 +172,9 @@ final class Admission {
     boolean blank = replica.state().blank();
     if (blank && isStranded()) {
       return Phase.STRANDED;
+    }
+    if (holders.configuration().isForced() || replica.end().covers(setAside)) {
+      setAside = Position.START;
     }
     if (!replica.end().covers(floor())) {
       return Phase.CATCHING_UP;

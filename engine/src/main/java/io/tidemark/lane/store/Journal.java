@@ -171,6 +171,7 @@ public final class Journal implements LaneStore {
     backfill.receive(from, message);
   }
 
+  @Override
   public boolean hasSetAsideData() {
     return hasSetAsideData;
   }
@@ -183,11 +184,6 @@ public final class Journal implements LaneStore {
   @Override
   public boolean isBackedUp() {
     return appender.unwrittenBytes() > host.tuning().get(Size.UNWRITTEN_BYTES);
-  }
-
-  @Override
-  public boolean hasSetAsideData() {
-    return false;
   }
 
   @Override
