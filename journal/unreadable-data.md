@@ -9,9 +9,10 @@ final of 1200 became 0, and with `keep = 0`, a 410 spread from one stand-in to e
 |---|---|
 | Raise the byte that `lanes/cluster` already had | Not enough. A start writes that file again if it is damaged, and would then set the older logs aside |
 | Refuse a folder whose `lanes/cluster` is damaged | One flipped byte would need an operator, where today it mends itself |
-| The name of an empty file, made before any other | Chosen. No flipped byte in a file can change it |
+| The name of an empty file, made before any other | Tried first. The lanes' random faults delete any one file, and the node then refused to start |
+| Both the byte and the name | Chosen. Either is enough. A folder with logs and neither is refused |
 
-The byte in `lanes/cluster` was raised too, so that older builds refuse newer folders. Nothing forces a developer to raise the
+Nothing forces a developer to raise the
 version. If one forgets, the logs are set aside, and the rules below make finals wait.
 
 ## When every holder has set its log aside

@@ -20,6 +20,7 @@ import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -82,11 +83,10 @@ class UnreadableLogsTest {
     }
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void anOperatorAcceptsTheLossByTakingAwayWhatWasSetAside(Damage damage) {
+  @Test
+  void anOperatorAcceptsTheLossOfTheLogsEndsByTakingAwayWhatWasSetAside() {
     saveAnEventAndStop(3);
-    world.machines().forEach(machine -> inflict(damage, machine.disk()));
+    world.machines().forEach(machine -> inflict(Damage.MIDDLE, machine.disk()));
     world.machines().forEach(Machine::start);
     world.runFor(10 * SECOND);
     world.machines().forEach(Machine::crash);

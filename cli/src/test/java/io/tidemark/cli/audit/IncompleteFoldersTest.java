@@ -45,8 +45,8 @@ class IncompleteFoldersTest {
   }
 
   @Test
-  void oneFolderOfAnotherFormatIsRefused() {
-    world.machine(1).disk().lose("lanes/format-");
+  void oneFolderOfAnotherFormatIsRefused() throws IOException {
+    world.machine(1).disk().open("lanes/format-999").close();
     assertThatThrownBy(this::audit)
         .isInstanceOf(SetupException.class)
         .hasMessageContainingAll("node-1", "format");

@@ -44,11 +44,19 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
    * @throws UnusableFolderException if the folder has another format
    */
   public static Optional<SavedCluster> read(Disk disk) throws IOException {
-    FolderFormat.require(disk);
-    Optional<byte[]> content = AtomicFiles.read(disk, PATH, MAX_BYTES);
+    Optional<Reader> content = AtomicFiles.read(disk, PATH, MAX_BYTES).flatMap(SavedCluster::sound);
+    FolderFormat.require(disk, content.map(Reader::int8));
     try {
-      return content.map(bytes -> decode(Checksums.verified(bytes)));
+      return content.map(SavedCluster::decode);
     } catch (MalformedException | IllegalArgumentException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static Optional<Reader> sound(byte[] bytes) {
+    try {
+      return Optional.of(Checksums.verified(bytes)).filter(in -> in.remaining() > 0);
+    } catch (MalformedException e) {
       return Optional.empty();
     }
   }
@@ -57,15 +65,14 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
   void claim(Disk disk) throws IOException {
     Optional<SavedCluster> saved = read(disk);
     saved.ifPresent(this::requireSameAs);
-    if (!saved.equals(Optional.of(this))) {
-      try {
-        FolderFormat.mark(disk);
+    try {
+      FolderFormat.mark(disk);
+      if (!saved.equals(Optional.of(this))) {
         AtomicFiles.replace(disk, PATH, Checksums.prefixed(encode()));
-      } catch (DiskUnavailableException e) {
-        // Only settings that may change have changed, such as keep, which a full disk is waiting
-        // for.
-        saved.orElseThrow(() -> e);
       }
+    } catch (DiskUnavailableException e) {
+      // Only settings that may change have changed, such as keep, which a full disk is waiting for.
+      saved.orElseThrow(() -> e);
     }
   }
 
@@ -99,7 +106,6 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
   }
 
   private byte[] encode() {
-    // Programs of format 1 look for the version only here, and refuse any other.
     Writer out = new Writer().int8(FolderFormat.VERSION).string(clusterId);
     Map<String, String> settings = cluster.settings().toMap();
     out.varint(settings.size());
@@ -112,10 +118,8 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
     return out.varint(node).toBytes();
   }
 
+  /** Reads what follows the version. */
   private static SavedCluster decode(Reader in) {
-    if (in.int8() != FolderFormat.VERSION) {
-      throw new MalformedException("Its version is not that of its folder.");
-    }
     String clusterId = in.string();
     Map<String, String> settings = new LinkedHashMap<>();
     for (int left = in.count(); left > 0; left--) {

@@ -10,6 +10,7 @@ import io.tidemark.cluster.Change;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.AtomicFiles;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Entry;
@@ -21,6 +22,7 @@ import io.tidemark.lane.store.UnusableFolderException;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
+import io.tidemark.wire.Checksums;
 import io.tidemark.wire.Reader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -182,6 +184,17 @@ class JournalTest {
         .cause()
         .isInstanceOf(UnusableFolderException.class)
         .hasMessageContaining("format");
+    assertThat(contents()).isEqualTo(before);
+  }
+
+  @Test
+  void aFolderOfTheFirstFormatIsRefusedByItsNumber() throws IOException {
+    world.machine(0).kill();
+    disk().lose("lanes/format-");
+    AtomicFiles.replace(disk(), "lanes/cluster", Checksums.prefixed(new byte[] {1}));
+    Map<String, String> before = contents();
+
+    assertThatThrownBy(world.machine(0)::start).cause().hasMessageContaining("format is 1,");
     assertThat(contents()).isEqualTo(before);
   }
 
