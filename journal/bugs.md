@@ -149,3 +149,4 @@
 | With `keep = 0`, saved history gave 410, and `audit` passed. A recomputation read the scratch archive of the one before it, and took its oldest window for the work of `keep`. Every owner that copied from that node took it over, as it did after a short `keep` on one node | an outside review | [only a node's own `keep` removes a window](unreadable-data.md#who-may-call-a-window-removed); `StandInOwnersTest`, `OwnerStorageTest`, `IncompleteFoldersTest`, the plant `removal-spreads` |
 | A holder took a gap in a lane for removed when one holder had removed it and the others lacked it, though a former holder had it | reading, for the row above | every member must have answered; `BackfillTest` |
 | A look-up gave 404 for a saved event while its owner read an older page to see whether it was a repeat | an outside review | the look-up waits for that read, or gives 503; `HonestAnswersTest`, the plant `denial-during-repeat-check` |
+| The audit's reader took entries that a forged folder claimed, and no segment held, for ones that `keep` had just removed. It listed the folder for each, and allocated 1 GB | a seed of the fuzzer's `journal` target, once the folder had one more file | such entries are damage; `RegressionTest` |

@@ -163,9 +163,12 @@ public final class JournalReader {
     return List.copyOf(damage);
   }
 
-  /** Whether {@code keep} has removed a segment by now. A node says so before it deletes one. */
+  /**
+   * Whether {@code keep} has removed a segment since this reader listed it. A node says so before
+   * it deletes one.
+   */
   private boolean isRemoved(long segment) throws IOException {
-    return segment < Folder.first(disk.list(Folder.NAME));
+    return segment >= firstSegment && segment < Folder.first(disk.list(Folder.NAME));
   }
 
   private LaneIndex index(int lane) {
