@@ -4,6 +4,8 @@ import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -31,7 +33,12 @@ public final class Holds {
   private final String node;
   private final Loop loop;
   private final long horizon;
-  private final Map<String, Hold> holds = new TreeMap<>();
+
+  /** By name, in the order in which they lapse. */
+  private final Map<String, Hold> holds = new LinkedHashMap<>();
+
+  private final Map<String, Integer> countByToken = new HashMap<>();
+  private final TreeMap<Long, Integer> countByFrom = new TreeMap<>();
   private final Map<String, Integer> logLines = new TreeMap<>();
   private long logLinesResetAt = Long.MIN_VALUE;
 
@@ -43,23 +50,27 @@ public final class Holds {
 
   /** Returns null once the hold is in place. */
   Receipt.Refused place(String name, long from, String token) {
-    Hold old = current().get(name);
+    dropLapsed();
+    Hold old = holds.get(name);
     if (old == null && holds.size() >= MOST) {
       return tooMany("This node", MOST);
     }
     if (old == null || !old.token().equals(token)) {
-      if (holds.values().stream().filter(hold -> hold.token().equals(token)).count()
-          >= MOST_BY_TOKEN) {
+      if (countByToken.getOrDefault(token, 0) >= MOST_BY_TOKEN) {
         return tooMany("On this node, the token '" + token + "'", MOST_BY_TOKEN);
       }
       log(token, "placed the hold '" + name + "' at " + from + ", and all finals wait for it");
     }
-    holds.put(name, new Hold(from, token, loop.now() + horizon));
+    remove(name);
+    Hold hold = new Hold(from, token, loop.now() + horizon);
+    holds.put(name, hold);
+    count(hold, 1);
     return null;
   }
 
   public boolean lift(String name, String token) {
-    boolean existed = current().remove(name) != null;
+    dropLapsed();
+    boolean existed = remove(name);
     if (existed) {
       log(token, "lifted the hold '" + name + "'");
     }
@@ -67,23 +78,43 @@ public final class Holds {
   }
 
   public Map<String, Hold> byName() {
-    return new TreeMap<>(current());
+    dropLapsed();
+    return new TreeMap<>(holds);
   }
 
   /** The furthest that the frontier may go. No hold keeps it more than a horizon back. */
   long limit(long passed) {
-    long limit = Micros.NEVER;
-    for (Hold hold : current().values()) {
-      limit = Math.min(limit, Math.max(hold.from(), passed - horizon));
-    }
-    return limit;
+    dropLapsed();
+    return holds.isEmpty()
+        ? Micros.NEVER
+        : Math.min(Micros.NEVER, Math.max(countByFrom.firstKey(), passed - horizon));
   }
 
-  private Map<String, Hold> current() {
-    if (!holds.isEmpty()) {
-      holds.values().removeIf(hold -> hold.lapsesAt() <= loop.now());
+  private void dropLapsed() {
+    while (!holds.isEmpty()) {
+      Map.Entry<String, Hold> oldest = holds.entrySet().iterator().next();
+      if (oldest.getValue().lapsesAt() > loop.now()) {
+        return;
+      }
+      remove(oldest.getKey());
     }
-    return holds;
+  }
+
+  private boolean remove(String name) {
+    Hold removed = holds.remove(name);
+    if (removed != null) {
+      count(removed, -1);
+    }
+    return removed != null;
+  }
+
+  private void count(Hold hold, int change) {
+    countByToken.merge(hold.token(), change, Holds::sumUnlessZero);
+    countByFrom.merge(hold.from(), change, Holds::sumUnlessZero);
+  }
+
+  private static Integer sumUnlessZero(int count, int change) {
+    return count + change == 0 ? null : count + change;
   }
 
   private void log(String token, String deed) {

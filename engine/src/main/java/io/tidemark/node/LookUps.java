@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import io.tidemark.clock.Clock;
 import io.tidemark.host.Host;
+import io.tidemark.host.Watermark;
 import io.tidemark.owner.answers.Desk;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -10,9 +11,10 @@ import io.tidemark.time.Alarm;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
@@ -27,11 +29,14 @@ final class LookUps implements Queries.Local {
       new Answer.Unavailable(
           "This owner has not heard from every lane lately, so it can't tell whether the event was saved. Ask another node, or again soon.");
 
+  /** How far one partition's feeds have come, and the look-ups that wait for that. */
+  private record FeedMarks(Watermark completeAsOf, Watermark frontier) {}
+
   private final Host host;
   private final Clock clock;
   private final Queries.Local owner;
   private final IntFunction<Feeds> feedsOfPartition;
-  private final Set<LookUp> unconfirmed = new LinkedHashSet<>();
+  private final Map<Integer, FeedMarks> awaitedByPartition = new TreeMap<>();
   private final Alarm alarm;
 
   LookUps(Host host, Clock clock, Queries.Local owner, IntFunction<Feeds> feedsOfPartition) {
@@ -39,7 +44,25 @@ final class LookUps implements Queries.Local {
     this.clock = clock;
     this.owner = owner;
     this.feedsOfPartition = feedsOfPartition;
-    this.alarm = new Alarm(host.loop(), () -> List.copyOf(unconfirmed).forEach(LookUp::confirm));
+    this.alarm = new Alarm(host.loop(), this::pollFeeds);
+  }
+
+  /** Costs the same however many look-ups wait. */
+  private void pollFeeds() {
+    for (FeedMarks marks : List.copyOf(awaitedByPartition.values())) {
+      marks.completeAsOf().release();
+      marks.frontier().release();
+    }
+    awaitedByPartition.values().removeIf(marks -> !marks.completeAsOf().hasWaiters());
+    if (!awaitedByPartition.isEmpty()) {
+      alarm.ringBy(host.loop().now() + POLL_MICROS);
+    }
+  }
+
+  private FeedMarks marksOf(int partition) {
+    return new FeedMarks(
+        new Watermark(() -> feedsOfPartition.apply(partition).completeAsOf()),
+        new Watermark(() -> feedsOfPartition.apply(partition).frontier()));
   }
 
   @Override
@@ -61,6 +84,9 @@ final class LookUps implements Queries.Local {
     /** When the look-up arrived, or null if this node has no clock that it trusts. */
     private final Stamp arrival = clock.trusted();
 
+    /** Whichever of these ends first has it confirmed again. */
+    private final List<Cancellable> waits = new ArrayList<>();
+
     private Cancellable searching = Cancellable.NOTHING;
 
     LookUp(Query.FindEvent query, String token, long waitMicros, Consumer<Answer> reply) {
@@ -80,12 +106,10 @@ final class LookUps implements Queries.Local {
               answer -> {
                 if (answer == Desk.CHECKING_FOR_REPEAT && host.loop().now() < giveUpAt) {
                   // The read from the disk usually ends within milliseconds.
-                  unconfirmed.add(this);
-                  alarm.ringBy(host.loop().now() + POLL_MICROS);
+                  waits.add(host.loop().schedule(POLL_MICROS, this::confirm));
                 } else if (upToDate || !(answer instanceof Answer.NotFound)) {
                   reply.accept(answer);
                 } else {
-                  unconfirmed.add(this);
                   confirm();
                 }
               });
@@ -93,18 +117,31 @@ final class LookUps implements Queries.Local {
 
     /** Searches again once all that may be missing has arrived. */
     void confirm() {
-      if (!unconfirmed.contains(this)) {
-        return;
-      }
+      stopWaiting();
       if (isUpToDate()) {
-        unconfirmed.remove(this);
         search(0);
       } else if (arrival == null || host.loop().now() >= giveUpAt) {
-        unconfirmed.remove(this);
         reply.accept(CANNOT_KNOW);
       } else {
-        alarm.ringBy(host.loop().now() + POLL_MICROS);
+        awaitNews();
       }
+    }
+
+    private void awaitNews() {
+      FeedMarks marks =
+          awaitedByPartition.computeIfAbsent(query.partition(), LookUps.this::marksOf);
+      waits.add(marks.completeAsOf().await(arrival.latest(), this::confirm));
+      if (query.sent() != null) {
+        long lastSaved = Math.min(query.sent(), Micros.NEVER) + host.layout().settings().horizon();
+        waits.add(marks.frontier().await(lastSaved + 1, this::confirm));
+      }
+      waits.add(host.loop().schedule(giveUpAt - host.loop().now(), this::confirm));
+      alarm.ringBy(host.loop().now() + POLL_MICROS);
+    }
+
+    private void stopWaiting() {
+      waits.forEach(Cancellable::cancel);
+      waits.clear();
     }
 
     /** No copy is saved later than a horizon after {@code sent}, so old ones need no news. */
@@ -117,7 +154,7 @@ final class LookUps implements Queries.Local {
 
     @Override
     public void cancel() {
-      unconfirmed.remove(this);
+      stopWaiting();
       searching.cancel();
     }
   }

@@ -136,6 +136,11 @@ public final class WindowTotals {
     return encode(row -> cells[row * WIDTH + VERSION] > version, version == 0, filter, pairs);
   }
 
+  /** How many rows encoding reads: it looks up the named keys, unless a scan is shorter. */
+  public int rowsRead(KeyFilter filter) {
+    return filter.shares() == 0 ? Math.min(filter.keys().size(), keys.size()) : keys.size();
+  }
+
   private boolean isTouched(int row) {
     int at = row * WIDTH;
     return cells[at + COUNT] + cells[at + SIGNALS] + edges[at + GUESTS] > 0;
@@ -144,7 +149,7 @@ public final class WindowTotals {
   private byte[] encode(IntPredicate due, boolean mostAre, KeyFilter filter, PairWriter pairs) {
     ResultWriter out =
         new ResultWriter(mostAre && filter.shares() > 0 ? 24 * keys.size() / filter.shares() : 256);
-    if (filter.shares() == 0) {
+    if (rowsRead(filter) < keys.size()) {
       filter.keys().stream()
           .mapToInt(this::find)
           .filter(row -> row >= 0 && due.test(row))

@@ -8,10 +8,14 @@ import java.lang.reflect.Proxy;
 import org.junit.jupiter.api.Test;
 
 class HoldsTest {
+  private long nowMicros;
+  private int clockReads;
   private final Loop stopped =
       (Loop)
           Proxy.newProxyInstance(
-              Loop.class.getClassLoader(), new Class<?>[] {Loop.class}, (self, now, none) -> 0L);
+              Loop.class.getClassLoader(),
+              new Class<?>[] {Loop.class},
+              (self, now, none) -> readClock());
   private final Holds holds = new Holds("node", stopped, 30 * Micros.SECOND);
 
   @Test
@@ -25,5 +29,41 @@ class HoldsTest {
     assertThat(holds.place("h0", 6, "greedy")).as("a move").isNull();
     assertThat(holds.place("other", 5, "modest")).isNull();
     assertThat(holds.place("other", 5, "greedy")).as("taking over another's").isNotNull();
+  }
+
+  @Test
+  void neitherPlacingAHoldNorMovingTheFrontierLooksAtEveryHold() {
+    for (int i = 0; i < Holds.MOST; i++) {
+      holds.place("h" + i, 5 + i, "token" + i % 4);
+      assertThat(holds.limit(0)).isEqualTo(5);
+    }
+
+    assertThat(clockReads).as("one for each hold that is examined").isLessThan(5 * Holds.MOST);
+  }
+
+  @Test
+  void theLimitFollowsHoldsThatAreMovedLiftedOrLapse() {
+    holds.place("moved", 1, "a");
+    holds.place("lapses", 2, "a");
+    nowMicros = 10 * Micros.SECOND;
+    holds.place("moved", 4, "b");
+    holds.place("lifted", 3, "a");
+    holds.place("twin", 3, "a");
+    assertThat(holds.limit(0)).isEqualTo(2);
+
+    nowMicros = 30 * Micros.SECOND;
+    holds.lift("twin", "a");
+    assertThat(holds.limit(0)).isEqualTo(3);
+    holds.lift("lifted", "a");
+    assertThat(holds.limit(0)).isEqualTo(4);
+    assertThat(holds.limit(31 * Micros.SECOND)).isEqualTo(Micros.SECOND);
+
+    nowMicros = 40 * Micros.SECOND;
+    assertThat(holds.limit(0)).isEqualTo(Micros.NEVER);
+  }
+
+  private long readClock() {
+    clockReads++;
+    return nowMicros;
   }
 }

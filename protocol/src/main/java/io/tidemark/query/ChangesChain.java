@@ -46,13 +46,10 @@ final class ChangesChain {
       owner = changes.owner();
       token = changes.token();
       undelivered.addAll(changes.blocks());
+      subscription.countUndelivered(ResultBlock.bytesOf(changes.blocks()));
     }
     deliver();
     subscription.onAnswer();
-  }
-
-  long undeliveredBytes() {
-    return ResultBlock.bytesOf(undelivered);
   }
 
   void wake() {
@@ -62,6 +59,7 @@ final class ChangesChain {
   private void deliver() {
     while (subscription.isFlowing() && !undelivered.isEmpty()) {
       ResultBlock block = undelivered.remove();
+      subscription.countUndelivered(-block.memoryBytes());
       if (block.window() >= finals.next() && block.stage().compareTo(finals.query().stage()) < 0) {
         subscription.listener().onProvisional(block, owner);
       }

@@ -74,13 +74,10 @@ final class FinalsChain {
     waited = loop.now() - askedAt > Read.SLICE;
     owner = blocks.owner();
     undelivered.addAll(blocks.blocks());
+    subscription.countUndelivered(ResultBlock.bytesOf(blocks.blocks()));
     query = new Query.Finals(query.partition(), blocks.next(), query.stage(), query.keys());
     deliver();
     subscription.onAnswer();
-  }
-
-  long undeliveredBytes() {
-    return ResultBlock.bytesOf(undelivered);
   }
 
   void wake() {
@@ -89,9 +86,12 @@ final class FinalsChain {
 
   private void deliver() {
     while (subscription.isFlowing() && !undelivered.isEmpty()) {
-      subscription.listener().onFinal(undelivered.remove(), owner);
+      ResultBlock block = undelivered.remove();
+      subscription.countUndelivered(-block.memoryBytes());
+      subscription.listener().onFinal(block, owner);
     }
     subscription.onProgress();
+    askIfIdle();
   }
 
   void cancel() {

@@ -42,6 +42,11 @@ public final class Subscription implements Cancellable {
   private final List<FinalsChain> finals = new ArrayList<>();
   private final List<ChangesChain> changes = new ArrayList<>();
   private long completeBefore;
+
+  /** The chains before this one in {@link #finals} are known to be past {@link #completeBefore}. */
+  private int chainsAhead;
+
+  private long undeliveredBytes;
   private boolean paused;
   private boolean cancelled;
 
@@ -82,8 +87,7 @@ public final class Subscription implements Cancellable {
 
   /** The memory of the blocks that have arrived, but that the listener has not been given. */
   public long undeliveredBytes() {
-    return finals.stream().mapToLong(FinalsChain::undeliveredBytes).sum()
-        + changes.stream().mapToLong(ChangesChain::undeliveredBytes).sum();
+    return undeliveredBytes;
   }
 
   /** Counts the block that the listener is being given as delivered. */
@@ -116,13 +120,24 @@ public final class Subscription implements Cancellable {
     return isFlowing() && next <= completeBefore + LEAD_WINDOWS * window;
   }
 
+  void countUndelivered(long moreBytes) {
+    undeliveredBytes += moreBytes;
+  }
+
+  /** Goes over all chains once for each window, and not once for each answer. */
   void onProgress() {
-    long slowest = finals.stream().mapToLong(FinalsChain::next).min().orElseThrow();
-    if (slowest > completeBefore && isFlowing()) {
-      completeBefore = slowest;
-      listener.onCompleteBefore(slowest);
+    while (chainsAhead < finals.size() && finals.get(chainsAhead).next() > completeBefore) {
+      chainsAhead++;
     }
-    finals.forEach(FinalsChain::askIfIdle);
+    if (chainsAhead == finals.size() && isFlowing()) {
+      chainsAhead = 0;
+      long slowest = finals.stream().mapToLong(FinalsChain::next).min().orElseThrow();
+      if (slowest > completeBefore) {
+        completeBefore = slowest;
+        listener.onCompleteBefore(slowest);
+      }
+      finals.forEach(FinalsChain::askIfIdle);
+    }
   }
 
   void onAnswer() {

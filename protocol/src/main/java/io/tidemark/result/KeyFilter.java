@@ -2,8 +2,9 @@ package io.tidemark.result;
 
 import io.tidemark.cluster.Keys;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The keys that a subscriber wants: one of several equal shares of all keys, and some by name. */
 public final class KeyFilter {
@@ -12,7 +13,11 @@ public final class KeyFilter {
   private final int share;
   private final int shares;
   private final List<String> keys;
-  private final long[] sortedHashes;
+
+  /**
+   * A {@link HashSet}, which unlike {@link Set#copyOf} stays quick if names are made to collide.
+   */
+  private final Set<String> keySet;
 
   /** A bit for each named key, which turns most others away without a search. */
   private final long[] sieve;
@@ -22,9 +27,10 @@ public final class KeyFilter {
     this.share = share;
     this.shares = shares;
     this.keys = List.copyOf(keys);
-    this.sortedHashes = keys.stream().mapToLong(Keys::hash).sorted().toArray();
+    this.keySet = new HashSet<>(keys);
     this.sieve = new long[Integer.highestOneBit(2 * keys.size() + 1)];
-    for (long hash : sortedHashes) {
+    for (String key : keys) {
+      long hash = Keys.hash(key);
       sieve[sieveWord(hash)] |= 1L << hash;
     }
   }
@@ -50,8 +56,7 @@ public final class KeyFilter {
   public boolean accepts(long hash, byte[] key, int offset, int length) {
     return shares > 0 && shareOf(hash, shares) == share
         || (sieve[sieveWord(hash)] >>> hash & 1) != 0
-            && Arrays.binarySearch(sortedHashes, hash) >= 0
-            && keys.contains(new String(key, offset, length, StandardCharsets.US_ASCII));
+            && keySet.contains(new String(key, offset, length, StandardCharsets.US_ASCII));
   }
 
   public boolean isAll() {

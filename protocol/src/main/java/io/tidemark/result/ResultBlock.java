@@ -37,11 +37,15 @@ public record ResultBlock(int partition, long window, Stage stage, boolean hasPa
     return new ResultBlock(partition, window, stage, hasPairs, kept.toBytes());
   }
 
-  /** Roughly what these blocks take on the heap. */
+  /** Roughly what it takes on the heap. */
+  public long memoryBytes() {
+    return 64 + bytes.length;
+  }
+
   public static long bytesOf(Collection<ResultBlock> blocks) {
     long sum = 0;
     for (ResultBlock block : blocks) {
-      sum += 64 + block.bytes.length;
+      sum += block.memoryBytes();
     }
     return sum;
   }

@@ -17,7 +17,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 
 /**
  * Answers {@link Query.Changes}. A token holds the shard's incarnation, when it was given, and the
@@ -58,7 +57,7 @@ final class ChangeAnswers {
     if (!question.ownerIsCurrent) {
       question.answer(Desk.CATCHING_UP);
     } else if (pause > 0 && !question.waitIsOver) {
-      waitFor(question, pause, () -> true);
+      desk.sleepFor(question, pause);
     } else if (query.withPairs()) {
       withPairs(question, query.keys(), since);
     } else {
@@ -68,20 +67,23 @@ final class ChangeAnswers {
 
   private void totalsOnly(Question question, KeyFilter keys, long since) {
     List<ResultBlock> blocks = new ArrayList<>();
-    for (Window window : changed(since)) {
+    List<Window> changed = changed(since);
+    for (Window window : changed) {
       add(
           blocks,
           window.start,
           false,
           window.totals().encodeChanges(since, keys, WindowTotals.PairWriter.NONE));
     }
-    finish(question, blocks, token(), ledger.version());
+    finish(question, blocks, token(), ledger.version(), rowsRead(changed, keys));
   }
 
   private void withPairs(Question question, KeyFilter keys, long since) {
     record Snapshot(WindowTotals totals, Scope scope) {}
+    List<Window> changed = changed(since);
+    long rows = rowsRead(changed, keys);
     List<Snapshot> snapshots =
-        changed(since).stream()
+        changed.stream()
             .filter(
                 window ->
                     keys.isAll()
@@ -94,6 +96,10 @@ final class ChangeAnswers {
             .toList();
     long token = token();
     long version = ledger.version();
+    if (snapshots.isEmpty()) {
+      finish(question, List.of(), token, version, rows);
+      return;
+    }
     desk.compute(
         question,
         Jobs.Line.QUERY,
@@ -110,21 +116,20 @@ final class ChangeAnswers {
           }
           return blocks;
         },
-        blocks -> finish(question, blocks, token, version));
+        blocks -> finish(question, blocks, token, version, rows));
   }
 
-  private void finish(Question question, List<ResultBlock> blocks, long token, long version) {
+  private void finish(
+      Question question, List<ResultBlock> blocks, long token, long version, long rows) {
     if (blocks.isEmpty() && !question.waitIsOver) {
-      waitFor(question, PAUSE_MICROS, () -> ledger.version() > version);
+      desk.sleepIdle(question, PAUSE_MICROS, rows, desk.version, version);
     } else {
       question.answer(new Answer.Changes(self, blocks, token));
     }
   }
 
-  private void waitFor(Question question, long pause, BooleanSupplier ready) {
-    long due = loop.now() + pause;
-    loop.schedule(pause, desk::wake);
-    question.ready = () -> loop.now() >= due && ready.getAsBoolean();
+  private static long rowsRead(List<Window> windows, KeyFilter keys) {
+    return windows.stream().mapToLong(window -> window.totals().rowsRead(keys)).sum();
   }
 
   /** In order. After a long stall only the newest windows fit in one answer. */

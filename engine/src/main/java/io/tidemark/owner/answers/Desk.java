@@ -2,6 +2,7 @@ package io.tidemark.owner.answers;
 
 import io.tidemark.host.OpenQueries;
 import io.tidemark.host.Size;
+import io.tidemark.host.Watermark;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.Gaps;
 import io.tidemark.owner.ledger.Jobs;
@@ -19,7 +20,14 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** Where a shard's questions wait until their answers are final, or their time is up. */
+/**
+ * Where a shard's questions wait until their answers are final, or their time is up.
+ *
+ * <p>An open question is asleep, queued, or with a worker. It sleeps on a timer or a {@link
+ * Watermark}, and costs nothing meanwhile. All work on questions is done in turns between the
+ * tokens' queues, and in short slices, between which the loop takes in events. So however many
+ * questions one token has, they hold up neither the computing of finals nor other tokens' answers.
+ */
 public final class Desk {
   public static final Answer.Unavailable CATCHING_UP =
       new Answer.Unavailable("This owner is catching up. Ask another, or again soon.");
@@ -31,7 +39,25 @@ public final class Desk {
   private static final int MOST_QUESTIONS = 20_000;
   private static final int SMALL_ANSWER_BYTES = 4 << 10;
 
+  /** A slice ends after this many turns or this much time, whichever comes first. */
+  private static final int SLICE_TURNS = 64;
+
+  private static final long SLICE_MICROS = Micros.MILLI;
+
+  /**
+   * What one idle poll, and each row that it reads, add to the pause between the rechecks of its
+   * queue's idle polls. Both are over ten times what the work takes.
+   */
+  private static final long RECHECK_MICROS_PER_POLL = 40;
+
+  private static final long RECHECK_MICROS_PER_ROW = 1;
+
   private record QueueKey(String token, Jobs.Line line) {}
+
+  final Watermark frontier;
+  final Watermark totalsFinalBefore;
+  final Watermark finalBefore;
+  final Watermark version;
 
   private final Station station;
   private final Ledger ledger;
@@ -40,6 +66,11 @@ public final class Desk {
   private final Set<Question> open = new LinkedHashSet<>();
   private final OpenQueries counts = new OpenQueries(MOST_QUESTIONS);
   private final Map<QueueKey, JobQueue> queues = new HashMap<>();
+
+  /** The queues that may have work to begin. The one whose turn is next comes first. */
+  private final Set<JobQueue> rotation = new LinkedHashSet<>();
+
+  private boolean sliceIsScheduled;
   private final WindowAnswers windows;
   private final ChangeAnswers changes;
   private final KeyAnswers keys;
@@ -55,6 +86,10 @@ public final class Desk {
     this.ledger = ledger;
     this.jobs = jobs;
     this.onDamage = onDamage;
+    frontier = new Watermark(ledger::frontier);
+    totalsFinalBefore = new Watermark(ledger::totalsFinalBefore);
+    finalBefore = new Watermark(ledger::finalBefore);
+    version = new Watermark(ledger::version);
     int self = station.host.self();
     windows = new WindowAnswers(this, ledger, self);
     changes = new ChangeAnswers(this, ledger, station.loop, self, incarnation);
@@ -75,43 +110,99 @@ public final class Desk {
           if (open.remove(question)) {
             counts.close(question.token);
           }
-          if (question.queue != null) {
-            question.queue.waiting.remove(question);
-          }
+          stopSleeping(question);
+          question.queue.waiting.remove(question);
         };
     question.afterAnswer = answer -> countUntilTaken(question.queue, answer);
-    attempt(question);
-    if (!question.hasEnded() && !question.waitIsOver) {
+    enqueue(question);
+    if (!question.waitIsOver) {
       question.timer =
           station.loop.schedule(
               question.waitMicros,
               () -> {
                 question.waitIsOver = true;
-                if (question.ready != null) {
-                  attempt(question);
+                if (question.sleep != null) {
+                  enqueue(question);
                 }
               });
     }
   }
 
-  /** Tries again the questions for which something has changed. */
+  /** Queues the questions whose watermarks have been reached, and looks at no others. */
   public void wake() {
-    if (!open.isEmpty()) {
-      open.stream()
-          .filter(question -> question.ready != null && question.ready.getAsBoolean())
-          .toList()
-          .forEach(this::attempt);
+    totalsFinalBefore.release();
+    finalBefore.release();
+    frontier.release();
+    version.release();
+  }
+
+  private void enqueue(Question question) {
+    stopSleeping(question);
+    question.queue = queueOf(question, lineFor(question.query));
+    question.queue.waiting.add(question);
+    offerTurn(question.queue);
+  }
+
+  private void stopSleeping(Question question) {
+    if (question.sleep != null) {
+      question.sleep.cancel();
+      question.sleep = null;
+      question.queue.recheckRoundMicros -= question.recheckMicros;
+      question.recheckMicros = 0;
+    }
+  }
+
+  private void offerTurn(JobQueue queue) {
+    if (canBegin(queue)) {
+      rotation.add(queue);
+      scheduleSlice();
+    }
+  }
+
+  private void scheduleSlice() {
+    if (!sliceIsScheduled && !rotation.isEmpty()) {
+      sliceIsScheduled = true;
+      station.loop.execute(this::runSlice);
+    }
+  }
+
+  private void runSlice() {
+    long endMicros = station.loop.now() + SLICE_MICROS;
+    for (int turns = 0; turns < SLICE_TURNS && !rotation.isEmpty(); turns++) {
+      JobQueue queue = removeFirst(rotation);
+      if (canBegin(queue)) {
+        takeTurn(removeFirst(queue.waiting));
+        offerTurn(queue);
+      }
+      if (station.loop.now() >= endMicros) {
+        break;
+      }
+    }
+    sliceIsScheduled = false;
+    scheduleSlice();
+  }
+
+  private static <T> T removeFirst(Set<T> ordered) {
+    T first = ordered.iterator().next();
+    ordered.remove(first);
+    return first;
+  }
+
+  private void takeTurn(Question question) {
+    Runnable recheck = question.recheck;
+    question.recheck = null;
+    if (question.queue != queueOf(question, lineFor(question.query))) {
+      // What it asks for has left the memory since it was queued.
+      enqueue(question);
+    } else if (recheck != null && !question.waitIsOver) {
+      recheck.run();
+    } else {
+      attempt(question);
     }
   }
 
   private void attempt(Question question) {
-    question.ready = null;
     Query query = question.query;
-    question.queue = queueOf(question, lineFor(query));
-    if (isFull(question.queue)) {
-      question.queue.waiting.add(question);
-      return;
-    }
     if (query instanceof Query.Finals finals) {
       windows.finals(question, finals);
     } else if (query instanceof Query.Changes since) {
@@ -148,9 +239,10 @@ public final class Desk {
     return queues.computeIfAbsent(new QueueKey(question.token, line), key -> new JobQueue());
   }
 
-  private boolean isFull(JobQueue queue) {
-    return queue.running >= size(Size.QUERY_JOBS_BY_TOKEN)
-        || queue.untakenBytes >= 2L * size(Size.ANSWER_BYTES);
+  private boolean canBegin(JobQueue queue) {
+    return !queue.waiting.isEmpty()
+        && queue.running < size(Size.QUERY_JOBS_BY_TOKEN)
+        && queue.untakenBytes < 2L * size(Size.ANSWER_BYTES);
   }
 
   /**
@@ -163,17 +255,9 @@ public final class Desk {
       Runnable taken =
           () -> {
             queue.untakenBytes -= bytes;
-            beginWaiting(queue);
+            offerTurn(queue);
           };
       station.host.loop().execute(() -> station.loop.execute(taken));
-    }
-  }
-
-  private void beginWaiting(JobQueue queue) {
-    while (!isFull(queue) && !queue.waiting.isEmpty()) {
-      Question next = queue.waiting.iterator().next();
-      queue.waiting.remove(next);
-      attempt(next);
     }
   }
 
@@ -182,29 +266,68 @@ public final class Desk {
     return value -> {
       outcome.accept(value);
       queue.running--;
-      beginWaiting(queue);
+      offerTurn(queue);
     };
   }
 
   /**
-   * For a question whose answer is not final. Returns true if it now waits until {@code ready}, or
-   * was turned away; false if it is to be answered with what there is.
+   * For a question whose answer is not final. Returns true if {@code sleep} has put it to sleep, or
+   * it was turned away; false if it is to be answered with what there is.
    */
-  boolean putOff(Question question, BooleanSupplier ready) {
+  boolean putOff(Question question, Runnable sleep) {
     if (!question.ownerIsCurrent) {
       question.answer(CATCHING_UP);
     } else if (question.waitIsOver) {
       return false;
-    } else if (ready.getAsBoolean()) {
-      attempt(question);
     } else {
-      question.ready = ready;
+      sleep.run();
     }
     return true;
   }
 
-  boolean putOffUntil(Question question, long frontier) {
-    return putOff(question, () -> ledger.frontier() >= frontier);
+  boolean putOffUntil(Question question, Watermark mark, long threshold) {
+    return putOff(question, () -> sleepUntil(question, mark, threshold));
+  }
+
+  private void sleepUntil(Question question, Watermark mark, long threshold) {
+    if (mark.value() >= threshold) {
+      enqueue(question);
+    } else {
+      question.sleep = mark.await(threshold, () -> enqueue(question));
+    }
+  }
+
+  void sleepFor(Question question, long pauseMicros) {
+    question.sleep = station.loop.schedule(pauseMicros, () -> enqueue(question));
+  }
+
+  /**
+   * For an idle poll: one that waits for some event, and so has to look again after any. It sleeps
+   * for a pause, and then until the mark has passed {@code seen}. The pause grows with all that its
+   * queue's idle polls read, so the work that a token's polls cause in a second has a fixed bound.
+   *
+   * @param rows how many rows it reads each time
+   */
+  void sleepIdle(Question question, long leastPauseMicros, long rows, Watermark mark, long seen) {
+    question.recheckMicros = RECHECK_MICROS_PER_POLL + rows * RECHECK_MICROS_PER_ROW;
+    question.queue.recheckRoundMicros += question.recheckMicros;
+    question.sleep =
+        station.loop.schedule(
+            Math.max(leastPauseMicros, question.queue.recheckRoundMicros),
+            () -> sleepUntil(question, mark, seen + 1));
+  }
+
+  /** Like {@link #sleepIdle}, but with a cheap test of whether a full attempt is worthwhile. */
+  void sleepIdleUntil(Question question, Watermark mark, long seen, BooleanSupplier hasNews) {
+    question.recheck =
+        () -> {
+          if (hasNews.getAsBoolean()) {
+            attempt(question);
+          } else {
+            sleepIdleUntil(question, mark, mark.value(), hasNews);
+          }
+        };
+    sleepIdle(question, 0, 0, mark, seen);
   }
 
   /** Returns true, having answered, if there is no such window or this owner does not have it. */

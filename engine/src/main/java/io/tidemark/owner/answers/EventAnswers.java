@@ -61,7 +61,14 @@ final class EventAnswers {
     long identity = Page.identity(Copy.cursorAt(wanted));
     long tableIdentity = Page.tableIdentity(Copy.cursorAt(wanted), ledger.hash);
     if (ledger.withholdsCopyOf(tableIdentity)) {
-      if (!desk.putOff(question, () -> !ledger.withholdsCopyOf(tableIdentity))) {
+      Runnable untilSettled =
+          () ->
+              desk.sleepIdleUntil(
+                  question,
+                  desk.version,
+                  ledger.version(),
+                  () -> !ledger.withholdsCopyOf(tableIdentity));
+      if (!desk.putOff(question, untilSettled)) {
         question.answer(Desk.CHECKING_FOR_REPEAT);
       }
       return;
@@ -96,8 +103,11 @@ final class EventAnswers {
               || !desk.putOff(
                   question,
                   () ->
-                      ledger.frontier() > frontier
-                          && candidates(ledger, tableIdentity).size() > candidates.size())) {
+                      desk.sleepIdleUntil(
+                          question,
+                          desk.frontier,
+                          frontier,
+                          () -> candidates(ledger, tableIdentity).size() > candidates.size()))) {
             question.answer(new Answer.NotFound());
           }
         });
@@ -192,7 +202,8 @@ final class EventAnswers {
     boolean signal = event.kind() == Kind.SIGNAL;
     long finalAt = 1 + (signal ? stamp.earliest() : stamp.latest() + settings.within());
     boolean isFinal = frontier >= finalAt;
-    if (desk.rejects(question, window) || !isFinal && desk.putOffUntil(question, finalAt)) {
+    if (desk.rejects(question, window)
+        || !isFinal && desk.putOffUntil(question, desk.frontier, finalAt)) {
       return;
     }
     if (signal) {
@@ -217,7 +228,7 @@ final class EventAnswers {
     long start = query.window();
     long end = start + settings.window();
     if (desk.rejects(question, start)
-        || ledger.frontier() < end && desk.putOffUntil(question, end)) {
+        || ledger.frontier() < end && desk.putOffUntil(question, desk.frontier, end)) {
       return;
     }
     Scope scope = ledger.scope(start, end - 1);

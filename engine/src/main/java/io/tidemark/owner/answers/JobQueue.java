@@ -4,9 +4,9 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * One token's use of one worker, or of the shard's own loop. Only a few of its jobs are with the
- * worker at a time, and its other questions wait here, not yet begun. So another token's question
- * waits behind those few alone, and only those few hold snapshots.
+ * One token's use of one worker, or of the shard's own loop. Its questions wait here for their
+ * turn, not yet begun, and only a few of its jobs are with the worker at a time. So another token's
+ * question waits behind those few alone, and only those few hold snapshots.
  */
 final class JobQueue {
   final Set<Question> waiting = new LinkedHashSet<>();
@@ -14,4 +14,7 @@ final class JobQueue {
 
   /** Of answers that the node's loop has not taken yet. */
   long untakenBytes;
+
+  /** How long it takes to recheck all of its idle polls once, at the pace that a token may have. */
+  long recheckRoundMicros;
 }

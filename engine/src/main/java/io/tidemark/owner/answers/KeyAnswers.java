@@ -55,7 +55,7 @@ final class KeyAnswers {
     if (start < ledger.finalBefore()) {
       Jobs.Reading<ResultBlock> finals = WindowAnswers.finalsOf(ledger, start);
       desk.answerBy(question, archive -> pick(finals.from(archive), query));
-    } else if (ledger.frontier() >= end || !desk.putOffUntil(question, end)) {
+    } else if (ledger.frontier() >= end || !desk.putOffUntil(question, desk.frontier, end)) {
       unfinishedResult(question, query, end);
     }
   }
@@ -86,7 +86,7 @@ final class KeyAnswers {
                 .ofWindow(query.window(), scope.pages(archive)),
         joined -> {
           long finalAt = Math.max(end, joined.lastLatest() + settings.within() + 1);
-          if (frontier >= finalAt || !desk.putOffUntil(question, finalAt)) {
+          if (frontier >= finalAt || !desk.putOffUntil(question, desk.frontier, finalAt)) {
             Stage stage =
                 frontier >= finalAt
                     ? Stage.FINAL
@@ -139,7 +139,7 @@ final class KeyAnswers {
         },
         listed -> {
           boolean isFinal = frontier >= listed.finalAt();
-          if (isFinal || !desk.putOffUntil(question, listed.finalAt())) {
+          if (isFinal || !desk.putOffUntil(question, desk.frontier, listed.finalAt())) {
             question.answer(page(query, isFinal, listed.entries(), limit));
           }
         });

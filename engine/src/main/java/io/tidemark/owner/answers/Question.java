@@ -3,7 +3,6 @@ package io.tidemark.owner.answers;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.time.Cancellable;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A query from when it reaches a shard until it is answered or withdrawn, on that shard's loop. */
@@ -20,8 +19,14 @@ public final class Question {
   /** Once the wait is over, a provisional answer will do. */
   boolean waitIsOver;
 
-  /** While it waits: whether it is worth trying again. */
-  BooleanSupplier ready;
+  /** Withdraws it from the timer or watermark that it sleeps on. Null while it is not asleep. */
+  Cancellable sleep;
+
+  /** What it does in its next turn, unless its wait is over by then. Null for a full attempt. */
+  Runnable recheck;
+
+  /** Its part of its queue's {@link JobQueue#recheckRoundMicros}. */
+  long recheckMicros;
 
   /** Where it last took its turn, or waits for it. */
   JobQueue queue;

@@ -1,6 +1,7 @@
 package io.tidemark.owner.answers;
 
 import io.tidemark.host.Size;
+import io.tidemark.host.Watermark;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.Scope;
@@ -22,7 +23,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.function.LongSupplier;
 
 /** Answers the queries that are about whole windows. */
 final class WindowAnswers {
@@ -44,17 +44,16 @@ final class WindowAnswers {
   void finals(Question question, Query.Finals query) {
     long from =
         ledger.reach.roundUp(Math.max(Micros.BEGINNING, Math.min(query.from(), Micros.NEVER)));
-    LongSupplier until =
-        query.stage() == Stage.FINAL ? () -> ledger.finalBefore() : ledger::totalsFinalBefore;
+    Watermark until = query.stage() == Stage.FINAL ? desk.finalBefore : desk.totalsFinalBefore;
     if (desk.lacks(question, from)) {
       return;
     }
     if (from < ledger.inMemoryFrom()) {
       long stored = storedWithoutGap(from);
       desk.answerBy(question, archive -> fromArchive(archive, from, stored, query.keys()));
-    } else if (from < until.getAsLong()) {
-      question.answer(fromMemory(from, until.getAsLong(), query.keys()));
-    } else if (!desk.putOff(question, () -> from < until.getAsLong())) {
+    } else if (from < until.value()) {
+      question.answer(fromMemory(from, until.value(), query.keys()));
+    } else if (!desk.putOffUntil(question, until, from + 1)) {
       question.answer(new Answer.Blocks(self, List.of(), from));
     }
   }
@@ -153,7 +152,7 @@ final class WindowAnswers {
     if (start < ledger.finalBefore()) {
       Jobs.Reading<ResultBlock> finals = finalsOf(ledger, start);
       desk.answerBy(question, archive -> only(finals.from(archive)));
-    } else if (!desk.putOff(question, () -> start < ledger.finalBefore())) {
+    } else if (!desk.putOffUntil(question, desk.finalBefore, start + 1)) {
       unfinished(question, start);
     }
   }

@@ -41,7 +41,7 @@ final class Calls {
   /** The memory that a receipt of an event's own takes, and a key that a query names. */
   private static final int RECEIPT_BYTES = 128;
 
-  private static final int KEY_BYTES = 72;
+  private static final int KEY_BYTES = 104;
 
   private final NodeContext node;
   private final Peer client;

@@ -11,6 +11,7 @@ import io.tidemark.event.EventWriter;
 import io.tidemark.gossip.Liveness;
 import io.tidemark.gossip.Progress;
 import io.tidemark.host.CopyThrottle;
+import io.tidemark.host.Host;
 import io.tidemark.owner.Owner;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -33,6 +34,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * One owner on a simulated machine, fed by a script that is as unruly as the feeds' promise allows.
@@ -52,6 +54,16 @@ final class OwnerRig implements Clock {
   private final List<Event> saved = new ArrayList<>();
 
   OwnerRig(long seed, Settings settings, long memoryBudget, List<Event> events) {
+    this(seed, settings, memoryBudget, events, host -> host);
+  }
+
+  /** {@code spy} may wrap the host that the owner gets. */
+  OwnerRig(
+      long seed,
+      Settings settings,
+      long memoryBudget,
+      List<Event> events,
+      UnaryOperator<Host> spy) {
     this.settings = settings;
     world = new World(seed, Cluster.standard(1, settings));
     machine = world.machine(0);
@@ -64,7 +76,7 @@ final class OwnerRig implements Clock {
           feeds.clear();
           owner =
               Owner.open(
-                  host,
+                  spy.apply(host),
                   this,
                   Feed::new,
                   new Liveness(host),
