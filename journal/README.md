@@ -40,6 +40,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [http.md](http.md) | How can a result stream resume on any node? |
 | [saying-no.md](saying-no.md) | When may a node say that an event, a window or a difference does not exist? |
 | [client-limits.md](client-limits.md) | How does a node outlive a flood of connections, streams, queries or chosen ids? |
+| [held-queries.md](held-queries.md) | What do open polls, look-ups and holds cost while they wait, and whom can they delay? |
 | [peer-transport.md](peer-transport.md) | How do nodes connect, and notice a dead connection? |
 | [starting-nodes.md](starting-nodes.md) | How are hundreds of nodes started and stopped on one machine? |
 | [four-hundred-on-one-machine.md](four-hundred-on-one-machine.md) | How do 400 nodes fit on 32 cores and one disk? |

@@ -98,6 +98,10 @@
 | A benchmark that ran in parts could not write them, since its clocks had gained an optional field | `RealRunTest` | Jackson's module for optional values |
 | A holder and a node that was just being added were emptied, and the lane stranded itself though its leader had everything | the simulation, seed 30472 | the next holders count only if the leader that could have finished the change is lost too |
 | A node stayed leaving for ever if no active node could reach all the others directly | the simulation, seeds 21349 and 21621, with two broken links | a node that does not answer is also asked through others |
+| With 3,000 idle polls for changes on each owner, a `read` token delayed a partition's finals by 83 s. Each poll set a timer, and each timer went over all polls | an outside review; now `IdlePollsTest` | queries sleep on watermarks and take turns between tokens, and idle polls are paced ([more](held-queries.md)) |
+| At a window's end, all of one token's polls were answered before another's, and before the partition took in more events | reading for more of that kind; `IdlePollsTest` | the same turns |
+| A filter searched its whole list of names for each row that matched, so 12 polls with 100,000 names each delayed finals by 7 s | the same reading, then a real cluster | a hash set |
+| Every hold was examined for each new hold and each step of the frontier, every unconfirmed look-up every 20 ms, and every partition of a subscription for each answer | the same reading; `HoldsTest`, `WaitingLookUpsTest` | each is kept in order or counted |
 | Once a row had gained a lane and its old feed was closed, its frontier jumped to the new lane's start, past events of the old lanes that had not come. Finals were early and wrong | the simulation, before any release had rows that grow | a row without its old feed waits for all of its lanes; `ChangingMembersTest.aRowThatHasGainedALaneStillWaitsForItsOldOnes` |
 | With a short `away_after`, news of a node spread too slowly, so the failure detector flapped about nodes that were well, and stand-ins kept their partitions | the simulation | the gossip period is at most a 25th of `away_after` |
 | Only the first active node asked the others whether a leaving node could be retired, so one broken link to it kept that node leaving for ever | the simulation, with nodes that leave | up to five nodes ask if it takes long |
