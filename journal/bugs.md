@@ -102,6 +102,7 @@
 | At a window's end, all of one token's polls were answered before another's, and before the partition took in more events | reading for more of that kind; `IdlePollsTest` | the same turns |
 | A filter searched its whole list of names for each row that matched, so 12 polls with 100,000 names each delayed finals by 7 s | the same reading, then a real cluster | a hash set |
 | Every hold was examined for each new hold and each step of the frontier, every unconfirmed look-up every 20 ms, and every partition of a subscription for each answer | the same reading; `HoldsTest`, `WaitingLookUpsTest` | each is kept in order or counted |
+| **Safety.** A deposed leader read its uncommitted tail from the disk for a node that was filling a gap. The new leader replaced that tail meanwhile, and the old entry went out with the new entry's term. The other node took the term as proof, and stored the entry as committed history | the simulation, seed 235, after a change to queries had shifted its timing (`LOGS_AGREE`); now `ReadDuringTruncationTest` | such a read gives nothing if its last entry has been replaced |
 | Once a row had gained a lane and its old feed was closed, its frontier jumped to the new lane's start, past events of the old lanes that had not come. Finals were early and wrong | the simulation, before any release had rows that grow | a row without its old feed waits for all of its lanes; `ChangingMembersTest.aRowThatHasGainedALaneStillWaitsForItsOldOnes` |
 | With a short `away_after`, news of a node spread too slowly, so the failure detector flapped about nodes that were well, and stand-ins kept their partitions | the simulation | the gossip period is at most a 25th of `away_after` |
 | Only the first active node asked the others whether a leaving node could be retired, so one broken link to it kept that node leaving for ever | the simulation, with nodes that leave | up to five nodes ask if it takes long |

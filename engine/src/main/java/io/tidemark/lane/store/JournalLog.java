@@ -211,7 +211,15 @@ final class JournalLog implements LaneLog {
   /** As {@link #read}, with each entry's term. */
   void readStored(long after, long upTo, int maxBytes, Consumer<List<StoredEntry>> done) {
     if (index.has(after + 1)) {
-      readFromJournal(after, upTo, maxBytes, entries -> done.accept(withTerms(after, entries)));
+      long end = Math.max(after + 1, Math.min(upTo, index.unbrokenUpTo(after)));
+      long endTerm = termAt(end);
+      readFromJournal(
+          after,
+          upTo,
+          maxBytes,
+          // The tail may be replaced during the read. If the last entry is the same, all are.
+          entries ->
+              done.accept(index.hasTerm(end, endTerm) ? withTerms(after, entries) : List.of()));
     } else if (after < upTo && copy.has(after + 1) && !shared.stalled().getAsBoolean()) {
       shared
           .files()
@@ -221,7 +229,7 @@ final class JournalLog implements LaneLog {
     }
   }
 
-  /** The log may have changed while they were read. */
+  /** Some may have been removed while they were read. */
   private List<StoredEntry> withTerms(long after, List<Entry> entries) {
     return IntStream.range(0, entries.size())
         .takeWhile(i -> index.has(after + 1 + i))
