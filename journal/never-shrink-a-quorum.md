@@ -40,6 +40,8 @@ The design was attacked with the model while it was being built. Each of these w
 5. **A process that restarted as a voter and hung** could claim above the fence. A claim above a fence now needs the check too.
 6. **Two learners could take one number,** and a holder kept to the first that it heard of. The loser, on finding itself a voter, skipped the
    check. Now both are fenced, and a claim that was made as a learner always needs the check.
+7. **The check could be answered by the very disk that had just been restored.** Only voters that have been admitted now count.
+8. **A learner that was never admitted could still be a witness for a restored voter,** once it found its node among the voters. It now fences itself.
 
 ## Forcing
 

@@ -26,6 +26,13 @@ final class Admission {
     CAUGHT_UP
   }
 
+  private enum Claim {
+    /** Any later process of this node is sure to find this claim, being a voter itself. */
+    AS_VOTER,
+    AS_VOTER_ABOVE_FENCE,
+    AS_LEARNER
+  }
+
   private final Holders holders;
   private final Replica replica;
   private final Guard guard;
@@ -35,8 +42,7 @@ final class Admission {
 
   private Phase phase = Phase.DISCOVERING;
 
-  /** Whether any later process of this node is sure to find this claim, being a voter itself. */
-  private boolean claimedAsVoter;
+  private Claim claim = Claim.AS_LEARNER;
 
   /**
    * An entry that was committed, and that this node has since set aside as unreadable. If the other
@@ -87,6 +93,14 @@ final class Admission {
 
   /** For a voter or a learner, when the copy, the membership or a peer's report has changed. */
   void review() {
+    if (phase == Phase.CLAIMING
+        && claim == Claim.AS_LEARNER
+        && holders.isVoter()
+        && !holders.configuration().isForced()) {
+      // Another process of this node has won the seat, so this one's reports must admit nobody.
+      holders.adopt(replica.membership().with(holders.self, holders.own().fenced()));
+      discoverAgain();
+    }
     if (phase == Phase.DISCOVERING
         && hasDiscovered()
         && (holders.configuration().isForced()
@@ -96,7 +110,7 @@ final class Admission {
     if (phase == Phase.CLAIMING
         && holders.maySpeak()
         && hasHeard(peer -> peer.current() != null)
-        && (claimedAsVoter && holders.isVoter()
+        && (claim == Claim.AS_VOTER && holders.isVoter()
             || holders.configuration().isForced()
             || guard.mayLearn(holders.own()))) {
       holders.otherVoters().stream().filter(peer -> peer.current() != null).forEach(witnesses::add);
@@ -111,8 +125,11 @@ final class Admission {
   void claimAbove(Incarnation rival) {
     witnesses.clear();
     phase = Phase.CLAIMING;
-    claimedAsVoter =
-        holders.isVoter() && !replica.membership().incarnationOf(holders.self).isFenced();
+    boolean fenced = replica.membership().incarnationOf(holders.self).isFenced();
+    claim =
+        !holders.isVoter()
+            ? Claim.AS_LEARNER
+            : fenced ? Claim.AS_VOTER_ABOVE_FENCE : Claim.AS_VOTER;
     holders.reincarnateAbove(rival);
   }
 

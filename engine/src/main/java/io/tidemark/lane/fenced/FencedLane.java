@@ -54,10 +54,20 @@ final class FencedLane implements Lane {
       LaneDirectory directory) {
 
     /** What this node answers about a lane. Its log may know less than the directory does. */
-    Hello reply(long nonce, int lane, LaneMembership inLog, boolean blank, long committed) {
+    Hello reply(
+        long nonce,
+        int lane,
+        LaneMembership inLog,
+        boolean blank,
+        long committed,
+        boolean admitted) {
       Hello.Copy missing = store.hasSetAsideData() ? Hello.Copy.UNREADABLE : Hello.Copy.BLANK;
       return new Hello(
-          nonce, inLog.merge(directory.get(lane)), blank ? missing : Hello.Copy.PRESENT, committed);
+          nonce,
+          inLog.merge(directory.get(lane)),
+          blank ? missing : Hello.Copy.PRESENT,
+          committed,
+          admitted);
     }
   }
 
@@ -418,7 +428,12 @@ final class FencedLane implements Lane {
 
   private Hello reply(long nonce) {
     return shared.reply(
-        nonce, id, replica.saved().membership(), replica.saved().blank(), log.committed());
+        nonce,
+        id,
+        replica.saved().membership(),
+        replica.saved().blank(),
+        log.committed(),
+        admission.admitted());
   }
 
   Optional<byte[]> incarnationNotice(int node) {

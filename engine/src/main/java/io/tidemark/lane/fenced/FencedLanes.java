@@ -112,7 +112,7 @@ public final class FencedLanes implements Lanes {
       open(address.lane()).receive(address, from, message);
     } else {
       shared
-          .reply(Hello.read(message).nonce(), address.lane(), LaneMembership.NONE, true, 0)
+          .reply(Hello.read(message).nonce(), address.lane(), LaneMembership.NONE, true, 0, false)
           .replyTo(address, from, host);
     }
   }

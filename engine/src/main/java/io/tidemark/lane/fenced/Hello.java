@@ -10,8 +10,9 @@ import io.tidemark.wire.Reader;
  *     nobody asked for
  * @param copy in a reply, what the sender has of the lane
  * @param committed in a reply, the last entry that the sender has and knows to be committed
+ * @param admitted in a reply, whether the sender has heard from the lane's voters since it started
  */
-record Hello(long nonce, LaneMembership membership, Copy copy, long committed) {
+record Hello(long nonce, LaneMembership membership, Copy copy, long committed, boolean admitted) {
   enum Copy {
     /** It has never held the whole log, as on an empty disk. */
     BLANK,
@@ -23,11 +24,12 @@ record Hello(long nonce, LaneMembership membership, Copy copy, long committed) {
   private static final Copy[] COPIES = Copy.values();
 
   static Hello request(long nonce, LaneMembership membership) {
-    return new Hello(nonce, membership, Copy.BLANK, 0);
+    return new Hello(nonce, membership, Copy.BLANK, 0, false);
   }
 
   static Hello read(Reader in) {
-    return new Hello(in.int64(), LaneMembership.read(in), in.oneOf(COPIES), Position.natural(in));
+    return new Hello(
+        in.int64(), LaneMembership.read(in), in.oneOf(COPIES), Position.natural(in), in.bool());
   }
 
   byte[] toBytes(Address address) {
@@ -35,6 +37,7 @@ record Hello(long nonce, LaneMembership membership, Copy copy, long committed) {
         .writeTo(address.message(96).int64(nonce))
         .varint(copy.ordinal())
         .varint(committed)
+        .bool(admitted)
         .toBytes();
   }
 

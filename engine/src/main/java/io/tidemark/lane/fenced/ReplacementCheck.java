@@ -1,6 +1,7 @@
 package io.tidemark.lane.fenced;
 
 import io.tidemark.lane.fenced.MembershipPolls.Poll;
+import java.util.function.IntPredicate;
 
 /**
  * Asks the voters of this node's own lane whether this process is still the node's newest. Every
@@ -59,7 +60,9 @@ final class ReplacementCheck implements Admission.Guard {
       poll = polls.open(home.lane, onAnswer);
       subject = incarnation;
     }
-    if (home.configuration().isQuorum(node -> node == home.self || poll.hasAnswer(node))
+    // A voter that is still starting may answer from a disk that has forgotten the replacement.
+    IntPredicate knows = node -> poll.hasAnswer(node) && poll.answer(node).admitted();
+    if (home.configuration().isQuorum(knows.or(node -> node == home.self))
         || home.hasHeardAll(poll::hasAnswer)) {
       closePoll();
       return true;
