@@ -39,6 +39,9 @@ final class ChangeRules {
   }
 
   private static Optional<String> toJoin(Cluster cluster, List<Change.Joiner> joiners) {
+    if (cluster.size() == 1) {
+      return Optional.of(ClusterSize.ONE_NODE_CANNOT_GROW);
+    }
     Set<String> names = new HashSet<>();
     for (Change.Joiner joiner : joiners) {
       if (!Member.isValidName(joiner.name())) {
@@ -76,13 +79,13 @@ final class ChangeRules {
     Cluster cluster = layout.cluster();
     int[] now = layout.nodes(MemberState.ACTIVE);
     int[] left = IntStream.of(now).filter(node -> !leaving.contains(node)).toArray();
-    int leastNodes = Math.min(now.length, cluster.settings().replicas());
+    int leastNodes = cluster.replicas();
     if (left.length < leastNodes) {
       return Optional.of(
           "That would leave %d nodes, and all data needs %d copies. Add nodes first."
               .formatted(left.length, leastNodes));
     }
-    long leastRegions = Math.min(regions(cluster, now), Math.min(leastNodes, SAFE_REGIONS));
+    long leastRegions = Math.min(regions(cluster, now), SAFE_REGIONS);
     if (regions(cluster, left) < leastRegions) {
       return Optional.of(
           "That would leave nodes in %d regions, and copies must be in %d. Add nodes first."

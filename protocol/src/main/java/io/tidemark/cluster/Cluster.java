@@ -11,6 +11,7 @@ public record Cluster(List<Member> members, Regions regions, Settings settings) 
       throw new IllegalArgumentException(
           "A cluster needs at least one node, and a different name for each.");
     }
+    ClusterSize.require(members.size(), settings.replicas());
     for (Member member : members) {
       if (member.region() < 0 || member.region() >= regions.names().size()) {
         throw new IllegalArgumentException("Node " + member.name() + " is in no known region.");
@@ -51,7 +52,7 @@ public record Cluster(List<Member> members, Regions regions, Settings settings) 
 
   /** How many nodes hold each lane, and compute each key. */
   public int replicas() {
-    return Math.min(settings.replicas(), size());
+    return size() == 1 ? 1 : settings.replicas();
   }
 
   /** The node's number, or -1. */

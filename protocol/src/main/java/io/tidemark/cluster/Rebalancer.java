@@ -68,11 +68,10 @@ final class Rebalancer {
     cluster = new Cluster(List.copyOf(all), cluster.regions(), cluster.settings());
     count();
     int[] present = IntStream.of(active).filter(node -> !join.away().contains(node)).toArray();
-    int copies = Math.min(cluster.settings().replicas(), active.length + 1);
     for (int lane = holders.size(); lane < cluster.size(); lane++) {
       holders.add(new int[] {lane});
       lanesHeld[lane]++;
-      fillHolders(lane, present.length + 1 >= copies ? present : active, copies);
+      fillHolders(lane, present.length + 1 >= cluster.replicas() ? present : active);
     }
   }
 
@@ -142,7 +141,6 @@ final class Rebalancer {
    * Gives each lane its number of holders in the nearest regions, and keeps those that already fit.
    */
   private void mendHolders() {
-    int copies = Math.min(cluster.settings().replicas(), active.length);
     for (int lane = 0; lane < holders.size(); lane++) {
       int[] old = holders.get(lane);
       boolean homeStays = isActive(lane) || members.get(lane).state() == MemberState.JOINING;
@@ -150,15 +148,15 @@ final class Rebalancer {
         IntStream.of(old).forEach(node -> lanesHeld[node]--);
         holders.set(lane, homeStays ? new int[] {lane} : new int[0]);
         lanesHeld[lane] += homeStays ? 1 : 0;
-        fillHolders(lane, active, copies);
+        fillHolders(lane, active);
       }
     }
   }
 
-  private void fillHolders(int lane, int[] candidates, int copies) {
+  private void fillHolders(int lane, int[] candidates) {
     int[] old = lane < before.holders().length ? before.holders()[lane] : new int[0];
     int home = cluster.region(lane);
-    while (holders.get(lane).length < copies) {
+    while (holders.get(lane).length < cluster.replicas()) {
       int[] chosen = holders.get(lane);
       int best =
           IntStream.of(candidates)
@@ -194,10 +192,9 @@ final class Rebalancer {
 
   /** Gives each partition its number of owners, and keeps those that are still active. */
   private void mendOwners() {
-    int copies = Math.min(cluster.settings().replicas(), active.length);
     for (int partition = 0; partition < owners.length; partition++) {
       owners[partition] = IntStream.of(owners[partition]).filter(this::isActive).toArray();
-      while (owners[partition].length < copies) {
+      while (owners[partition].length < cluster.replicas()) {
         int[] chosen = owners[partition];
         int column = before.columnOfPartition(partition);
         int best =

@@ -80,7 +80,9 @@ public record Settings(
         maxUncertainty > 0 && maxUncertainty <= horizon,
         "max_uncertainty must be above 0 and at most horizon");
     require(grace >= 0 && grace <= horizon, "grace must be from 0 to horizon");
-    require(replicas >= 1 && replicas <= 9, "replicas must be from 1 to 9");
+    require(
+        replicas == 3 || replicas == 5,
+        "replicas must be 3 or 5, so that a majority of the copies outlives a lost disk");
     require(
         !authorizationKind.isBlank()
             && !signalKind.isBlank()

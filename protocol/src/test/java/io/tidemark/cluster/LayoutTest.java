@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class LayoutTest {
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 12, 13, 24, 48, 100, 400, 1600})
+  @ValueSource(ints = {1, 3, 4, 5, 6, 7, 8, 12, 13, 24, 48, 100, 400, 1600})
   void everyPartitionAndLaneHasItsCopiesInDifferentRegions(int nodes) {
     Cluster cluster = Cluster.standard(nodes, Settings.DEFAULTS);
     Layout layout = new Layout(cluster);
@@ -109,7 +109,7 @@ class LayoutTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 6, 13, 48})
+  @ValueSource(ints = {3, 4, 5, 6, 13, 48})
   void copiesStayInDifferentRegionsThroughAnyChanges(int nodes) {
     SplittableRandom random = new SplittableRandom(nodes);
     Layout layout = new Layout(Cluster.standard(nodes, Settings.DEFAULTS));
@@ -174,7 +174,7 @@ class LayoutTest {
             IntStream.range(0, layout.cluster().size()).mapToObj(layout::holders))
         .forEach(
             copies -> {
-              assertThat(copies).doesNotHaveDuplicates().hasSize(Math.min(3, active.length));
+              assertThat(copies).doesNotHaveDuplicates().hasSize(3);
               assertThat(active).contains(copies);
               assertThat(IntStream.of(copies).map(layout.cluster()::region).distinct().count())
                   .isEqualTo(regions);

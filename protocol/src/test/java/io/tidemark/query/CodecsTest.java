@@ -84,13 +84,13 @@ class CodecsTest {
 
   private static final Directory DIRECTORY =
       new Directory(
-          Cluster.standard(2, Settings.of(Map.of("grace", "3s"))),
+          Cluster.standard(3, Settings.of(Map.of("grace", "3s"))),
           List.of(
               new Proposal(
                   7,
                   8,
                   new Change.Join(List.of(new Change.Joiner("c", 1, Map.of("peer", "c:4")))))),
-          List.of("http://a:1", "http://b:2", "http://c:3"));
+          List.of("http://a:1", "http://b:2", "http://c:3", "http://d:5"));
 
   @Test
   void queries() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Change;
 import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.ClusterSize;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Disk;
@@ -25,8 +26,6 @@ import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,65 +97,38 @@ class ChangingMembersTest {
   }
 
   @Test
-  void theOnlyFounderOfAClusterThatHasGrownReturnsWithAnEmptyDisk() {
-    growFromOneNode();
-    restartFounder(SimulatedDisk::wipe, false);
-  }
-
-  @Test
-  void theOnlyFounderReturnsWithAnEmptyDiskWhileItIsCutOff() {
-    growFromOneNode();
-    restartFounder(SimulatedDisk::wipe, true);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, false", "0, true", "1, false", "1, true"})
-  void theOnlyFounderReturnsWithADiskFromWhenItHeldItsLaneAlone(int backup, boolean cutOff) {
-    SimulatedDisk old = growFromOneNode().get(backup);
-    restartFounder(disk -> disk.rollBackTo(old), cutOff);
-  }
-
-  @Test
-  void theOnlyFounderWaitsForAnAddedNodeThatNeverStartedUntilThatIsDeclaredGone() {
+  void aClusterOfOneNodeRefusesToGrowAndRestartsAlone() {
     boot(1);
-    assertThat(decide(0, join(1))).isInstanceOf(ChangeOutcome.Accepted.class);
-    world.runFor(SECOND);
+    assertThat(decide(0, join(1)))
+        .isEqualTo(new ChangeOutcome.Rejected(ClusterSize.ONE_NODE_CANNOT_GROW));
     world.machine(0).crash();
     world.machine(0).start();
-    world.runFor(10 * SECOND);
-    assertThat(fleet.status(0).ready()).isFalse();
-
-    fleet.call(0, node -> node.declareGone(Set.of(1), false));
     world.runFor(5 * SECOND);
-    assertThat(decide(0, new Change.Leave(List.of(1)))).isInstanceOf(ChangeOutcome.Accepted.class);
-    await(1, MemberState.REMOVED);
+
+    assertThat(world.layout().version()).isZero();
+    assertThat(fleet.status(0).ready()).isTrue();
     reckon();
   }
 
-  /** Returns the founder's disk from before the first node was added, and from just after. */
-  private List<SimulatedDisk> growFromOneNode() {
-    boot(1);
-    SimulatedDisk alone = world.machine(0).disk().snapshot();
-    assertThat(decide(0, join(1))).isInstanceOf(ChangeOutcome.Accepted.class);
-    world.runFor(SECOND);
-    SimulatedDisk beforeAnotherHolder = world.machine(0).disk().snapshot();
-    world.machine(1).start();
-    await(1, MemberState.ACTIVE);
-    assertThat(decide(0, join(2))).isInstanceOf(ChangeOutcome.Accepted.class);
-    world.machine(2).start();
-    await(2, MemberState.ACTIVE);
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void aFounderReturnsWithAnEmptyDiskOrOneFromBeforeTheClusterGrew(boolean empty, boolean cutOff) {
+    boot(3);
+    SimulatedDisk old = world.machine(0).disk().snapshot();
+    addAndAwait(0);
+    addAndAwait(1);
     world.runFor(15 * SECOND);
-    for (int node = 0; node < 3; node++) {
+    for (int node = 0; node < 5; node++) {
       assertThat(fleet.status(node).whole()).isTrue();
     }
-    assertThat(fleet.ledger().holders(0)).hasSize(3);
-    return List.of(alone, beforeAnotherHolder);
-  }
 
-  private void restartFounder(Consumer<SimulatedDisk> harm, boolean cutOff) {
     world.machine(0).crash();
     fleet.excuses().damaged(0);
-    harm.accept(world.machine(0).disk());
+    if (empty) {
+      world.machine(0).disk().wipe();
+    } else {
+      world.machine(0).disk().rollBackTo(old);
+    }
     Cancellable cut = cutOff ? world.network().isolate(0) : Cancellable.NOTHING;
     world.machine(0).start();
     world.runFor(5 * SECOND);

@@ -4,6 +4,7 @@ import io.tidemark.cli.use.ClockCommand;
 import io.tidemark.clock.Witnesses;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.ClusterSize;
 import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
@@ -45,7 +46,7 @@ public final class InitCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "HOST[@REGION]",
       description =
-          "One for each node. Without a region, they take the six in turn. Default: three on loopback.")
+          "One for each node: at least three, or one for development. Without a region, they take the six in turn. Default: three on loopback.")
   private List<String> hosts = List.of("127.0.0.1", "127.0.0.1", "127.0.0.1");
 
   @Option(
@@ -107,6 +108,7 @@ public final class InitCommand implements Callable<Integer> {
     new ClusterFile(UUID.randomUUID().toString(), cluster, nodes, false, false, bound, security)
         .write(path);
     System.err.println("Wrote " + path + ".");
+    ClusterSize.warnings(cluster).forEach(warning -> System.err.println("Warning: " + warning));
     if (!insecure) {
       System.err.println(
           "Each machine needs that file, tls/ca.pem, and its own tls/NAME.pem and tls/NAME.key.");

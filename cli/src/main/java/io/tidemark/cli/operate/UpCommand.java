@@ -39,7 +39,10 @@ public final class UpCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
   @Mixin private DirOption dir;
 
-  @Option(names = "--nodes", paramLabel = "N", description = "How many nodes, in six regions.")
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "How many nodes, in six regions: one, or at least three.")
   private Integer nodes;
 
   @Option(

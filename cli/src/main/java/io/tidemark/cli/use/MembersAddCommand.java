@@ -11,7 +11,6 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.Security;
-import io.tidemark.server.runtime.SetupException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -87,15 +86,8 @@ final class MembersAddCommand implements Callable<Integer> {
   private ObjectNode addDescribed(Optional<LocalCluster> folder) throws IOException {
     List<NewNode> nodes = described.stream().map(NewNode::parse).toList();
     MembersClient client = MembersCommand.connect(options);
-    List<String> active =
-        client.list().nodes().stream()
-            .filter(row -> row.path("state").asText().equals("active"))
-            .map(row -> row.path("name").asText())
-            .toList();
-    if (active.size() == 1 && folder.isEmpty()) {
-      throw new SetupException(
-          "A cluster of one node grows only once that node's cluster file lists the new nodes, and --url changes no file. Use --dir.");
-    }
+    // Fails at once if no node answers.
+    client.list();
     var addition = new Addition(client, options.err());
     ObjectNode rehearsed = addition.rehearse(nodes);
     if (dryRun) {
@@ -126,13 +118,6 @@ final class MembersAddCommand implements Callable<Integer> {
     } else {
       if (folder.isPresent()) {
         enterInFile(folder.get().dir().resolve(ClusterFile.NAME), nodes);
-      }
-      if (active.size() == 1) {
-        options
-            .err()
-            .printf(
-                "First copy cluster.toml over the one that %s runs with. It needs no restart.%n",
-                active.get(0));
       }
       nodes.forEach(
           node ->

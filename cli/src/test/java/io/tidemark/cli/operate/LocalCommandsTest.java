@@ -112,6 +112,21 @@ class LocalCommandsTest {
   }
 
   @Test
+  void sizesThatAreNotAllowedAreRefusedBeforeAnythingIsWritten() {
+    for (Outcome refused :
+        List.of(
+            tidemark("up", "--dir", dir, "--nodes", 2),
+            tidemark("up", "--dir", dir, "--nodes", 4, "--set", "replicas=5"),
+            tidemark("init", "--dir", dir, "--hosts", "a,b"))) {
+      assertThat(refused.exit()).isEqualTo(1);
+      assertThat(refused.err()).startsWith("A cluster can't have");
+    }
+    assertThat(tidemark("up", "--dir", dir, "--nodes", 3, "--set", "replicas=2").err())
+        .contains("replicas must be 3 or 5");
+    assertThat(dir.resolve("cluster.toml")).doesNotExist();
+  }
+
+  @Test
   void downLeavesAStrangerWithAReusedPidAlone() throws Exception {
     succeed("init", "--dir", dir, "--insecure");
     Process stranger = new ProcessBuilder("sleep", "60").start();

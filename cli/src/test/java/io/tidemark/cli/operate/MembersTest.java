@@ -16,7 +16,6 @@ import io.tidemark.server.runtime.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -108,9 +107,9 @@ class MembersTest {
     assertThat(listed()).hasSize(3);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void foundersWithEmptyDisksWaitForTheNodesThatWereAdded(int founders) throws Exception {
+  @Test
+  void foundersWithEmptyDisksWaitForTheNodesThatWereAdded() throws Exception {
+    int founders = 3;
     succeed("up", "--dir", dir, "--nodes", founders, "--detach");
     succeed("members", "add", "--dir", dir, "--count", 2);
     LocalCluster local = LocalCluster.open(dir);
@@ -132,43 +131,26 @@ class MembersTest {
       }
       Thread.sleep(5_000);
       assertThatThrownBy(() -> calls.send(founder, "b", 1)).isInstanceOf(IOException.class);
-      // Two lost disks of one lane are for an operator to resolve, so only one founder goes on.
-      if (founders == 1) {
-        for (int node = 1; node < 3; node++) {
-          started.add(run(dir.resolve(ClusterFile.NAME), local.cluster().name(node)));
-        }
-        calls.awaitFinalSum(founder, result, 7);
-        calls.save(founder, "c", 1);
-      }
     } finally {
       started.forEach(process -> process.destroyForcibly().onExit().join());
     }
   }
 
   @Test
-  void aClusterOfOneNodeGrowsOnlyOnceItsOwnFileListsTheNewNode() throws Exception {
+  void aClusterOfOneNodeRefusesToGrow() throws Exception {
     succeed("up", "--dir", dir, "--nodes", 1, "--detach");
-    succeed("down", "--dir", dir);
-    LocalCluster local = LocalCluster.open(dir);
-    Path file = dir.resolve(ClusterFile.NAME);
-    Path foundersFile = Files.copy(file, dir.resolve("founder.toml"));
-    String url = local.address(0);
-    Process founder = run(foundersFile, "virginia-0");
-    try {
-      new Calls(null, null).awaitReady(url);
-      assertThat(tidemark("members", "add", "--url", url, "new@virginia=127.0.0.1:9").err())
-          .contains("Use --dir");
-      var added =
-          CompletableFuture.runAsync(
-              () -> succeed("members", "add", "--dir", dir), task -> new Thread(task).start());
-      awaitOutput("virginia-0", "grows only once");
-      assertThat(members().get("nodes").findValuesAsText("state")).contains("joining");
+    String file = Files.readString(dir.resolve(ClusterFile.NAME));
+    String url = LocalCluster.open(dir).address(0);
 
-      Files.copy(file, foundersFile, StandardCopyOption.REPLACE_EXISTING);
-      added.get();
-    } finally {
-      founder.destroyForcibly().onExit().join();
+    for (Calls.Outcome refused :
+        List.of(
+            tidemark("members", "add", "--dir", dir, "--count", 2),
+            tidemark("members", "add", "--url", url, "new@virginia=127.0.0.1:9"))) {
+      assertThat(refused.exit()).isEqualTo(1);
+      assertThat(refused.err()).contains("can't grow");
     }
+    assertThat(members().get("version").asInt()).isZero();
+    assertThat(dir.resolve(ClusterFile.NAME)).hasContent(file);
   }
 
   /** Runs a node as on a real machine, without waiting until it is ready. */

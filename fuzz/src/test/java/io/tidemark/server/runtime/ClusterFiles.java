@@ -40,6 +40,13 @@ public final class ClusterFiles implements Target {
       listen = "0.0.0.0"
       data = "b"
       clock = {offset_us = 1, bound_us = 2, drift_ppm = 0, max_offset_us = 2, drift_from_us = 1}
+      [[node]]
+      name = "c"
+      region = "y"
+      peer = "127.0.0.1:5"
+      client = "127.0.0.1:6"
+      data = "c"
+      clock = {offset_us = 1, bound_us = 2, drift_ppm = 0, max_offset_us = 2, drift_from_us = 1}
       """
           .formatted("0".repeat(64));
 

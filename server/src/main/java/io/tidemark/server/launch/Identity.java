@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * one that it gets from a peer.
  *
  * <p>The file also tells a node that its disk is behind: it lists added nodes that the disk does
- * not know. A node that could then take an earlier cluster for the present one waits for a peer.
+ * not know. A node whose disk is empty then waits for a peer, so as not to found the cluster anew.
  */
 record Identity(Layout layout, int self, NodeEntry entry) {
   private static final Logger LOG = LoggerFactory.getLogger("Node");
@@ -62,8 +62,7 @@ record Identity(Layout layout, int self, NodeEntry entry) {
     if (layout.cluster().numberOf(name) < 0) {
       LOG.info("{}: Asking its peers for its place in the cluster.", name);
       layout = awaitMembership(shared, name, layout, listed);
-    } else if ((saved.isEmpty() || layout.members().length == 1)
-        && !unknownTo(layout, file).isEmpty()) {
+    } else if (saved.isEmpty() && !unknownTo(layout, file).isEmpty()) {
       layout = awaitGrownLayout(shared, name, layout);
     } else if (layout.cluster().size() < file.nodes().size()) {
       // The peers that this layout names may all have left, so those in the file are asked too.
@@ -117,13 +116,10 @@ record Identity(Layout layout, int self, NodeEntry entry) {
         .toList();
   }
 
-  /**
-   * Without this wait, founders with empty disks would found their lanes again, and a node whose
-   * old disk knows no other member would lead alone.
-   */
+  /** Without this wait, founders with empty disks would found their lanes again. */
   private static Layout awaitGrownLayout(Neighbourhood shared, String name, Layout known) {
     LOG.warn(
-        "{}: Its disk is empty or old: the cluster file lists {}, which the disk does not know. It waits for a peer that knows them. If they were never added, take them out of the file and restart it.",
+        "{}: Its disk is empty, and the cluster file lists the added nodes {}. It waits for a peer that knows them. If they were never added, take them out of the file and restart it.",
         name,
         unknownTo(known, shared.file()));
     while (true) {

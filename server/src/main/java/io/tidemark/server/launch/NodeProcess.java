@@ -77,7 +77,7 @@ public final class NodeProcess {
     var limits = new ClientLimits(Capacity.ofThisProcess()).tickOn(threads.nextHttpLoop());
     var shared =
         new Neighbourhood(
-            config, file, new Layout(file.cluster()), threads, limits, names.size(), insecure);
+            file, new Layout(file.cluster()), threads, limits, names.size(), insecure);
     notRemoved.set(names.size());
     for (String name : names) {
       // Side by side, since a node may have to wait for another of this process to tell it its

@@ -108,7 +108,7 @@ final class RunningNode implements NodeContext {
     setup =
         new PeerSetup(
             file, layout, self, thread, loop, threads.blocking(), tls, addresses, counters, halt);
-    network = new PeerNetwork(setup, shared::fileNowLists);
+    network = new PeerNetwork(setup);
     clients = new DefaultChannelGroup(thread);
     // Without credentials, bindAddress has insisted on loopback or on --insecure.
     tokens = file.security() == null ? Tokens.NOT_REQUIRED : Tokens.of(file.security());

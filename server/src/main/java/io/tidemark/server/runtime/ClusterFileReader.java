@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.ClusterSize;
 import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
@@ -66,6 +67,9 @@ final class ClusterFileReader {
         top.has("joined") ? top.tables("joined", NODE_KEYS) : List.<TomlTable>of()) {
       joined.add(member(node, regions));
       nodes.add(entry(node, folder, simulated));
+    }
+    if (members.size() == 1 && !joined.isEmpty()) {
+      throw new IllegalArgumentException(ClusterSize.ONE_NODE_CANNOT_GROW);
     }
     Set<String> removed = new TreeSet<>();
     if (top.has("removed")) {

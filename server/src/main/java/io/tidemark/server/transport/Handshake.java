@@ -3,7 +3,6 @@ package io.tidemark.server.transport;
 import io.netty.channel.Channel;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
-import io.tidemark.cluster.MemberState;
 import io.tidemark.server.runtime.Address;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
@@ -12,7 +11,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -34,7 +32,6 @@ final class Handshake {
 
   private final PeerNetwork network;
   private final PeerSetup setup;
-  private final Predicate<String> inFile;
 
   private final Map<String, String> terms;
 
@@ -43,8 +40,7 @@ final class Handshake {
   private boolean settled;
   private boolean announcing;
 
-  Handshake(PeerNetwork network, PeerSetup setup, Predicate<String> inFile) {
-    this.inFile = inFile;
+  Handshake(PeerNetwork network, PeerSetup setup) {
     this.network = network;
     this.setup = setup;
     terms = Hello.termsOf(setup.file().cluster());
@@ -103,20 +99,8 @@ final class Handshake {
     } else if (!hello.to().equals(setup.name())
         || expected != Connection.UNKNOWN && sender != expected) {
       return turnAway(hello, "an address in a cluster file leads to the wrong node");
-    } else if (sender >= 0 && hello.layoutVersion() == Hello.NO_LAYOUT && !mayStart(hello.from())) {
-      return turnAway(
-          hello,
-          "a cluster of one node grows only once that node's own cluster file lists the new one");
     }
     return true;
-  }
-
-  /**
-   * Whether an added node may be told its place. If the only active node lost its disk, nothing but
-   * its cluster file would tell it that there are others, so the file must say so first.
-   */
-  private boolean mayStart(String added) {
-    return setup.layout().get().nodes(MemberState.ACTIVE).length > 1 || inFile.test(added);
   }
 
   /** Whether another process, at another address, is being heard under the sender's name. */

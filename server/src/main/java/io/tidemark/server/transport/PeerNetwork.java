@@ -23,7 +23,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,11 +57,6 @@ public final class PeerNetwork implements Network {
 
   /** For a node whose cluster file does not change while it runs. */
   public PeerNetwork(PeerSetup setup) {
-    this(setup, name -> setup.file().entry(name).isPresent());
-  }
-
-  /** {@code inFile} says whether the cluster file lists a node at present. */
-  public PeerNetwork(PeerSetup setup, Predicate<String> inFile) {
     this.setup = setup;
     loop = setup.loop();
     counters = setup.counters();
@@ -71,7 +65,7 @@ public final class PeerNetwork implements Network {
     impairments = new Impairments(setup);
     delayLine = new DelayLine(loop);
     dialer = new Dialer(this, setup);
-    handshake = new Handshake(this, setup, inFile);
+    handshake = new Handshake(this, setup);
   }
 
   /**

@@ -55,6 +55,30 @@ class ClusterFileTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"node, 1, can't have 2 nodes", "joined, 1, can't grow", "joined, 2, can't grow"})
+  void aFileWithTwoFoundersOrWithOneThatHasGrownIsRefused(String table, int more, String message)
+      throws IOException {
+    var text = new StringBuilder(SMALLEST);
+    for (int node = 0; node < more; node++) {
+      text.append(
+          """
+          [[%s]]
+          name = "b%d"
+          region = "tokyo"
+          peer = "b%2$d.example:7401"
+          client = "b%2$d.example:7400"
+          data = "data"
+          """
+              .formatted(table, node));
+    }
+    Path path = Files.writeString(folder.resolve("c.toml"), text);
+
+    assertThatThrownBy(() -> ClusterFile.read(path))
+        .isInstanceOf(SetupException.class)
+        .hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '`',
@@ -64,6 +88,7 @@ class ClusterFileTest {
       id = "x"       | id = x          | not TOML near line 2
       replicas = 3   | replica = 3     | 'replica' is unknown
       replicas = 3   | window = 5      | '5' is not a duration
+      replicas = 3   | replicas = 2    | replicas must be 3 or 5
       london         | paris           | 'region' in [[node]] number 1 must be one of
       data =         | dta =           | 'dta' in [[node]] number 1 is unknown
       a.example:7401 | a.example       | 'a.example' is not an address

@@ -171,7 +171,7 @@ class NarrowedClockTest {
   @Test
   void theNumberOfWitnessesFollowsTheSettingAndTheRegionsSize() {
     assertThat(witnessesOfTheFirst(48, "off").nodes()).isEmpty();
-    assertThat(witnessesOfTheFirst(2, "auto").nodes()).isEmpty();
+    assertThat(witnessesOfTheFirst(3, "2").nodes()).isEmpty();
     assertThat(witnessesOfTheFirst(48, "auto").nodes()).hasSize(7).allMatch(n -> n % 6 == 0);
     assertThat(witnessesOfTheFirst(400, "auto").faults()).isEqualTo(6);
     // Its one neighbour, and one node from each of the two nearest regions.

@@ -26,7 +26,7 @@ class DigestCheckTest {
   private static final long SECOND = Micros.SECOND;
   private static final List<Event> SAME = Stories.steady(400, 1);
 
-  private final World world = new World(1, Cluster.standard(2, Settings.DEFAULTS));
+  private final World world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
   private OwnerRig[] owners;
   private boolean losesMessages;
 
@@ -150,7 +150,7 @@ class DigestCheckTest {
                   clock,
                   asker,
                   () -> PartitionSet.of(IntStream.of(host.layout().partitionsOf(host.self()))),
-                  partition -> IntStream.of(host.layout().owners(partition)).boxed().toList());
+                  partition -> List.of(0, 1));
               return (from, message) -> {};
             });
     world.machine(0).start();

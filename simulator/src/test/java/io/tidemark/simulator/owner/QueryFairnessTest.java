@@ -113,8 +113,8 @@ class QueryFairnessTest {
     var large =
         new Answer.Blocks(
             1, List.of(new ResultBlock(0, 0, Stage.FINAL, true, new byte[1 << 20])), 1);
-    World world = new World(1, Cluster.standard(2, Settings.DEFAULTS));
-    Queries[] nodes = new Queries[2];
+    World world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
+    Queries[] nodes = new Queries[3];
     List<String> tokens = new ArrayList<>();
     long[] backlog = {0};
     world.boot(

@@ -31,7 +31,7 @@ class RoutesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 4, 6, 13, 48})
+  @ValueSource(ints = {1, 3, 4, 6, 13, 48})
   void everyOwnerKeepsUpWithoutDetours(int nodes) {
     start(1, nodes);
     long detours = detours();
