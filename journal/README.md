@@ -28,6 +28,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [planned-restarts.md](planned-restarts.md) | What does SIGTERM cost, and why? |
 | [journal-format.md](journal-format.md) | How do lanes lie on disk, and how is a torn tail told from damage? |
 | [copying-history.md](copying-history.md) | How does a new holder vote at once, and get a lane's past afterwards? |
+| [lost-history.md](lost-history.md) | How does `--gone` know what it would lose, and what becomes of history that no disk has? |
 | [disks-in-trouble.md](disks-in-trouble.md) | What does a node do when its disk fails a call, hangs or stays full? |
 | [unreadable-data.md](unreadable-data.md) | What does a node do with data that it can't read, and who may call a window removed? |
 | [owner-storage.md](owner-storage.md) | What does an owner store, and what if memory is short? |

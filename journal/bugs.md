@@ -155,3 +155,6 @@
 | A holder took a gap in a lane for removed when one holder had removed it and the others lacked it, though a former holder had it | reading, for the row above | every member must have answered; `BackfillTest` |
 | A look-up gave 404 for a saved event while its owner read an older page to see whether it was a repeat | an outside review | the look-up waits for that read, or gives 503; `HonestAnswersTest`, the plant `denial-during-repeat-check` |
 | The audit's reader took entries that a forged folder claimed, and no segment held, for ones that `keep` had just removed. It listed the folder for each, and allocated 1 GB | a seed of the fuzzer's `journal` target, once the folder had one more file | such entries are damage; `RegressionTest` |
+| `members remove --gone` accepted a healthy node that answered and had its data, and removed it with no warning | an outside review | every node surveys the others before it acts, and refuses such a node; the command also asks the named nodes directly; `GoneDisksTest`, `LostDisksTest` |
+| `--gone` said nothing when the lost disks had the only copies of older history, and the surviving holders then waited for that history for ever | an outside review | the survey says what each disk lacks. The command names the lanes and the times, and `--accept-loss` gives that history up; [lost-history.md](lost-history.md), `GoneDisksTest` |
+| In a cluster of three, `--gone` exited with 1 after it had made finals flow again, because the node could not be removed | an outside review | it waits until the frontier moves, says that the node stays a member, and exits with 0; `LostDisksTest` |

@@ -291,7 +291,10 @@ paths:
       operationId: declareGone
       x-right: administer
       summary: Tell this node that the disks of some nodes are lost. It works during a stall.
-      description: It acts on the lanes that this node holds, so call it on every node, and again until finals resume. `members remove --gone` does that.
+      description: >-
+        It acts on this node alone, so call it on every node, and again until finals resume. `members remove --gone` does that.
+        The node first asks all others what their disks have, which takes up to 1.2 seconds. 409 says that a named node answered
+        and still has its data.
       requestBody:
         required: true
         content:
@@ -301,17 +304,29 @@ paths:
               required: [nodes]
               properties:
                 nodes: {type: array, items: {type: string}}
-                accept_loss: {type: boolean, description: Go on even with lanes that may lose saved events.}
+                accept_loss: {type: boolean, description: Go on even if saved events may be on those disks alone.}
                 dry_run: {type: boolean}
       responses:
         "200":
-          description: Whether it was done. It is not if a lane has lost its majority and the loss is not accepted.
+          description: Whether it was done. It is not if saved events are at risk and the loss is not accepted.
           content:
             application/json:
               schema:
                 type: object
-                required: [declared, lanes_without_majority]
-                properties: {declared: {type: boolean}, lanes_without_majority: {type: array, items: {type: string}}}
+                required: [declared, lanes_without_majority, at_risk, unheard]
+                properties:
+                  declared: {type: boolean}
+                  lanes_without_majority: {type: array, items: {type: string}, description: Only among the lanes that this node holds.}
+                  at_risk:
+                    type: array
+                    description: >-
+                      The times of the saved events that may be on those disks alone. A lane without a majority has an item
+                      with no `until`. Items with `until` are older history that no node which answered has. A `from` of 0 is the lane's beginning.
+                    items:
+                      type: object
+                      required: [lane, from]
+                      properties: {lane: {type: string}, from: {$ref: "#/components/schemas/Time"}, until: {$ref: "#/components/schemas/Time"}}
+                  unheard: {type: array, items: {type: string}, description: The members that were not named and did not answer. No loss is acted on until they do.}
         default: {$ref: "#/components/responses/Problem"}
 
   /metrics:
@@ -598,6 +613,7 @@ components:
       properties:
         seen_from: {type: string}
         version: {type: integer, description: How many changes to the members there have been.}
+        replicas: {type: integer, description: How many voters each lane has.}
         whole: {type: boolean, description: Whether every node answered and is whole.}
         regions: {type: array, items: {type: string}}
         nodes:
@@ -613,6 +629,7 @@ components:
               answered: {type: boolean}
               ready: {type: boolean}
               whole: {type: boolean}
+              has_data: {type: boolean, description: "False if its disk came back empty or unreadable, and has not been filled again."}
               version: {type: integer, description: How many of the changes it has heard of.}
               lanes: {type: integer, description: In how many lanes it votes.}
               partitions: {type: integer, description: For how many partitions it gives finals.}

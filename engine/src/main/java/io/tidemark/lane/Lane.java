@@ -2,6 +2,7 @@ package io.tidemark.lane;
 
 import io.tidemark.time.Micros;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -61,6 +62,9 @@ public interface Lane {
   /** Whether this copy has that entry. A new holder lacks old ones until it has copied them. */
   boolean has(long number);
 
+  /** The entries around {@code number + 1}, if an operator has accepted that no disk has them. */
+  Optional<MissingEntries> lostAfter(long number);
+
   /** Whether this copy learns of commits much later than it should, if at all. */
   boolean lags();
 
@@ -82,8 +86,8 @@ public interface Lane {
    * @param frontier the frontier of that entry
    * @param reach the reach of that entry. It is {@code time} or more only if {@code keep} has
    *     removed entries that were asked for
-   * @param unbroken whether this copy has all later entries. If not, the time may lie in a gap, and
-   *     another copy may know a much later start
+   * @param unbroken whether this copy has all later entries that are not lost. If not, the time may
+   *     lie in a gap, and another copy may know a much later start
    */
   record Start(long after, long frontier, long reach, boolean unbroken) {}
 

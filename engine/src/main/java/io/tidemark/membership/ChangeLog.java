@@ -43,6 +43,7 @@ public final class ChangeLog {
 
   private final Host host;
   private final Worker saver;
+  private final LostHistory lostHistory;
   private final TreeSet<Proposal> undecided = new TreeSet<>(Proposal.ORDER);
   private final Map<Proposal, Consumer<ChangeOutcome>> awaited = new TreeMap<>(Proposal.ORDER);
   private long knownBeforeMicros = Micros.BEGINNING;
@@ -51,6 +52,7 @@ public final class ChangeLog {
 
   /** Blocks while it reads the disk, and gives the host the newest layout that it finds there. */
   public ChangeLog(Host host) throws IOException {
+    lostHistory = new LostHistory(host);
     this.host = host;
     saver = host.worker("members", host.loop());
     saved =
@@ -58,6 +60,11 @@ public final class ChangeLog {
             .orElse(new SavedChanges(new Layout(host.layout().founding()), Micros.BEGINNING));
     learn(saved.layout().history(), saved.knownBeforeMicros());
     host.loop().every(Micros.SECOND, this::saveIfDue);
+  }
+
+  /** What the lanes have lost for good, which may include proposals. */
+  public LostHistory lostHistory() {
+    return lostHistory;
   }
 
   /** The host's layout has every accepted change that is earlier than this. */
@@ -75,6 +82,16 @@ public final class ChangeLog {
     return knownBeforeMicros == Micros.BEGINNING
         ? Micros.BEGINNING
         : knownBeforeMicros + Layout.ACTIVATION_DELAY_MICROS;
+  }
+
+  /**
+   * From when a feed has delivered every proposal that still exists, if it began at one time and
+   * lacks some entries before another. Nobody waits for entries whose loss has been accepted.
+   */
+  public long deliveredFromMicros(long fromMicros, long lacksBeforeMicros) {
+    return lacksBeforeMicros <= fromMicros || lostHistory.endsAt(lacksBeforeMicros - 1)
+        ? fromMicros
+        : lacksBeforeMicros;
   }
 
   /** Takes a proposal that came on a feed. It may come any number of times. */

@@ -11,13 +11,17 @@ import java.util.List;
  * @param partitions those whose finals it gives now
  * @param notReady why it is not ready, in words; empty if it is
  * @param missing the history that it should hold and does not, in words
+ * @param hasItsData false if its disk came back empty or unreadable, and has not been filled again
+ * @param stored the lanes of which its disk has something
  */
 public record Copies(
     int layoutVersion,
     List<LaneCopy> lanes,
     List<Integer> partitions,
     List<String> notReady,
-    List<String> missing) {
+    List<String> missing,
+    boolean hasItsData,
+    List<StoredLane> stored) {
   /** A survey carries only so many of each node's reasons. */
   private static final int MOST_REASONS_SENT = 4;
 
@@ -39,7 +43,9 @@ public record Copies(
             lanes, (to, copy) -> writeNumbers(to.varint(copy.lane).bool(copy.votes), copy.holders))
         .list(partitions, (to, partition) -> to.varint(partition))
         .list(abridged(notReady), Writer::string)
-        .list(abridged(missing), Writer::string);
+        .list(abridged(missing), Writer::string)
+        .bool(hasItsData)
+        .list(stored, (to, lane) -> lane.writeTo(to));
   }
 
   static Copies read(Reader in) {
@@ -48,7 +54,9 @@ public record Copies(
         in.list(copy -> new LaneCopy(copy.natural(), copy.bool(), copy.list(Reader::natural))),
         in.list(Reader::natural),
         in.list(Reader::string),
-        in.list(Reader::string));
+        in.list(Reader::string),
+        in.bool(),
+        in.list(StoredLane::read));
   }
 
   private static Writer writeNumbers(Writer out, List<Integer> numbers) {

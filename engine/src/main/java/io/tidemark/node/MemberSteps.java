@@ -9,6 +9,8 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Topic;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
+import io.tidemark.lane.MissingEntries;
+import io.tidemark.membership.LostHistory;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
@@ -23,7 +25,8 @@ import java.util.stream.IntStream;
 
 /**
  * Finishes the changes that operators begin. It activates a joining node once its lane runs, and
- * retires a leaving node once its lane is closed and no copy depends on it any more.
+ * retires a leaving node once its lane is closed and no copy depends on it any more. It also passes
+ * on the {@link LostHistory}.
  *
  * <p>To save messages, only the first active node that is up asks the others how far they are, and
  * a few more join in if that takes long, since a broken link may hide an answer from it. It is not
@@ -40,12 +43,14 @@ final class MemberSteps {
 
   private static final int ASK = 0;
   private static final int ANSWER = 1;
+  private static final int LOST_HISTORY = 2;
 
   private record Report(boolean ownLaneRuns, boolean whole) {}
 
   private final Host host;
   private final Liveness liveness;
   private final Lanes lanes;
+  private final LostHistory lostHistory;
   private final BooleanSupplier whole;
   private final BiConsumer<Change, Consumer<ChangeOutcome>> proposer;
   private final Map<Integer, Report> reports = new HashMap<>();
@@ -62,18 +67,20 @@ final class MemberSteps {
       Host host,
       Liveness liveness,
       Lanes lanes,
+      LostHistory lostHistory,
       BooleanSupplier whole,
       BiConsumer<Change, Consumer<ChangeOutcome>> proposer) {
     this.host = host;
     this.liveness = liveness;
     this.lanes = lanes;
+    this.lostHistory = lostHistory;
     this.whole = whole;
     this.proposer = proposer;
     host.loop().every(host.layout().settings().paced(PERIOD_MICROS), this::step);
   }
 
   void receive(int from, Reader in) {
-    int type = in.below(ANSWER + 1);
+    int type = in.below(LOST_HISTORY + 1);
     int sender = in.natural();
     int receiver = in.natural();
     long itsRound = in.int64();
@@ -86,6 +93,8 @@ final class MemberSteps {
       }
     } else if (type == ASK) {
       answer(sender, from, itsRound);
+    } else if (type == LOST_HISTORY) {
+      lostHistory.addAll(LostHistory.read(in));
     } else if (itsRound == round && in.natural() == askedAtVersion) {
       reports.put(sender, new Report(in.bool(), in.bool()));
       for (int left = in.count(); left > 0; left--) {
@@ -140,6 +149,24 @@ final class MemberSteps {
     }
     reports.clear();
     closedReach.clear();
+    spreadLostHistory(layout);
+  }
+
+  /** Tells one other node in each round, so that new and emptied nodes learn of it too. */
+  private void spreadLostHistory(Layout layout) {
+    for (Lane lane : lanes.all()) {
+      Lane.Loss loss = lane.loss();
+      if (loss.count() > 0 && loss.keptEntries() == 0) {
+        // The lane began again, so it has no gap to show that its whole past is lost.
+        var past = new MissingEntries(0, 0, Micros.BEGINNING, loss.resumeAt());
+        lostHistory.addAll(List.of(new LostHistory.Item(lane.id(), loss.count(), past)));
+      }
+    }
+    if (!lostHistory.isEmpty()) {
+      int[] members = layout.members();
+      int node = members[host.random().nextInt(members.length)];
+      host.network().send(node, lostHistory.writeTo(message(LOST_HISTORY, node, 0)));
+    }
   }
 
   private boolean isAmongFirstUp(Layout layout) {

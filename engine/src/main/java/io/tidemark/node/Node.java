@@ -26,8 +26,11 @@ import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
+import io.tidemark.lane.store.LaneLog;
 import io.tidemark.lane.store.LaneStore;
+import io.tidemark.lane.store.Ranges;
 import io.tidemark.membership.ChangeLog;
+import io.tidemark.membership.LostHistory;
 import io.tidemark.owner.Owner;
 import io.tidemark.query.Asker;
 import io.tidemark.route.Feeds;
@@ -61,6 +64,7 @@ public final class Node implements Service {
   private final CheckedClock checkedClock;
   private final NarrowedClock clock;
   private final ChangeLog changes;
+  private final LostHistory lostHistory;
   private final Gossip gossip;
   private final Progress progress;
   private final LaneStore store;
@@ -87,6 +91,7 @@ public final class Node implements Service {
     this.host = host;
     this.store = store;
     changes = new ChangeLog(host);
+    lostHistory = changes.lostHistory();
     Seats seats = new Seats(host::layout);
     progress = new Progress(host.layout());
     checkedClock = new CheckedClock(host, seats);
@@ -96,17 +101,20 @@ public final class Node implements Service {
     lanes =
         new FencedLanes(PacedHost.of(host), store, clock::passed, gossip.liveness()::isAvailable);
     store.takeHints(progress::storedBefore, gossip.liveness()::isAway);
+    store.takeLostEntries(lane -> lostHistory.entries(lane, timesForced(lane)));
     routes = new Routes(PacedHost.of(host), clock, lanes, progress, gossip.liveness(), changes);
 
     ingest = new Ingest(host, clock, lanes, routes::ownersStrained);
     owner = Owner.open(host, clock, routes, gossip.liveness(), progress, store.copyThrottle());
+    owner.takeLostEntries(lostHistory::entries);
     Queries.Local lookUps = new LookUps(host, clock, owner::ask, owner::feeds);
     queries =
         new Queries(
             host, new WindowsBeforeStart(host.layout().settings(), gossip.clusterStart(), lookUps));
     DigestCheck.start(host, clock, queries, owner::partitions, owner::computing);
     memberSteps =
-        new MemberSteps(host, gossip.liveness(), lanes, () -> notWhole().isEmpty(), this::propose);
+        new MemberSteps(
+            host, gossip.liveness(), lanes, lostHistory, () -> notWhole().isEmpty(), this::propose);
     survey = new Survey(host, this::sighting);
 
     retention = new Retention(host, clock, progress, this::removeBefore);
@@ -251,14 +259,27 @@ public final class Node implements Service {
   }
 
   @Override
-  public List<String> declareGone(Set<Integer> nodes, boolean acceptLoss) {
-    gossip.declareGone(nodes);
-    return lanes.declareGone(nodes, acceptLoss);
+  public void considerGone(Set<Integer> nodes, DiskLoss.Word word, Consumer<DiskLoss> done) {
+    survey.all(
+        seen -> {
+          Layout layout = host.layout();
+          List<Integer> withoutMajority =
+              lanes.atRiskWithout(nodes).stream().map(layout.cluster()::numberOf).toList();
+          DiskLoss loss = DiskLoss.of(layout, seen, nodes, withoutMajority, lostHistory);
+          if (loss.allows(word)) {
+            declareGone(nodes, word == DiskLoss.Word.ACCEPT_LOSS);
+            // A node that did not answer may have the entries, so they are not given up yet.
+            if (loss.unheard().isEmpty()) {
+              lostHistory.addAll(loss.history());
+            }
+          }
+          done.accept(loss);
+        });
   }
 
   @Override
-  public List<String> lanesAtRiskWithout(Set<Integer> nodes) {
-    return lanes.atRiskWithout(nodes);
+  public List<String> declareGone(Set<Integer> nodes, boolean acceptLoss) {
+    return lanes.declareGone(nodes, acceptLoss);
   }
 
   private Change avoidingAbsentNodes(Change change) {
@@ -382,7 +403,42 @@ public final class Node implements Service {
             .toList(),
         owner.caughtUpPartitions(),
         notReady(),
-        notWhole());
+        notWhole(),
+        hasItsData(),
+        IntStream.of(store.lanes())
+            .filter(lane -> lane < layout.cluster().size() && store.log(lane).committed() > 0)
+            .mapToObj(this::stored)
+            .toList());
+  }
+
+  private StoredLane stored(int lane) {
+    LaneLog log = store.log(lane);
+    return new StoredLane(
+        lane,
+        timesForced(lane),
+        log.committed(),
+        log.frontierAt(log.committed()),
+        store.missingEntries(lane));
+  }
+
+  /**
+   * Whether it has the past of every lane that the layout gives it, as far as that still exists.
+   */
+  private boolean hasItsData() {
+    Layout layout = host.layout();
+    return lanes.all().stream().noneMatch(Lane::stranded)
+        && IntStream.of(layout.lanesHeldBy(host.self()))
+            .filter(lane -> layout.countedFrom(lane) != Micros.NEVER)
+            .allMatch(
+                lane ->
+                    store.log(lane).committed() > 0
+                        && Ranges.of(store.missingEntries(lane))
+                            .removeAll(Ranges.of(lostHistory.entries(lane, timesForced(lane))))
+                            .isEmpty());
+  }
+
+  private int timesForced(int lane) {
+    return lanes.get(lane) == null ? 0 : lanes.get(lane).loss().count();
   }
 
   private String name(int node) {

@@ -49,11 +49,15 @@ public interface Service {
 
   Status status();
 
-  /** As {@link io.tidemark.lane.Lanes#declareGone}. Call it on every node that answers. */
-  List<String> declareGone(Set<Integer> nodes, boolean acceptLoss);
+  /**
+   * Surveys the nodes to see what the loss of some disks would cost, and then acts on the
+   * operator's word if that {@linkplain DiskLoss#allows allows} it. Call it on every node that
+   * answers.
+   */
+  void considerGone(Set<Integer> nodes, DiskLoss.Word word, Consumer<DiskLoss> done);
 
-  /** What {@link #declareGone} would return. It changes nothing. */
-  List<String> lanesAtRiskWithout(Set<Integer> nodes);
+  /** The act alone, with no survey: as {@link io.tidemark.lane.Lanes#declareGone}. */
+  List<String> declareGone(Set<Integer> nodes, boolean acceptLoss);
 
   /**
    * Why a subscriber that has waited so long for a window's finals should go to another node. Null

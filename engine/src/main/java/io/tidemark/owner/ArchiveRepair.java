@@ -12,6 +12,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Network;
 import io.tidemark.host.Size;
 import io.tidemark.host.Worker;
+import io.tidemark.lane.MissingEntries;
 import io.tidemark.owner.ArchiveMessage.Route;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.ArchiveFolder;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +61,7 @@ final class ArchiveRepair {
   private final Map<Integer, Backfill> backfills = new TreeMap<>();
   private Recomputation recomputation;
   private int openReads;
+  private Supplier<List<MissingEntries>> lost = List::of;
 
   ArchiveRepair(
       Host host,
@@ -132,6 +135,22 @@ final class ArchiveRepair {
         throttle,
         ranges,
         partition -> stations.apply(ArchiveFolder.recomputed(partition)));
+  }
+
+  void takeLostEntries(Supplier<List<MissingEntries>> lost) {
+    this.lost = lost;
+  }
+
+  /** Those of the windows that depend on no lost entry. */
+  Gaps computable(Gaps windows) {
+    Gaps left = windows;
+    for (MissingEntries entries : lost.get()) {
+      left =
+          left.without(
+              settings.windowOf(entries.fromMicros() - settings.recomputeMicros()),
+              settings.windowOf(entries.untilMicros() + settings.recomputeMicros()));
+    }
+    return left;
   }
 
   void demand(int partition, long window) {

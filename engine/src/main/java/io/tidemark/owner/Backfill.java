@@ -124,7 +124,7 @@ final class Backfill {
       return Optional.empty();
     }
     List<Gaps.Range> kept =
-        wanted().ranges().stream()
+        repair.computable(wanted()).ranges().stream()
             .filter(range -> range.until() > shard.report().oldest())
             .toList();
     return kept.stream()

@@ -8,6 +8,7 @@ import io.tidemark.gossip.Liveness;
 import io.tidemark.gossip.Progress;
 import io.tidemark.host.CopyThrottle;
 import io.tidemark.host.Host;
+import io.tidemark.lane.MissingEntries;
 import io.tidemark.owner.answers.Desk;
 import io.tidemark.owner.archive.ArchiveFolder;
 import io.tidemark.owner.archive.Gaps;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -210,19 +212,29 @@ public final class Owner {
         .forEach(
             partition -> {
               PartitionGroup group = groupOf(partition);
+              Gaps lacking = repair.computable(gaps(partition));
               if (group == null || !group.caughtUp()) {
                 missing.add("Partition " + partition + " is catching up from the lanes.");
-              } else if (!gaps(partition).isEmpty()) {
+              } else if (!lacking.isEmpty()) {
                 missing.add(
                     "Partition %d lacks the windows %s."
                         .formatted(
                             partition,
-                            gaps(partition).ranges().stream()
+                            lacking.ranges().stream()
                                 .map(Gaps.Range::toString)
                                 .collect(Collectors.joining(", and "))));
               }
             });
     return missing;
+  }
+
+  /**
+   * Tells the owner how to find the entries whose loss an operator has accepted. Windows that
+   * depend on them are copied if another node has them, but are neither computed again nor waited
+   * for.
+   */
+  public void takeLostEntries(Supplier<List<MissingEntries>> lost) {
+    repair.takeLostEntries(lost);
   }
 
   /** Stops serving earlier windows, and frees the disk of those that nothing needs any more. */

@@ -104,14 +104,14 @@ final class RowFeeds implements Feeds {
       for (Row row : rows) {
         complete = Math.min(complete, row.reached());
       }
-      changes.complete(Math.max(from, removedBefore), complete);
+      changes.complete(changes.deliveredFromMicros(from, removedBefore), complete);
     } while (followed != host.layout());
     frontier = Math.max(frontier, Math.min(complete, changes.lanesKnownBeforeMicros()));
   }
 
   /** Whether there may be changes from before these feeds' start that this node has not seen. */
   boolean startsAfterKnownChanges() {
-    return Math.max(from, removedBefore) > changes.knownBeforeMicros();
+    return changes.deliveredFromMicros(from, removedBefore) > changes.knownBeforeMicros();
   }
 
   boolean isClosed() {

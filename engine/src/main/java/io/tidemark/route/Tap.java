@@ -122,6 +122,9 @@ final class Tap implements Outlet.Filler {
     if (start.after() < oldest.after() || reach >= request.from() && reach != Micros.BEGINNING) {
       skipTo(oldest);
     }
+    if (isAtGap()) {
+      skipLostEntries();
+    }
     if (isAtGap() || !start.unbroken()) {
       end();
     } else {
@@ -145,6 +148,19 @@ final class Tap implements Outlet.Filler {
     removedBefore = oldest.reach() + 1;
   }
 
+  /** The follower is told which events it misses, so that it computes no window without them. */
+  private void skipLostEntries() {
+    lane.lostAfter(position)
+        .ifPresent(
+            lost -> {
+              position = lost.upTo();
+              reach = Math.max(reach, lost.untilMicros());
+              if (lost.untilMicros() >= request.from()) {
+                removedBefore = Math.max(removedBefore, lost.untilMicros() + 1);
+              }
+            });
+  }
+
   private void send(List<Entry> entries) {
     reading = false;
     if (closed || losses != lane.loss().count()) {
@@ -154,6 +170,8 @@ final class Tap implements Outlet.Filler {
       Lane.Start oldest = lane.seek(Micros.BEGINNING);
       if (position < oldest.after()) {
         skipTo(oldest);
+      } else if (lane.lostAfter(position).isPresent()) {
+        skipLostEntries();
       } else if (isAtGap()) {
         end();
       } else {

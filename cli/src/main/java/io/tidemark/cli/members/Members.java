@@ -19,6 +19,19 @@ public record Members(JsonNode json) {
     return texts(json.get("stalls"));
   }
 
+  int replicas() {
+    return json.get("replicas").asInt();
+  }
+
+  boolean answered(String name) {
+    return node(name).map(row -> row.get("answered").asBoolean()).orElse(false);
+  }
+
+  /** Whether the node answered, from a disk that is neither empty nor unreadable. */
+  boolean hasItsData(String name) {
+    return node(name).map(row -> row.path("has_data").asBoolean()).orElse(false);
+  }
+
   List<String> regions() {
     return texts(json.get("regions"));
   }

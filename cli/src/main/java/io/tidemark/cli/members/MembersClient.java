@@ -80,6 +80,13 @@ public final class MembersClient {
     return best;
   }
 
+  /** The cluster's frontier, as the node that is asked knows it; 0 if it knows none. */
+  long frontierMicros() {
+    return anyNode(url -> request(url, "/v1/status").timeout(READ_PATIENCE), true)
+        .path("frontier")
+        .asLong();
+  }
+
   /** Fails by {@link Unavailable} if the first node that answers can't do it now. */
   JsonNode post(String path, JsonNode body) {
     return anyNode(url -> posting(url, path, body), false);

@@ -1,7 +1,6 @@
 package io.tidemark.cli.use;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidemark.cli.members.Members;
 import io.tidemark.cli.members.MembersClient;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -26,6 +25,8 @@ public final class MembersCommand {
   static void print(ClusterOptions options, String verb, List<String> names, ObjectNode outcome) {
     if (options.json) {
       options.out().println(outcome);
+    } else if (outcome.get("dry_run").asBoolean() && names.isEmpty()) {
+      options.out().println("Would go on without those disks. Nothing was changed.");
     } else if (outcome.get("dry_run").asBoolean()) {
       options
           .out()
@@ -36,14 +37,6 @@ public final class MembersCommand {
               outcome.get("partition_copies_moved").asInt(),
               outcome.get("partition_copies").asInt(),
               outcome.get("lane_copies_moved").asInt());
-      if (!outcome.path("lanes_without_majority").isEmpty()) {
-        options
-            .out()
-            .println(
-                "These lanes may lose saved events: "
-                    + String.join(", ", Members.texts(outcome.get("lanes_without_majority")))
-                    + ".");
-      }
     }
     options.out().flush();
   }

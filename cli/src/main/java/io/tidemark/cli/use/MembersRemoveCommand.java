@@ -2,8 +2,11 @@ package io.tidemark.cli.use;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.cli.members.LostDisks;
+import io.tidemark.cli.members.Members;
 import io.tidemark.cli.members.MembersClient;
 import io.tidemark.cli.members.Removal;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,7 +31,7 @@ final class MembersRemoveCommand implements Runnable {
   @Option(
       names = "--gone",
       description =
-          "Your word that their disks are lost for good. It works while finals are stalled.")
+          "Your word that their disks are lost for good. It works while finals are stalled, and refuses a node that answers and still has its data.")
   private boolean gone;
 
   @Option(
@@ -47,16 +50,19 @@ final class MembersRemoveCommand implements Runnable {
     MembersClient client = MembersCommand.connect(options);
     // Fails at once if no node answers, and finds the other nodes before the first one leaves.
     client.list();
-    var removal = new Removal(client, names, options.err());
     ObjectNode outcome;
     if (gone) {
-      outcome = dryRun ? removal.rehearseGone(acceptLoss) : removal.removeGone(acceptLoss);
+      var lostDisks = new LostDisks(client, names, acceptLoss, options.err());
+      outcome = dryRun ? lostDisks.rehearse() : lostDisks.declare();
     } else {
+      var removal = new Removal(client, names, options.err());
       outcome = dryRun ? removal.rehearse() : removal.remove();
     }
+    List<String> removed = new ArrayList<>(names);
+    removed.removeAll(Members.texts(outcome.path("stay_members")));
     if (!dryRun) {
-      options.dir().map(LocalCluster::open).ifPresent(local -> local.forget(names));
+      options.dir().map(LocalCluster::open).ifPresent(local -> local.forget(removed));
     }
-    MembersCommand.print(options, "remove", names, outcome);
+    MembersCommand.print(options, "remove", removed, outcome);
   }
 }

@@ -8,8 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cli.local.Folders;
 import io.tidemark.cli.local.LocalCluster;
 import io.tidemark.cli.local.LocalSpec;
+import io.tidemark.cli.members.LostDisks;
+import io.tidemark.cli.members.MembersClient;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -29,7 +34,7 @@ class LostDisksTest {
   void aClusterThatLostTwoOfThreeDisksGoesOnOnceTheOperatorAgrees() throws Exception {
     try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(3)).awaitReady()) {
       assertThat(gone("virginia-0", "--accept-loss").err())
-          .contains("Add nodes first")
+          .contains("virginia-0 answers and still has its data")
           .doesNotContain("may have lost");
       String before = calls.save(cluster.address(2), "a0", 7);
       calls.awaitFinalSum(cluster.address(2), before, 7);
@@ -48,15 +53,105 @@ class LostDisksTest {
       Calls.Outcome refused = gone("virginia-0", "us-west-0");
       assertThat(refused.exit()).isEqualTo(1);
       assertThat(refused.err())
-          .contains("london-0, us-west-0, virginia-0 have lost a majority", "--accept-loss");
+          .contains("london-0, us-west-0, virginia-0 have lost a majority", "--accept-loss")
+          .containsPattern("the lane of london-0, from 2\\S+Z on");
       assertThat(calls.send(cluster.address(2), "early", 1).path("status").asText())
           .isNotEqualTo("saved");
 
-      assertThat(gone("virginia-0", "us-west-0", "--accept-loss").err())
-          .contains("may have lost saved events", "stay members");
+      Calls.Outcome accepted = gone("virginia-0", "us-west-0", "--accept-loss");
+      assertThat(accepted.exit()).as(accepted.err()).isZero();
+      assertThat(accepted.err())
+          .contains("may have lost saved events", "virginia-0 runs again, and stays a member");
       cluster.awaitReady();
       calls.awaitFinalSum(cluster.address(0), calls.save(cluster.address(0), "a1", 100), 100);
       calls.awaitFinalSum(cluster.address(0), before, 7);
+    }
+  }
+
+  @Tag("slow")
+  @Test
+  void aNodeThatHasItsDataIsRefusedByEveryNodeAndEvenWhileItIsCutOff() throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(4)).awaitReady()) {
+      until(() -> calls.get(cluster.address(0) + "/v1/members").get("whole").asBoolean());
+      for (int node : cluster.nodes()) {
+        var response =
+            calls.call(
+                "POST",
+                cluster.address(node) + "/v1/members/gone",
+                "{\"nodes\": [\"london-0\"], \"accept_loss\": true}");
+        assertThat(response.statusCode()).isEqualTo(409);
+        assertThat(response.body()).contains("london-0 answers and still has its data");
+      }
+
+      succeed("fault", "--dir", dir, "cut", "london-0");
+      until(() -> answering(cluster, 0) == 3);
+      Calls.Outcome refused = gone("london-0");
+      assertThat(refused.exit()).isEqualTo(1);
+      assertThat(refused.err()).contains("london-0 answers and still has its data");
+
+      succeed("fault", "--dir", dir, "heal");
+      until(() -> calls.get(cluster.address(0) + "/v1/members").get("whole").asBoolean());
+      assertThat(calls.get(cluster.address(0) + "/v1/members").get("version").asInt()).isZero();
+    }
+  }
+
+  @Tag("slow")
+  @Test
+  void afterAPowerCutAClusterOfThreeNeedsOnlyPlainGoneAndKeepsTheMember() throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(3)).awaitReady()) {
+      String before = calls.save(cluster.address(2), "a0", 7);
+      cluster.nodes().forEach(cluster::kill);
+      Folders.delete(cluster.dataFolder(2));
+      IntStream.range(0, 2).forEach(cluster::startNode);
+      until(() -> answering(cluster, 0) == 2);
+
+      Calls.Outcome outcome = gone("london-0");
+
+      assertThat(outcome.exit()).as(outcome.err()).isZero();
+      assertThat(outcome.err())
+          .contains("Finals flow", "stays a member")
+          .doesNotContain("lost saved");
+      calls.awaitFinalSum(cluster.address(0), before, 7);
+      calls.awaitFinalSum(cluster.address(0), calls.save(cluster.address(0), "a1", 100), 100);
+      cluster.reload();
+      cluster.startNode(2);
+      until(() -> calls.get(cluster.address(0) + "/v1/members").get("whole").asBoolean());
+      calls.awaitFinalSum(cluster.address(2), before, 7);
+    }
+  }
+
+  @Tag("slow")
+  @Test
+  void forcingWaitsForEveryOtherMemberAndForEnoughNodesAndSaysSo() throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(4)).awaitReady()) {
+      String before = calls.save(cluster.address(0), "a0", 7);
+      calls.awaitFinalSum(cluster.address(0), before, 7);
+      until(() -> calls.get(cluster.address(0) + "/v1/members").get("whole").asBoolean());
+      cluster.kill(1);
+      cluster.kill(2);
+      cluster.kill(3);
+      Folders.delete(cluster.dataFolder(2));
+      Folders.delete(cluster.dataFolder(3));
+      var progress = new StringWriter();
+      var client = new MembersClient(cluster.addresses(), null, null);
+      var command =
+          new LostDisks(
+              client, List.of("london-0", "frankfurt-0"), true, new PrintWriter(progress));
+      var outcome =
+          CompletableFuture.supplyAsync(command::declare, task -> new Thread(task).start());
+
+      until(() -> progress.toString().contains("Waiting to hear from us-west-0"));
+      cluster.startNode(1);
+      until(() -> progress.toString().contains("Waiting for 3 nodes to run"));
+      assertThat(outcome).isNotDone();
+      cluster.startNode(2);
+
+      assertThat(outcome.get().get("stay_members"))
+          .as("%s", progress)
+          .hasToString("[\"london-0\"]");
+      assertThat(client.list().removed()).containsExactly("frankfurt-0");
+      calls.awaitFinalSum(cluster.address(2), calls.save(cluster.address(2), "a1", 100), 100);
+      calls.awaitFinalSum(cluster.address(2), before, 7);
     }
   }
 
@@ -82,12 +177,7 @@ class LostDisksTest {
           cluster.startNode(node);
         }
       }
-      until(
-          () ->
-              calls.get(cluster.address(0) + "/v1/members").findValuesAsText("answered").stream()
-                      .filter("true"::equals)
-                      .count()
-                  == 6 - names.size());
+      until(() -> answering(cluster, 0) == 6 - names.size());
 
       Calls.Outcome first = gone(lost);
       assertThat(first.exit()).as(first.err()).isEqualTo(names.size() - 1);
@@ -103,6 +193,12 @@ class LostDisksTest {
       cluster.stop();
       succeed("audit", "--dir", dir);
     }
+  }
+
+  private long answering(LocalCluster cluster, int asked) throws Exception {
+    return calls.get(cluster.address(asked) + "/v1/members").findValuesAsText("answered").stream()
+        .filter("true"::equals)
+        .count();
   }
 
   private Calls.Outcome gone(String... words) {

@@ -7,6 +7,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.ReplacedException;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.Admission.Phase;
 import io.tidemark.lane.store.LaneLog;
 import io.tidemark.lane.store.LaneStore;
@@ -250,6 +251,11 @@ final class FencedLane implements Lane {
   @Override
   public void read(long after, int maxBytes, Consumer<List<Entry>> done) {
     log.read(after, log.committed(), maxBytes, done);
+  }
+
+  @Override
+  public Optional<MissingEntries> lostAfter(long number) {
+    return log.lostAfter(number);
   }
 
   @Override

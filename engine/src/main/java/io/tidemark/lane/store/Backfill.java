@@ -5,6 +5,7 @@ import io.tidemark.host.CopyThrottle;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Size;
+import io.tidemark.lane.MissingEntries;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
@@ -61,6 +62,11 @@ final class Backfill {
     return lane(lane)
         .missing()
         .map(what -> "Its copy of " + host.layout().cluster().name(lane) + "'s lane " + what + ".");
+  }
+
+  /** As {@link LaneStore#missingEntries}. */
+  List<MissingEntries> missingEntries(int lane) {
+    return lane(lane).missingEntries();
   }
 
   void receive(int hop, Reader in) {

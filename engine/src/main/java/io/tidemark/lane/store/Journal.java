@@ -6,6 +6,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Size;
 import io.tidemark.host.Worker;
 import io.tidemark.lane.Entry;
+import io.tidemark.lane.MissingEntries;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -49,6 +51,7 @@ public final class Journal implements LaneStore {
   private final JournalLog.Shared shared;
   private final CopyThrottle copyThrottle;
   private final boolean hasSetAsideData;
+  private IntFunction<List<MissingEntries>> lostByLane = lane -> List.of();
   private long firstSegment;
   private long removalSavedBefore;
   private long addedAtLastTend;
@@ -115,7 +118,8 @@ public final class Journal implements LaneStore {
             backfill::wantAgain,
             scrub::checkSummary,
             stalls::isStalled,
-            SetAside.lastCommittedEntries(host.disk()));
+            SetAside.lastCommittedEntries(host.disk()),
+            lane -> lostByLane.apply(lane));
     for (int lane : List.copyOf(copies.keySet())) {
       dropWhatCannotBeRepaired(lane);
     }
@@ -154,6 +158,16 @@ public final class Journal implements LaneStore {
   @Override
   public void takeHints(LongSupplier storedBefore, IntPredicate isAway) {
     policy.takeHints(storedBefore, isAway);
+  }
+
+  @Override
+  public List<MissingEntries> missingEntries(int lane) {
+    return logs.containsKey(lane) ? backfill.missingEntries(lane) : List.of();
+  }
+
+  @Override
+  public void takeLostEntries(IntFunction<List<MissingEntries>> lostByLane) {
+    this.lostByLane = lostByLane;
   }
 
   @Override

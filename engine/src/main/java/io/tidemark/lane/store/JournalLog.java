@@ -5,6 +5,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Worker;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.MissingEntries;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
@@ -28,7 +30,8 @@ final class JournalLog implements LaneLog {
       Consumer<Header> onDamage,
       LongConsumer onHeadersLost,
       BooleanSupplier stalled,
-      List<SetAside.CommittedEntry> setAside) {}
+      List<SetAside.CommittedEntry> setAside,
+      IntFunction<List<MissingEntries>> lost) {}
 
   private static final int MOST_TERM_ENDS = 128;
 
@@ -254,7 +257,20 @@ final class JournalLog implements LaneLog {
 
   @Override
   public Lane.Start seek(long time) {
-    return copy.seek(time);
+    return copy.seek(time, lost());
+  }
+
+  @Override
+  public Optional<MissingEntries> lostAfter(long number) {
+    return shared.lost().apply(lane).stream()
+        .filter(
+            lost -> lost.after() <= number && number < lost.upTo() && lost.upTo() <= committed())
+        .findFirst();
+  }
+
+  /** The entries whose loss an operator has accepted. */
+  Ranges lost() {
+    return Ranges.of(shared.lost().apply(lane));
   }
 
   LaneCopy copy() {

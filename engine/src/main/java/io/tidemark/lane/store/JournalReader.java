@@ -145,7 +145,7 @@ public final class JournalReader {
 
   /** As {@link Lane#seek}. */
   public Lane.Start seek(int lane, long time) {
-    return copy(lane).seek(time);
+    return copy(lane).seek(time, new Ranges());
   }
 
   /** Which of the lane's entries the folder has, committed or not, though perhaps damaged. */

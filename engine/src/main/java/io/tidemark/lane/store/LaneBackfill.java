@@ -3,6 +3,7 @@ package io.tidemark.lane.store;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Size;
+import io.tidemark.lane.MissingEntries;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -105,10 +106,21 @@ final class LaneBackfill {
         copy.entries().removeAll(damagedRanges()));
   }
 
+  List<MissingEntries> missingEntries() {
+    return copy
+        .gaps()
+        .addAll(damagedRanges())
+        .remove(log.committed(), Long.MAX_VALUE)
+        .newestFirst()
+        .stream()
+        .map(copy::withTimes)
+        .toList();
+  }
+
   /** What is missing, as the end of a sentence about this copy; empty if nothing is. */
   Optional<String> missing() {
     Duty duty = duty();
-    List<Range> lacking = copy.gaps().addAll(damagedRanges()).newestFirst();
+    List<Range> lacking = copy.gaps().addAll(damagedRanges()).removeAll(log.lost()).newestFirst();
     if (duty == Duty.PROPER_HOLDER && (!log.isHeldHere() || log.committed() == 0)) {
       return Optional.of("has not joined the lane's holders yet");
     }

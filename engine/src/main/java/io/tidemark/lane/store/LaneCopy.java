@@ -2,6 +2,7 @@ package io.tidemark.lane.store;
 
 import io.tidemark.host.Disk;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.MissingEntries;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
@@ -137,8 +138,19 @@ final class LaneCopy {
     return last;
   }
 
-  /** As {@link Lane#seek}. */
-  Lane.Start seek(long time) {
+  /** The range, with the narrowest times that are known here for the events in it. */
+  MissingEntries withTimes(Range missing) {
+    HistoryFile before = fileWith(missing.after());
+    long fromMicros =
+        before != null && before.last().number() == missing.after()
+            ? before.last().frontier()
+            : index.floor(missing.after()).frontier();
+    return new MissingEntries(
+        missing.after(), missing.upTo(), fromMicros, boundaryFrom(missing.upTo()).reach());
+  }
+
+  /** As {@link Lane#seek}. No other copy has the entries that are {@code lost} either. */
+  Lane.Start seek(long time, Ranges lost) {
     long committed = index.committed();
     Boundary start =
         Boundary.of(index.lastWhere(entry -> entry.reach() < time && entry.number() <= committed));
@@ -151,7 +163,7 @@ final class LaneCopy {
         }
       }
     }
-    boolean unbroken = gaps().absentUpTo(start.number()) == Long.MAX_VALUE;
+    boolean unbroken = gaps().removeAll(lost).absentUpTo(start.number()) == Long.MAX_VALUE;
     return new Lane.Start(start.number(), start.frontier(), start.reach(), unbroken);
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.lane.store;
 
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.MissingEntries;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -93,6 +94,9 @@ public interface LaneLog {
 
   /** As {@link Lane#read}, but for any entries up to and including {@code upTo}. */
   void read(long after, long upTo, int maxBytes, Consumer<List<Entry>> done);
+
+  /** As {@link Lane#lostAfter}. */
+  Optional<MissingEntries> lostAfter(long number);
 
   /** As {@link Lane#seek}. */
   Lane.Start seek(long time);

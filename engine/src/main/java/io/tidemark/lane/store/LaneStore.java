@@ -1,8 +1,10 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.host.CopyThrottle;
+import io.tidemark.lane.MissingEntries;
 import io.tidemark.wire.Reader;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
@@ -27,6 +29,15 @@ public interface LaneStore {
    * @param storedBefore the time before which all windows are stored, or {@code BEGINNING}
    */
   void takeHints(LongSupplier storedBefore, IntPredicate isAway);
+
+  /** The committed entries of a lane that this disk has not copied, or knows to be damaged. */
+  List<MissingEntries> missingEntries(int lane);
+
+  /**
+   * Tells the store how to find the entries of a lane whose loss an operator has accepted. It still
+   * copies them if they turn up, but they no longer count as {@linkplain #missingHistory missing}.
+   */
+  void takeLostEntries(IntFunction<List<MissingEntries>> lostByLane);
 
   /** The node's one limit on fetching old history. */
   CopyThrottle copyThrottle();

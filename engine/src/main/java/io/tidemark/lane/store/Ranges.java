@@ -1,5 +1,6 @@
 package io.tidemark.lane.store;
 
+import io.tidemark.lane.MissingEntries;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -7,6 +8,12 @@ import java.util.TreeMap;
 /** A set of entry numbers, kept as ranges that neither touch nor overlap. */
 public final class Ranges {
   private final TreeMap<Long, Long> upToByAfter = new TreeMap<>();
+
+  public static Ranges of(List<MissingEntries> missing) {
+    Ranges ranges = new Ranges();
+    missing.forEach(entries -> ranges.add(entries.after(), entries.upTo()));
+    return ranges;
+  }
 
   public Ranges add(long after, long upTo) {
     if (after < upTo) {

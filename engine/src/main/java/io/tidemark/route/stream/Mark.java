@@ -12,7 +12,8 @@ import java.util.Arrays;
  * @param completeAsOf all events that had been saved by this time have been sent
  * @param position from a lane: the last entry covered
  * @param reach from a lane: the highest {@code earliest} up to that entry
- * @param removedBefore events before this were asked for, but {@code keep} has removed some
+ * @param removedBefore events before this were asked for, but {@code keep} has removed some, or
+ *     they are lost
  * @param current the sender has no backlog for this stream
  * @param stale the sender is not itself hearing from all that it depends on
  * @param rest there are no events, so the next message may come this much later than usual

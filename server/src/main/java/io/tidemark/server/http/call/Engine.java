@@ -9,6 +9,7 @@ import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
+import io.tidemark.node.DiskLoss;
 import io.tidemark.node.Service;
 import io.tidemark.node.Sighting;
 import io.tidemark.node.Status;
@@ -26,6 +27,7 @@ import io.tidemark.time.Micros;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -108,6 +110,10 @@ public final class Engine {
 
   public CompletableFuture<ChangeOutcome> propose(Change change) {
     return await((service, done) -> service.propose(change, done));
+  }
+
+  public CompletableFuture<DiskLoss> considerGone(Set<Integer> nodes, DiskLoss.Word word) {
+    return await((service, done) -> service.considerGone(nodes, word, done));
   }
 
   public CompletableFuture<List<Sighting>> survey() {

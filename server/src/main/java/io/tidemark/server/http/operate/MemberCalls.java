@@ -1,6 +1,7 @@
 package io.tidemark.server.http.operate;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cluster.Change;
 import io.tidemark.cluster.ChangeOutcome;
@@ -8,6 +9,8 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.event.Refusal;
+import io.tidemark.membership.LostHistory;
+import io.tidemark.node.DiskLoss;
 import io.tidemark.server.http.call.Call;
 import io.tidemark.server.http.call.Engine;
 import io.tidemark.server.http.call.Json;
@@ -79,22 +82,49 @@ public final class MemberCalls {
         });
   }
 
-  /** Acts on this node's lanes alone, so that it works while nothing can be agreed. */
+  /** Acts on this node alone, so that it works while nothing can be agreed. */
   public CompletableFuture<Reply> declareGone(Call call) {
     JsonNode body = bodyOf(call, NAMES_EXAMPLE, "dry_run", "accept_loss");
     Set<Integer> gone = numbersIn(body);
-    boolean dryRun = flag(body, "dry_run");
-    boolean acceptLoss = flag(body, "accept_loss");
+    DiskLoss.Word meant =
+        flag(body, "accept_loss") ? DiskLoss.Word.ACCEPT_LOSS : DiskLoss.Word.GONE;
+    DiskLoss.Word word = flag(body, "dry_run") ? DiskLoss.Word.DRY_RUN : meant;
     return engine
-        .call(
-            service ->
-                dryRun ? service.lanesAtRiskWithout(gone) : service.declareGone(gone, acceptLoss))
+        .considerGone(gone, word)
         .thenApply(
-            lanes ->
-                Reply.json(
-                    Json.object()
-                        .put("declared", !dryRun && (acceptLoss || lanes.isEmpty()))
-                        .set("lanes_without_majority", Json.tree(lanes))));
+            loss -> {
+              if (!loss.intact().isEmpty()) {
+                throw objection(
+                    "%s answers and still has its data, so its disk is not gone. To remove a node that runs, leave out --gone."
+                        .formatted(name(loss.intact().get(0))));
+              }
+              return Reply.json(toJson(loss).put("declared", loss.allows(word)));
+            });
+  }
+
+  private ObjectNode toJson(DiskLoss loss) {
+    ObjectNode json = Json.object();
+    loss.unheard().stream().map(this::name).forEach(json.putArray("unheard")::add);
+    ArrayNode lanes = json.putArray("lanes_without_majority");
+    ArrayNode atRisk = json.putArray("at_risk");
+    for (DiskLoss.Tail tail : loss.tails()) {
+      lanes.add(name(tail.lane()));
+      atRisk.add(toJson(tail.lane(), tail.fromMicros()));
+    }
+    for (LostHistory.Item item : loss.history()) {
+      atRisk.add(
+          toJson(item.lane(), item.entries().fromMicros())
+              .put("until", Math.max(0, item.entries().untilMicros())));
+    }
+    return json;
+  }
+
+  private ObjectNode toJson(int lane, long fromMicros) {
+    return Json.object().put("lane", name(lane)).put("from", Math.max(0, fromMicros));
+  }
+
+  private String name(int number) {
+    return engine.layout().cluster().name(number);
   }
 
   /** {@code remaining} gives what is left to do in a layout: nothing, if an earlier call did it. */

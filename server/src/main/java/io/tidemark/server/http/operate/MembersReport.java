@@ -52,6 +52,7 @@ final class MembersReport {
         Json.object()
             .put("seen_from", name(node.host().self()))
             .put("version", layout.version())
+            .put("replicas", layout.cluster().replicas())
             .put(
                 "whole",
                 IntStream.of(layout.members())
@@ -86,6 +87,7 @@ final class MembersReport {
       Copies copies = sighting.copies();
       row.put("ready", copies.ready())
           .put("whole", copies.whole())
+          .put("has_data", copies.hasItsData())
           .put("version", copies.layoutVersion())
           .put("lanes", copies.lanes().stream().filter(Copies.LaneCopy::votes).count())
           .put("partitions", copies.partitions().size())

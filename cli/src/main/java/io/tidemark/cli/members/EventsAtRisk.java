@@ -1,0 +1,111 @@
+package io.tidemark.cli.members;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The saved events that may be on lost disks alone, from answers to {@code /v1/members/gone}. */
+final class EventsAtRisk {
+  private record Span(String lane, long fromMicros, long untilMicros) {}
+
+  /** The end of a span that reaches up to the present. */
+  private static final long OPEN = Long.MAX_VALUE;
+
+  /** For each lane without a majority, from when its events are at risk. */
+  private final Map<String, Long> tails = new TreeMap<>();
+
+  private final Set<Span> history = new TreeSet<>(order());
+
+  /**
+   * Only its holders know that a lane has no majority, so all answers count for that. Every node
+   * judges older history, and the one that heard most of the others knows best.
+   */
+  static EventsAtRisk of(List<JsonNode> answers) {
+    var risk = new EventsAtRisk();
+    answers.stream()
+        .flatMap(EventsAtRisk::spans)
+        .filter(span -> span.untilMicros() == OPEN)
+        .forEach(span -> risk.tails.merge(span.lane(), span.fromMicros(), Math::min));
+    answers.stream().min(Comparator.comparingInt(answer -> answer.get("unheard").size())).stream()
+        .flatMap(EventsAtRisk::spans)
+        .filter(span -> span.untilMicros() != OPEN)
+        .forEach(risk.history::add);
+    return risk;
+  }
+
+  void addAll(EventsAtRisk other) {
+    other.tails.forEach((lane, fromMicros) -> tails.merge(lane, fromMicros, Math::min));
+    history.addAll(other.history);
+  }
+
+  boolean isEmpty() {
+    return tails.isEmpty() && history.isEmpty();
+  }
+
+  Set<String> lanesWithoutMajority() {
+    return tails.keySet();
+  }
+
+  /** A line for each lane and span of time, each after a line break. */
+  String describe() {
+    return all()
+        .map(
+            span ->
+                "%n  the lane of %s, from %s %s"
+                    .formatted(
+                        span.lane(),
+                        span.fromMicros() == 0 ? "its beginning" : time(span.fromMicros()),
+                        span.untilMicros() == OPEN ? "on" : "until " + time(span.untilMicros())))
+        .collect(Collectors.joining());
+  }
+
+  ObjectNode addTo(ObjectNode outcome) {
+    tails.keySet().forEach(outcome.putArray("lanes_without_majority")::add);
+    var spans = outcome.putArray("at_risk");
+    for (Span span : all().toList()) {
+      ObjectNode json = spans.addObject().put("lane", span.lane()).put("from", span.fromMicros());
+      if (span.untilMicros() != OPEN) {
+        json.put("until", span.untilMicros());
+      }
+    }
+    return outcome;
+  }
+
+  private Stream<Span> all() {
+    return Stream.concat(
+            history.stream(),
+            tails.entrySet().stream().map(tail -> new Span(tail.getKey(), tail.getValue(), OPEN)))
+        .sorted(order());
+  }
+
+  private static Comparator<Span> order() {
+    return Comparator.comparing(Span::lane)
+        .thenComparingLong(Span::fromMicros)
+        .thenComparingLong(Span::untilMicros);
+  }
+
+  private static Stream<Span> spans(JsonNode answer) {
+    return answer
+        .get("at_risk")
+        .valueStream()
+        .map(
+            json ->
+                new Span(
+                    json.get("lane").asText(),
+                    json.get("from").asLong(),
+                    json.path("until").asLong(OPEN)));
+  }
+
+  private static Instant time(long micros) {
+    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+  }
+}

@@ -1,0 +1,123 @@
+package io.tidemark.node;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.lane.MissingEntries;
+import io.tidemark.lane.store.Ranges;
+import io.tidemark.membership.LostHistory;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * What it would cost to take an operator's word that some nodes' disks are lost, as one node sees
+ * it after a survey. Only the disks of the nodes that answered count as surviving.
+ *
+ * @param intact the named nodes that answered and still have their data
+ * @param unheard the members that were not named and did not answer
+ * @param tails the lanes that have lost a majority, and so perhaps their newest entries
+ * @param history older entries that no node which answered has, unless their loss was accepted
+ */
+public record DiskLoss(
+    List<Integer> intact, List<Integer> unheard, List<Tail> tails, List<LostHistory.Item> history) {
+
+  /** Events with an {@code earliest} from that time on may have been on the lost disks alone. */
+  public record Tail(int lane, long fromMicros) {}
+
+  /** How far an operator's word goes. */
+  public enum Word {
+    /** It only asks what would happen. */
+    DRY_RUN,
+    /** The disks are gone, provided that no saved event goes with them. */
+    GONE,
+    /** The disks are gone, whatever goes with them. */
+    ACCEPT_LOSS
+  }
+
+  static DiskLoss of(
+      Layout layout,
+      Collection<Sighting> survey,
+      Set<Integer> named,
+      List<Integer> lanesWithoutMajority,
+      LostHistory accepted) {
+    Set<Integer> heard = survey.stream().map(Sighting::node).collect(Collectors.toSet());
+    Map<Integer, List<StoredLane>> copies =
+        survey.stream()
+            .flatMap(one -> one.copies().stored().stream())
+            .filter(copy -> copy.lane() < layout.cluster().size())
+            .collect(Collectors.groupingBy(StoredLane::lane, TreeMap::new, Collectors.toList()));
+    copies.replaceAll((lane, all) -> sinceLastForced(all));
+    return new DiskLoss(
+        survey.stream()
+            .filter(one -> named.contains(one.node()) && one.copies().hasItsData())
+            .map(Sighting::node)
+            .toList(),
+        IntStream.of(layout.members())
+            .filter(node -> !named.contains(node) && !heard.contains(node))
+            .boxed()
+            .toList(),
+        lanesWithoutMajority.stream()
+            .map(lane -> new Tail(lane, frontierMicros(copies.getOrDefault(lane, List.of()))))
+            .toList(),
+        copies.values().stream().flatMap(lane -> onNoDisk(lane, accepted).stream()).toList());
+  }
+
+  /** Whether a node acts on that word. */
+  public boolean allows(Word word) {
+    return intact.isEmpty()
+        && (word == Word.ACCEPT_LOSS || word == Word.GONE && tails.isEmpty() && history.isEmpty());
+  }
+
+  /** A copy that has missed a forced change may have entries that the lane went on without. */
+  private static List<StoredLane> sinceLastForced(List<StoredLane> copies) {
+    int newest = copies.stream().mapToInt(StoredLane::timesForced).max().orElseThrow();
+    return copies.stream().filter(copy -> copy.timesForced() == newest).toList();
+  }
+
+  private static long frontierMicros(List<StoredLane> copies) {
+    return copies.stream().mapToLong(StoredLane::frontierMicros).max().orElse(Micros.BEGINNING);
+  }
+
+  /** Whatever no copy has is missing from the longest one too, so its gaps are the candidates. */
+  private static List<LostHistory.Item> onNoDisk(List<StoredLane> copies, LostHistory accepted) {
+    StoredLane longest =
+        copies.stream().max(Comparator.comparingLong(StoredLane::committed)).orElseThrow();
+    Ranges lost = Ranges.of(longest.missing());
+    copies.forEach(
+        copy ->
+            lost.removeAll(
+                new Ranges().add(0, copy.committed()).removeAll(Ranges.of(copy.missing()))));
+    lost.removeAll(Ranges.of(accepted.entries(longest.lane(), longest.timesForced())));
+    List<LostHistory.Item> items = new ArrayList<>();
+    for (long after = lost.absentUpTo(0); after != Long.MAX_VALUE; ) {
+      long upTo = lost.unbrokenUpTo(after);
+      items.add(
+          new LostHistory.Item(
+              longest.lane(), longest.timesForced(), withTimes(after, upTo, copies)));
+      after = lost.absentUpTo(upTo);
+    }
+    return items;
+  }
+
+  /** Each copy knows some bounds on the times of those entries, and the narrowest are taken. */
+  private static MissingEntries withTimes(long after, long upTo, List<StoredLane> copies) {
+    long fromMicros = Micros.BEGINNING;
+    long untilMicros = Micros.NEVER;
+    for (StoredLane copy : copies) {
+      if (copy.committed() <= after) {
+        fromMicros = Math.max(fromMicros, copy.frontierMicros());
+      }
+      for (MissingEntries gap : copy.missing()) {
+        fromMicros = gap.after() <= after ? Math.max(fromMicros, gap.fromMicros()) : fromMicros;
+        untilMicros = gap.upTo() >= upTo ? Math.min(untilMicros, gap.untilMicros()) : untilMicros;
+      }
+    }
+    return new MissingEntries(after, upTo, fromMicros, untilMicros);
+  }
+}

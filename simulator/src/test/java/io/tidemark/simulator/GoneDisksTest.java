@@ -1,0 +1,225 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
+import io.tidemark.host.Topic;
+import io.tidemark.node.DiskLoss;
+import io.tidemark.node.DiskLoss.Word;
+import io.tidemark.node.Node;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.Stage;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.World;
+import io.tidemark.wire.Reader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What whole nodes make of an operator's word that disks are lost. All times are simulated. */
+class GoneDisksTest {
+  private static final String KEY = "m";
+
+  /** The kind of {@code LANE_REPAIR} message that asks for entries. */
+  private static final int FETCH = 2;
+
+  private final World world =
+      new World(1, Cluster.standard(3, Settings.of(Map.of("horizon", "2s"))));
+  private final Node[] nodes = new Node[3];
+
+  @BeforeEach
+  void boot() {
+    world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
+    awaitWhole();
+  }
+
+  @Test
+  void aNodeThatAnswersAndHasItsDataIsRefusedEvenIfALossIsAccepted() {
+    for (Word word : List.of(Word.GONE, Word.ACCEPT_LOSS)) {
+      for (int node = 0; node < 3; node++) {
+        DiskLoss loss = consider(node, Set.of(0), word);
+        assertThat(loss.intact()).containsExactly(0);
+        assertThat(loss.allows(word)).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void oneLostDiskAmongWholeNodesRisksNothing() {
+    world.machine(0).crash();
+    world.runFor(3 * SECOND);
+
+    assertThat(consider(1, Set.of(0), Word.GONE))
+        .isEqualTo(new DiskLoss(List.of(), List.of(), List.of(), List.of()));
+    assertThat(consider(1, Set.of(2), Word.DRY_RUN).unheard()).containsExactly(0);
+  }
+
+  @Test
+  void emptiedNodesMayBeNamedAndTheRiskBeginsAtTheSurvivorsFrontier() {
+    long kept = save(0, "kept", 7);
+    world.runFor(5 * SECOND);
+    world.network().isolate(2);
+    long lost = save(0, "lost", 9);
+    empty(0);
+    empty(1);
+    world.network().heal();
+    world.runFor(5 * SECOND);
+
+    DiskLoss loss = consider(2, Set.of(0, 1), Word.GONE);
+
+    assertThat(loss.intact()).isEmpty();
+    assertThat(loss.allows(Word.GONE)).isFalse();
+    assertThat(loss.tails()).extracting(DiskLoss.Tail::lane).containsExactly(0, 1, 2);
+    assertThat(loss.tails().get(0).fromMicros()).isBetween(kept + SECOND, lost + SECOND);
+  }
+
+  @Test
+  void olderHistoryOnTheLostDiskAloneIsNamedAndOnceGivenUpIsNeitherAwaitedNorZeros() {
+    long old = save(0, "old", 7);
+    world.runFor(150 * SECOND);
+    long recent = save(0, "recent", 8);
+    world.runFor(5 * SECOND);
+    loseTheOnlyCopiesOfEntriesUpTo(200);
+
+    DiskLoss refused = consider(1, Set.of(0), Word.GONE);
+    assertThat(refused.tails()).isEmpty();
+    assertThat(refused.allows(Word.GONE)).isFalse();
+    assertThat(refused.history())
+        .filteredOn(item -> item.lane() == 0)
+        .singleElement()
+        .satisfies(
+            item -> {
+              assertThat(item.entries().fromMicros()).isLessThan(old);
+              assertThat(item.entries().untilMicros()).isBetween(old, recent);
+            });
+    world.machine(0).start();
+    for (int node : List.of(1, 2)) {
+      world.runFor(10 * SECOND);
+      loseStoredFinals(node);
+    }
+    world.runFor(10 * SECOND);
+    world.network().heal();
+    world.runFor(20 * SECOND);
+    assertThat(nodes).noneMatch(node -> node.status().whole());
+
+    // One node is told, and the others learn of it from that one.
+    consider(1, Set.of(0), Word.ACCEPT_LOSS);
+    awaitWhole();
+    assertThat(result(old)).isInstanceOf(Answer.Missing.class);
+    assertThat(finalSum(recent)).isEqualTo(8);
+
+    world.machines().forEach(Machine::crash);
+    world.machines().forEach(Machine::start);
+    awaitWhole();
+    assertThat(result(old)).isInstanceOf(Answer.Missing.class);
+    assertThat(finalSum(save(0, "new", 9))).isEqualTo(9);
+  }
+
+  /** Owners that start must read the lanes' last two horizons, and here those are lost. */
+  @Test
+  void finalsResumeThoughTheLostHistoryIsRecent() {
+    world.runFor(5 * SECOND);
+    long old = save(0, "old", 7);
+    loseTheOnlyCopiesOfEntriesUpTo(Long.MAX_VALUE);
+    world.machine(0).start();
+    List.of(1, 2).forEach(this::loseStoredFinals);
+    world.network().heal();
+    world.runFor(10 * SECOND);
+    assertThat(nodes).noneMatch(node -> node.status().whole());
+
+    IntStream.range(0, 3).forEach(node -> consider(node, Set.of(0), Word.ACCEPT_LOSS));
+
+    awaitWhole();
+    assertThat(finalSum(save(0, "new", 9))).isEqualTo(9);
+    assertThat(result(old)).isInstanceOf(Answer.Missing.class);
+  }
+
+  /** Nodes 1 and 2 are emptied in turn and vote again. Node 0 is lost before they copy its past. */
+  private void loseTheOnlyCopiesOfEntriesUpTo(long number) {
+    world
+        .network()
+        .drop(
+            (from, to, message) ->
+                message[0] == Topic.ARCHIVE.ordinal() || asksForEntryUpTo(message, number));
+    for (int node : List.of(1, 2)) {
+      empty(node);
+      world.runFor(10 * SECOND);
+    }
+    world.machine(0).crash();
+    world.machine(0).disk().wipe();
+    world.runFor(SECOND);
+  }
+
+  /** The emptied nodes had computed these again from node 0's copy of the lanes. */
+  private void loseStoredFinals(int node) {
+    world.machine(node).crash();
+    world.machine(node).disk().lose("finals/");
+    world.machine(node).start();
+  }
+
+  private static boolean asksForEntryUpTo(byte[] message, long number) {
+    Reader in = new Reader(message);
+    if (in.int8() != Topic.LANE_REPAIR.ordinal() || in.natural() != FETCH) {
+      return false;
+    }
+    IntStream.range(0, 3).forEach(laneSenderAndReceiver -> in.natural());
+    return in.varint() < number;
+  }
+
+  private void empty(int node) {
+    world.machine(node).crash();
+    world.machine(node).disk().wipe();
+    world.machine(node).start();
+  }
+
+  private void awaitWhole() {
+    world.runFor(SECOND);
+    world.runUntil(() -> List.of(nodes).stream().allMatch(n -> n.status().whole()), 60 * SECOND);
+    assertThat(nodes)
+        .allSatisfy(node -> assertThat(node.status().whole()).as("%s", node.status()).isTrue());
+  }
+
+  private DiskLoss consider(int node, Set<Integer> gone, Word word) {
+    List<DiskLoss> outcome = new ArrayList<>();
+    nodes[node].considerGone(gone, word, outcome::add);
+    world.runUntil(() -> !outcome.isEmpty(), 5 * SECOND);
+    return outcome.get(0);
+  }
+
+  /** Returns the window of the event. */
+  private long save(int node, String id, long amount) {
+    var events = new EventWriter(64);
+    events.add(Event.authorization(id, KEY, amount));
+    List<Receipts> receipts = new ArrayList<>();
+    nodes[node].submit(events.toBytes(), 0, events.size(), receipts::add);
+    world.runUntil(() -> !receipts.isEmpty(), 10 * SECOND);
+    var saved = (Receipt.Saved) receipts.get(0).get(0);
+    return world.layout().settings().windowOf(saved.stamp().midpoint());
+  }
+
+  private long finalSum(long window) {
+    world.runFor(5 * SECOND);
+    var result = ((Answer.OneResult) result(window)).result();
+    assertThat(result.stage()).isEqualTo(Stage.FINAL);
+    return result.totals().sum();
+  }
+
+  private Answer result(long window) {
+    List<Answer> answers = new ArrayList<>();
+    var query = new Query.KeyResult(world.layout().partitionOf(KEY), KEY, window);
+    nodes[1].asker().ask(1, query, 0, answers::add);
+    world.runUntil(() -> !answers.isEmpty(), 10 * SECOND);
+    return answers.get(0);
+  }
+}
