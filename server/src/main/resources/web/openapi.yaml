@@ -305,6 +305,11 @@ paths:
               properties:
                 nodes: {type: array, items: {type: string}}
                 accept_loss: {type: boolean, description: Go on even if saved events may be on those disks alone.}
+                repeated:
+                  type: boolean
+                  description: >-
+                    The same call was accepted before, so a named node that has been filled again since is not refused.
+                    Keep the names the same until finals resume. A node that answers is never marked as gone.
                 dry_run: {type: boolean}
       responses:
         "200":

@@ -5,8 +5,6 @@ import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.Worker;
 import io.tidemark.lane.MissingEntries;
-import io.tidemark.wire.Checksums;
-import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 import java.io.IOException;
@@ -27,7 +25,6 @@ import org.slf4j.LoggerFactory;
 public final class LostHistory {
   private static final Logger LOG = LoggerFactory.getLogger(LostHistory.class);
   private static final String PATH = "members/lost-history";
-  private static final int MAX_BYTES = 16 << 20;
 
   /**
    * @param timesForced how often the lane had been forced by then. A forced lane uses some entry
@@ -41,16 +38,11 @@ public final class LostHistory {
   private int savedItems;
   private boolean saving;
 
-  /** Blocks while it reads the disk. */
+  /** Blocks while it reads the disk. If the file is damaged, other nodes say what was in it. */
   LostHistory(Host host) throws IOException {
     this.host = host;
     saver = host.worker("lost-history", host.loop());
-    try {
-      AtomicFiles.read(host.disk(), PATH, MAX_BYTES)
-          .ifPresent(bytes -> items.addAll(read(Checksums.verified(bytes))));
-    } catch (MalformedException e) {
-      LOG.warn("The file {} is damaged. Other nodes will say what was in it.", PATH);
-    }
+    AtomicFiles.readChecked(host.disk(), PATH, LostHistory::read).ifPresent(items::addAll);
     savedItems = items.size();
   }
 
@@ -102,11 +94,11 @@ public final class LostHistory {
     }
     saving = true;
     int count = items.size();
-    Writer content = Checksums.prefixed(writeTo(new Writer()).toBytes());
+    Writer content = writeTo(new Writer());
     saver.submit(
         () -> {
           try {
-            AtomicFiles.replace(host.disk(), PATH, content);
+            AtomicFiles.replaceChecked(host.disk(), PATH, content);
             return true;
           } catch (IOException | DiskUnavailableException e) {
             return false;

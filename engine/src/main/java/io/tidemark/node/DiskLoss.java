@@ -19,7 +19,8 @@ import java.util.stream.IntStream;
  * What it would cost to take an operator's word that some nodes' disks are lost, as one node sees
  * it after a survey. Only the disks of the nodes that answered count as surviving.
  *
- * @param intact the named nodes that answered and still have their data
+ * @param intact the named nodes that answered and still have their data, unless the word is
+ *     repeated
  * @param unheard the members that were not named and did not answer
  * @param tails the lanes that have lost a majority, and so perhaps their newest entries
  * @param history older entries that no node which answered has, unless their loss was accepted
@@ -44,6 +45,7 @@ public record DiskLoss(
       Layout layout,
       Collection<Sighting> survey,
       Set<Integer> named,
+      boolean repeated,
       List<Integer> lanesWithoutMajority,
       LostHistory accepted) {
     Set<Integer> heard = survey.stream().map(Sighting::node).collect(Collectors.toSet());
@@ -55,7 +57,7 @@ public record DiskLoss(
     copies.replaceAll((lane, all) -> sinceLastForced(all));
     return new DiskLoss(
         survey.stream()
-            .filter(one -> named.contains(one.node()) && one.copies().hasItsData())
+            .filter(one -> !repeated && named.contains(one.node()) && one.copies().hasItsData())
             .map(Sighting::node)
             .toList(),
         IntStream.of(layout.members())

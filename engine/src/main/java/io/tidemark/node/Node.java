@@ -259,13 +259,14 @@ public final class Node implements Service {
   }
 
   @Override
-  public void considerGone(Set<Integer> nodes, DiskLoss.Word word, Consumer<DiskLoss> done) {
+  public void considerGone(
+      Set<Integer> nodes, DiskLoss.Word word, boolean repeated, Consumer<DiskLoss> done) {
     survey.all(
         seen -> {
           Layout layout = host.layout();
           List<Integer> withoutMajority =
               lanes.atRiskWithout(nodes).stream().map(layout.cluster()::numberOf).toList();
-          DiskLoss loss = DiskLoss.of(layout, seen, nodes, withoutMajority, lostHistory);
+          DiskLoss loss = DiskLoss.of(layout, seen, nodes, repeated, withoutMajority, lostHistory);
           if (loss.allows(word)) {
             declareGone(nodes, word == DiskLoss.Word.ACCEPT_LOSS);
             // A node that did not answer may have the entries, so they are not given up yet.
@@ -426,7 +427,8 @@ public final class Node implements Service {
    */
   private boolean hasItsData() {
     Layout layout = host.layout();
-    return lanes.all().stream().noneMatch(Lane::stranded)
+    return lanes.all().stream()
+            .noneMatch(lane -> lane.stranded() || store.hasSetAsideData() && !lane.caughtUp())
         && IntStream.of(layout.lanesHeldBy(host.self()))
             .filter(lane -> layout.countedFrom(lane) != Micros.NEVER)
             .allMatch(

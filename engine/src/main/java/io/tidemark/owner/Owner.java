@@ -212,7 +212,7 @@ public final class Owner {
         .forEach(
             partition -> {
               PartitionGroup group = groupOf(partition);
-              Gaps lacking = repair.computable(gaps(partition));
+              Gaps lacking = group == null ? Gaps.NONE : repair.computable(gaps(partition));
               if (group == null || !group.caughtUp()) {
                 missing.add("Partition " + partition + " is catching up from the lanes.");
               } else if (!lacking.isEmpty()) {

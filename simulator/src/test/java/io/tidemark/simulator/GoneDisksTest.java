@@ -192,7 +192,7 @@ class GoneDisksTest {
 
   private DiskLoss consider(int node, Set<Integer> gone, Word word) {
     List<DiskLoss> outcome = new ArrayList<>();
-    nodes[node].considerGone(gone, word, outcome::add);
+    nodes[node].considerGone(gone, word, false, outcome::add);
     world.runUntil(() -> !outcome.isEmpty(), 5 * SECOND);
     return outcome.get(0);
   }

@@ -87,12 +87,11 @@ public final class LostDisks {
             .toList(),
         PATH,
         body(names).put("dry_run", true));
-    return assess(members, names, acceptLoss);
+    return assess(members, body(names), acceptLoss);
   }
 
-  private EventsAtRisk assess(Members members, List<String> gone, boolean lossAccepted) {
-    List<JsonNode> answers =
-        client.postToAll(members.answering(), PATH, body(gone).put("dry_run", true));
+  private EventsAtRisk assess(Members members, ObjectNode body, boolean lossAccepted) {
+    List<JsonNode> answers = client.postToAll(members.answering(), PATH, body.put("dry_run", true));
     EventsAtRisk risk = EventsAtRisk.of(answers);
     if (risk.isEmpty() || lossAccepted) {
       return risk;
@@ -112,22 +111,14 @@ public final class LostDisks {
                         .formatted(String.join(", ", unheard))));
   }
 
-  /**
-   * Asks all nodes before it tells any, so that a refusal has changed nothing. A named node that
-   * came back empty is left out once it has been filled again.
-   */
+  /** Asks all nodes before it tells any, so that a refusal has changed nothing. */
   private EventsAtRisk tellAll(Members members, boolean lossAccepted) {
-    List<String> gone = names.stream().filter(name -> !members.hasItsData(name)).toList();
-    if (gone.isEmpty()) {
-      return new EventsAtRisk();
-    }
-    try {
-      EventsAtRisk risk = assess(members, gone, lossAccepted);
-      client.postToAll(members.answering(), PATH, body(gone).put("accept_loss", lossAccepted));
-      return risk;
-    } catch (MembersClient.Objection filledMeanwhile) {
-      throw new MembersClient.Unavailable(filledMeanwhile.getMessage());
-    }
+    EventsAtRisk risk = assess(members, body(names).put("repeated", true), lossAccepted);
+    client.postToAll(
+        members.answering(),
+        PATH,
+        body(names).put("repeated", true).put("accept_loss", lossAccepted));
+    return risk;
   }
 
   /** What finals still wait for, and what the operator can do about it. */

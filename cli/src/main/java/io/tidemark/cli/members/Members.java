@@ -27,11 +27,6 @@ public record Members(JsonNode json) {
     return node(name).map(row -> row.get("answered").asBoolean()).orElse(false);
   }
 
-  /** Whether the node answered, from a disk that is neither empty nor unreadable. */
-  boolean hasItsData(String name) {
-    return node(name).map(row -> row.path("has_data").asBoolean()).orElse(false);
-  }
-
   List<String> regions() {
     return texts(json.get("regions"));
   }

@@ -99,7 +99,8 @@ class OpenApiTest {
           "{\"peer\": \"%s\", \"client\": \"%s\"}".formatted(peer.peer(), peer.client());
       case "addMembers" ->
           "{\"dry_run\": true, \"nodes\": [{\"name\": \"n\", \"region\": \"tokyo\", \"peer\": \"h:2\", \"client\": \"h:1\"}]}";
-      case "removeMembers", "declareGone" -> "{\"dry_run\": true, \"nodes\": [\"london-0\"]}";
+      case "declareGone" -> "{\"dry_run\": true, \"repeated\": true, \"nodes\": [\"london-0\"]}";
+      case "removeMembers" -> "{\"dry_run\": true, \"nodes\": [\"london-0\"]}";
       case "breakClock" -> "{\"jump_ms\": 0}";
       case "cutNodes" -> "{\"nodes\": []}";
       case "slowNode", "passFaultOn" -> "{\"ms\": 0}";

@@ -112,8 +112,9 @@ public final class Engine {
     return await((service, done) -> service.propose(change, done));
   }
 
-  public CompletableFuture<DiskLoss> considerGone(Set<Integer> nodes, DiskLoss.Word word) {
-    return await((service, done) -> service.considerGone(nodes, word, done));
+  public CompletableFuture<DiskLoss> considerGone(
+      Set<Integer> nodes, DiskLoss.Word word, boolean repeated) {
+    return await((service, done) -> service.considerGone(nodes, word, repeated, done));
   }
 
   public CompletableFuture<List<Sighting>> survey() {

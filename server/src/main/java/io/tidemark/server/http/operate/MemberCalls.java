@@ -84,13 +84,13 @@ public final class MemberCalls {
 
   /** Acts on this node alone, so that it works while nothing can be agreed. */
   public CompletableFuture<Reply> declareGone(Call call) {
-    JsonNode body = bodyOf(call, NAMES_EXAMPLE, "dry_run", "accept_loss");
+    JsonNode body = bodyOf(call, NAMES_EXAMPLE, "dry_run", "accept_loss", "repeated");
     Set<Integer> gone = numbersIn(body);
     DiskLoss.Word meant =
         flag(body, "accept_loss") ? DiskLoss.Word.ACCEPT_LOSS : DiskLoss.Word.GONE;
     DiskLoss.Word word = flag(body, "dry_run") ? DiskLoss.Word.DRY_RUN : meant;
     return engine
-        .considerGone(gone, word)
+        .considerGone(gone, word, flag(body, "repeated"))
         .thenApply(
             loss -> {
               if (!loss.intact().isEmpty()) {
