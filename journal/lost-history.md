@@ -26,6 +26,8 @@ that turn up are still copied. A feed steps over a lost range and says which tim
 the owners leave the windows of those times as gaps. A forced lane uses entry numbers again, so a range is tied to how often its lane had
 been forced.
 
-**A wrong guess.** The first test expected the old windows to be unreadable once two nodes had been emptied and the third lost. They
+**Two wrong guesses.** It seemed enough that owners do not *recompute* windows of lost times. But when a lane had lost all its disks
+and began again, owners that had lost their finals too read it from its start, and gave zeros. Now the feed of such a lane says that it
+lacks the lane's past. And the first test expected the old windows to be unreadable once two nodes had been emptied and the third lost. They
 were still right: the emptied nodes had computed them again from the third node's lanes, before they had copied those lanes. It takes
 the loss of the stored finals as well.

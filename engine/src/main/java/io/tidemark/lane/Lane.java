@@ -2,7 +2,6 @@ package io.tidemark.lane;
 
 import io.tidemark.time.Micros;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -62,8 +61,11 @@ public interface Lane {
   /** Whether this copy has that entry. A new holder lacks old ones until it has copied them. */
   boolean has(long number);
 
-  /** The entries around {@code number + 1}, if an operator has accepted that no disk has them. */
-  Optional<MissingEntries> lostAfter(long number);
+  /**
+   * The entries that no disk has, and whose loss an operator has accepted. A range of no entries
+   * stands for the whole past of a lane that had to begin again.
+   */
+  List<MissingEntries> lost();
 
   /** Whether this copy learns of commits much later than it should, if at all. */
   boolean lags();

@@ -9,7 +9,6 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Topic;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
-import io.tidemark.lane.MissingEntries;
 import io.tidemark.membership.LostHistory;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
@@ -154,14 +153,6 @@ final class MemberSteps {
 
   /** Tells one other node in each round, so that new and emptied nodes learn of it too. */
   private void spreadLostHistory(Layout layout) {
-    for (Lane lane : lanes.all()) {
-      Lane.Loss loss = lane.loss();
-      if (loss.count() > 0 && loss.keptEntries() == 0) {
-        // The lane began again, so it has no gap to show that its whole past is lost.
-        var past = new MissingEntries(0, 0, Micros.BEGINNING, loss.resumeAt());
-        lostHistory.addAll(List.of(new LostHistory.Item(lane.id(), loss.count(), past)));
-      }
-    }
     if (!lostHistory.isEmpty()) {
       int[] members = layout.members();
       int node = members[host.random().nextInt(members.length)];

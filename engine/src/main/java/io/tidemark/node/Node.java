@@ -24,6 +24,7 @@ import io.tidemark.host.Topic;
 import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
+import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LaneLog;
@@ -101,7 +102,7 @@ public final class Node implements Service {
     lanes =
         new FencedLanes(PacedHost.of(host), store, clock::passed, gossip.liveness()::isAvailable);
     store.takeHints(progress::storedBefore, gossip.liveness()::isAway);
-    store.takeLostEntries(lane -> lostHistory.entries(lane, timesForced(lane)));
+    store.takeLostEntries(this::lostEntries);
     routes = new Routes(PacedHost.of(host), clock, lanes, progress, gossip.liveness(), changes);
 
     ingest = new Ingest(host, clock, lanes, routes::ownersStrained);
@@ -416,7 +417,7 @@ public final class Node implements Service {
     LaneLog log = store.log(lane);
     return new StoredLane(
         lane,
-        timesForced(lane),
+        loss(lane).count(),
         log.committed(),
         log.frontierAt(log.committed()),
         store.missingEntries(lane));
@@ -435,12 +436,30 @@ public final class Node implements Service {
                 lane ->
                     store.log(lane).committed() > 0
                         && Ranges.of(store.missingEntries(lane))
-                            .removeAll(Ranges.of(lostHistory.entries(lane, timesForced(lane))))
+                            .removeAll(Ranges.of(lostEntries(lane)))
                             .isEmpty());
   }
 
-  private int timesForced(int lane) {
-    return lanes.get(lane) == null ? 0 : lanes.get(lane).loss().count();
+  /**
+   * A lane that began again has no gap to show that its past is lost, so that is noted here. It
+   * ends where the stored windows do: later ones must still become final, without those events.
+   */
+  private List<MissingEntries> lostEntries(int lane) {
+    Lane.Loss loss = loss(lane);
+    if (loss.count() > 0
+        && loss.keptEntries() == 0
+        && lostHistory.entries(lane, loss.count()).stream().noneMatch(lost -> lost.upTo() == 0)) {
+      long stored = progress.storedBefore();
+      long untilMicros =
+          stored == Micros.BEGINNING ? loss.resumeAt() : Math.min(loss.resumeAt(), stored - 1);
+      var past = new MissingEntries(0, 0, Micros.BEGINNING, untilMicros);
+      lostHistory.addAll(List.of(new LostHistory.Item(lane, loss.count(), past)));
+    }
+    return lostHistory.entries(lane, loss.count());
+  }
+
+  private Lane.Loss loss(int lane) {
+    return lanes.get(lane) == null ? Lane.Loss.NONE : lanes.get(lane).loss();
   }
 
   private String name(int node) {

@@ -3,6 +3,7 @@ package io.tidemark.route;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.Sections;
 import io.tidemark.route.stream.Follow;
 import io.tidemark.route.stream.Mark;
@@ -10,6 +11,7 @@ import io.tidemark.route.stream.Outlet;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Writer;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -122,8 +124,9 @@ final class Tap implements Outlet.Filler {
     if (start.after() < oldest.after() || reach >= request.from() && reach != Micros.BEGINNING) {
       skipTo(oldest);
     }
+    lane.lost().stream().filter(lost -> lost.upTo() == 0).forEach(this::skip);
     if (isAtGap()) {
-      skipLostEntries();
+      lostAtPosition().ifPresent(this::skip);
     }
     if (isAtGap() || !start.unbroken()) {
       end();
@@ -148,17 +151,20 @@ final class Tap implements Outlet.Filler {
     removedBefore = oldest.reach() + 1;
   }
 
+  private Optional<MissingEntries> lostAtPosition() {
+    return lane.lost().stream()
+        .filter(lost -> lost.after() <= position && position < lost.upTo())
+        .filter(lost -> lost.upTo() <= lane.committed())
+        .findFirst();
+  }
+
   /** The follower is told which events it misses, so that it computes no window without them. */
-  private void skipLostEntries() {
-    lane.lostAfter(position)
-        .ifPresent(
-            lost -> {
-              position = lost.upTo();
-              reach = Math.max(reach, lost.untilMicros());
-              if (lost.untilMicros() >= request.from()) {
-                removedBefore = Math.max(removedBefore, lost.untilMicros() + 1);
-              }
-            });
+  private void skip(MissingEntries lost) {
+    position = Math.max(position, lost.upTo());
+    reach = Math.max(reach, lost.untilMicros());
+    if (lost.untilMicros() >= request.from()) {
+      removedBefore = Math.max(removedBefore, lost.untilMicros() + 1);
+    }
   }
 
   private void send(List<Entry> entries) {
@@ -170,8 +176,8 @@ final class Tap implements Outlet.Filler {
       Lane.Start oldest = lane.seek(Micros.BEGINNING);
       if (position < oldest.after()) {
         skipTo(oldest);
-      } else if (lane.lostAfter(position).isPresent()) {
-        skipLostEntries();
+      } else if (lostAtPosition().isPresent()) {
+        skip(lostAtPosition().get());
       } else if (isAtGap()) {
         end();
       } else {

@@ -34,12 +34,17 @@ class GoneDisksTest {
   /** The kind of {@code LANE_REPAIR} message that asks for entries. */
   private static final int FETCH = 2;
 
-  private final World world =
-      new World(1, Cluster.standard(3, Settings.of(Map.of("horizon", "2s"))));
-  private final Node[] nodes = new Node[3];
+  private World world;
+  private Node[] nodes;
 
   @BeforeEach
-  void boot() {
+  void bootThree() {
+    boot(3);
+  }
+
+  private void boot(int size) {
+    world = new World(1, Cluster.standard(size, Settings.of(Map.of("horizon", "2s"))));
+    nodes = new Node[size];
     world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
     awaitWhole();
   }
@@ -145,6 +150,28 @@ class GoneDisksTest {
     assertThat(result(old)).isInstanceOf(Answer.Missing.class);
   }
 
+  @Test
+  void aLaneThatLostAllItsDisksIsNotTakenForOneThatHadNoEvents() {
+    boot(7);
+    long old = save(0, "old", 7);
+    world.runFor(20 * SECOND);
+    List<Integer> holders = IntStream.of(world.layout().holders(0)).boxed().toList();
+    holders.forEach(node -> world.machine(node).crash());
+    holders.forEach(this::empty);
+    world.runFor(5 * SECOND);
+    IntStream.range(0, 7)
+        .forEach(node -> consider(node, Set.copyOf(holders), Word.ACCEPT_LOSS, true));
+    awaitWhole();
+    world.runFor(20 * SECOND);
+
+    IntStream.of(world.layout().owners(world.layout().partitionOf(KEY)))
+        .forEach(this::loseStoredFinals);
+    world.runFor(20 * SECOND);
+
+    assertThat(result(old)).isInstanceOf(Answer.Missing.class);
+    assertThat(finalSum(save(0, "new", 9))).isEqualTo(9);
+  }
+
   /** Nodes 1 and 2 are emptied in turn and vote again. Node 0 is lost before they copy its past. */
   private void loseTheOnlyCopiesOfEntriesUpTo(long number) {
     world
@@ -161,7 +188,7 @@ class GoneDisksTest {
     world.runFor(SECOND);
   }
 
-  /** The emptied nodes had computed these again from node 0's copy of the lanes. */
+  /** An emptied node soon computes finals again, from other nodes' copies of the lanes. */
   private void loseStoredFinals(int node) {
     world.machine(node).crash();
     world.machine(node).disk().lose("finals/");
@@ -191,8 +218,12 @@ class GoneDisksTest {
   }
 
   private DiskLoss consider(int node, Set<Integer> gone, Word word) {
+    return consider(node, gone, word, false);
+  }
+
+  private DiskLoss consider(int node, Set<Integer> gone, Word word, boolean repeated) {
     List<DiskLoss> outcome = new ArrayList<>();
-    nodes[node].considerGone(gone, word, false, outcome::add);
+    nodes[node].considerGone(gone, word, repeated, outcome::add);
     world.runUntil(() -> !outcome.isEmpty(), 5 * SECOND);
     return outcome.get(0);
   }
@@ -218,7 +249,8 @@ class GoneDisksTest {
   private Answer result(long window) {
     List<Answer> answers = new ArrayList<>();
     var query = new Query.KeyResult(world.layout().partitionOf(KEY), KEY, window);
-    nodes[1].asker().ask(1, query, 0, answers::add);
+    int owner = world.layout().owners(query.partition())[0];
+    nodes[owner].asker().ask(owner, query, 0, answers::add);
     world.runUntil(() -> !answers.isEmpty(), 10 * SECOND);
     return answers.get(0);
   }

@@ -254,8 +254,8 @@ final class FencedLane implements Lane {
   }
 
   @Override
-  public Optional<MissingEntries> lostAfter(long number) {
-    return log.lostAfter(number);
+  public List<MissingEntries> lost() {
+    return log.lost();
   }
 
   @Override

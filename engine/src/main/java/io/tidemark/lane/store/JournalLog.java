@@ -257,20 +257,12 @@ final class JournalLog implements LaneLog {
 
   @Override
   public Lane.Start seek(long time) {
-    return copy.seek(time, lost());
+    return copy.seek(time, Ranges.of(lost()));
   }
 
   @Override
-  public Optional<MissingEntries> lostAfter(long number) {
-    return shared.lost().apply(lane).stream()
-        .filter(
-            lost -> lost.after() <= number && number < lost.upTo() && lost.upTo() <= committed())
-        .findFirst();
-  }
-
-  /** The entries whose loss an operator has accepted. */
-  Ranges lost() {
-    return Ranges.of(shared.lost().apply(lane));
+  public List<MissingEntries> lost() {
+    return shared.lost().apply(lane);
   }
 
   LaneCopy copy() {

@@ -120,7 +120,8 @@ final class LaneBackfill {
   /** What is missing, as the end of a sentence about this copy; empty if nothing is. */
   Optional<String> missing() {
     Duty duty = duty();
-    List<Range> lacking = copy.gaps().addAll(damagedRanges()).removeAll(log.lost()).newestFirst();
+    List<Range> lacking =
+        copy.gaps().addAll(damagedRanges()).removeAll(Ranges.of(log.lost())).newestFirst();
     if (duty == Duty.PROPER_HOLDER && (!log.isHeldHere() || log.committed() == 0)) {
       return Optional.of("has not joined the lane's holders yet");
     }

@@ -95,8 +95,8 @@ public interface LaneLog {
   /** As {@link Lane#read}, but for any entries up to and including {@code upTo}. */
   void read(long after, long upTo, int maxBytes, Consumer<List<Entry>> done);
 
-  /** As {@link Lane#lostAfter}. */
-  Optional<MissingEntries> lostAfter(long number);
+  /** As {@link Lane#lost}. */
+  List<MissingEntries> lost();
 
   /** As {@link Lane#seek}. */
   Lane.Start seek(long time);
