@@ -281,6 +281,7 @@ public final class Node implements Service {
 
   @Override
   public List<String> declareGone(Set<Integer> nodes, boolean acceptLoss) {
+    gossip.declareGone(nodes);
     return lanes.declareGone(nodes, acceptLoss);
   }
 

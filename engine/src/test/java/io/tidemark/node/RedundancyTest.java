@@ -113,7 +113,8 @@ class RedundancyTest {
         new Stamp(0, 0),
         0,
         0,
-        new Copies(0, lanes, partitions, List.of(), List.of(), true, List.of()), List.of());
+        new Copies(0, lanes, partitions, List.of(), List.of(), true, List.of()),
+        List.of());
   }
 
   private static boolean has(int[] nodes, int node) {
