@@ -158,3 +158,5 @@
 | `members remove --gone` accepted a healthy node that answered and had its data, and removed it with no warning | an outside review | every node surveys the others before it acts, and refuses such a node; the command also asks the named nodes directly; `GoneDisksTest`, `LostDisksTest` |
 | `--gone` said nothing when the lost disks had the only copies of older history, and the surviving holders then waited for that history for ever | an outside review | the survey says what each disk lacks. The command names the lanes and the times, and `--accept-loss` gives that history up; [lost-history.md](lost-history.md), `GoneDisksTest` |
 | In a cluster of three, `--gone` exited with 1 after it had made finals flow again, because the node could not be removed | an outside review | it waits until the frontier moves, says that the node stays a member, and exits with 0; `LostDisksTest` |
+| A forced lane's frontier resumed a second ahead of true time, so with all lanes forced, windows were final before they had ended. No value was wrong | `check/`, promise 9 | the forcer waits that second instead |
+| One damaged log in a cluster's first second kept a lane from ever being founded | the simulation | that takes most of its holders' logs, or a damaged directory |

@@ -1,6 +1,5 @@
 package io.tidemark.lane.fenced;
 
-import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Host;
 import io.tidemark.time.Micros;
@@ -42,16 +41,14 @@ final class Discovery {
 
   /**
    * The home founds its lane once all who would know of an earlier life have denied one. The usual
-   * holders must answer. Stand-ins are waited for only until they count as away. The denial of a
-   * node that has set data aside is worth nothing, since the lane may be in that data.
+   * holders must answer. Stand-ins are waited for only until they count as away.
+   *
+   * @param own why this node has no copy
    */
-  void foundIfNew(boolean ownDataIsUnreadable) {
-    Layout layout = host.layout();
-    boolean unreadable =
-        ownDataIsUnreadable || holders.peers().stream().anyMatch(Peer::hasUnreadableData);
-    // A joining node's lane has saved no event, so nothing of it can have been set aside.
-    boolean mayBeNew =
-        holders.mayBeUnborn() && (!unreadable || layout.state(holders.lane) == MemberState.JOINING);
+  void foundIfNew(Hello.Copy own) {
+    // A joining node's lane has saved no event, so nothing of it can be in unreadable data.
+    boolean joining = host.layout().state(holders.lane) == MemberState.JOINING;
+    boolean mayBeNew = joining || holders.mayBeUnborn() && !mayBeInUnreadableData(own);
     if (holders.self == holders.lane
         && !holders.configuration().exists()
         && mayBeNew
@@ -59,6 +56,18 @@ final class Discovery {
         && holders.firstStandIns().stream().allMatch(node -> hasAnswered(node) || isAway(node))) {
       holders.adopt(Configuration.founding(holders.usual()));
     }
+  }
+
+  /** A lane that has saved anything was known to most of its holders, and soon to every node. */
+  private boolean mayBeInUnreadableData(Hello.Copy own) {
+    return own == Hello.Copy.FORGOTTEN
+        || holders.peers().stream().anyMatch(peer -> peer.hasSaid(Hello.Copy.FORGOTTEN))
+        || Configuration.isMajority(
+            holders.usual(),
+            node ->
+                node == holders.self
+                    ? own == Hello.Copy.UNREADABLE
+                    : holders.peer(node).hasSaid(Hello.Copy.UNREADABLE));
   }
 
   private Stream<Integer> everyLead() {

@@ -54,6 +54,13 @@ final class FencedLane implements Lane {
       MembershipPolls polls,
       LaneDirectory directory) {
 
+    Hello.Copy blankCopy() {
+      if (directory.wasDamaged()) {
+        return Hello.Copy.FORGOTTEN;
+      }
+      return store.hasSetAsideData() ? Hello.Copy.UNREADABLE : Hello.Copy.BLANK;
+    }
+
     /** What this node answers about a lane. Its log may know less than the directory does. */
     Hello reply(
         long nonce,
@@ -62,11 +69,10 @@ final class FencedLane implements Lane {
         boolean blank,
         long committed,
         boolean admitted) {
-      Hello.Copy missing = store.hasSetAsideData() ? Hello.Copy.UNREADABLE : Hello.Copy.BLANK;
       return new Hello(
           nonce,
           inLog.merge(directory.get(lane)),
-          blank ? missing : Hello.Copy.PRESENT,
+          blank ? blankCopy() : Hello.Copy.PRESENT,
           committed,
           admitted);
     }
@@ -408,7 +414,7 @@ final class FencedLane implements Lane {
       return;
     }
     if (!admission.hasDiscovered()) {
-      discovery.foundIfNew(shared.store().hasSetAsideData());
+      discovery.foundIfNew(shared.blankCopy());
       discovery.askUnanswered(REPORT_PERIOD_MICROS);
     }
     if (clock.now() - leaderSeenAt > SEARCH_AFTER_MICROS) {

@@ -34,8 +34,8 @@ final class ForcedChange {
    * An operator's acceptance of a loss, at the lane's forcer. It lapses if the lane needs no force.
    *
    * @param named the nodes that the operator named
-   * @param covered those, and the voters that turned out to be blank in the first seconds. It
-   *     covers no later loss
+   * @param covered those, and the voters that turned out to be blank in the first second. It covers
+   *     no later loss
    */
   private record Acceptance(Set<Integer> named, Set<Integer> covered, Poll poll) {}
 
@@ -62,7 +62,7 @@ final class ForcedChange {
   }
 
   void declareGone(Set<Integer> nodes, boolean acceptLoss) {
-    if (acceptLoss && isForcer(nodes)) {
+    if (acceptLoss) {
       accept(Set.copyOf(nodes));
     }
     for (int node : holders.isVoter() ? configuration().voters() : List.<Integer>of()) {
@@ -92,16 +92,19 @@ final class ForcedChange {
     List<Integer> voters = configuration().voters();
     // The voters are asked again and again, since a disk may come back or be lost meanwhile.
     voters.forEach(poll::ask);
+    IntPredicate blank = node -> answers(poll, node) && !hasCopy(poll, node);
     if (poll.ageMicros() < RUNNING_MICROS) {
+      voters.stream().filter(blank.or(holders::isGone)::test).forEach(accepted.covered()::add);
       return Optional.empty();
     }
     List<Integer> lost = voters.stream().filter(node -> !hasCopy(poll, node)).toList();
     if (!lost.isEmpty()) {
       members().filter(node -> !poll.hasAnswer(node)).forEach(poll::ask);
     }
-    IntPredicate blank = node -> answers(poll, node) && !hasCopy(poll, node);
-    if (poll.ageMicros() < 2 * RUNNING_MICROS) {
-      voters.stream().filter(blank.or(holders::isGone)::test).forEach(accepted.covered()::add);
+    // No lost disk promised a frontier ahead of true time. By now, even a wide clock has passed
+    // all.
+    long marginMicros = Math.max(RUNNING_MICROS, 2 * host.layout().settings().maxUncertainty());
+    if (poll.ageMicros() < RUNNING_MICROS + marginMicros) {
       return Optional.empty();
     }
     IntPredicate gone =
@@ -150,12 +153,15 @@ final class ForcedChange {
             });
   }
 
-  /** An operator may repeat the word. The answers to it so far then still count. */
+  /**
+   * An operator may repeat the word. The answers to it so far then still count. Other names end it,
+   * since they may choose another forcer.
+   */
   private void accept(Set<Integer> named) {
     if (acceptance.isPresent() && !acceptance.get().named().equals(named)) {
       lapse();
     }
-    if (acceptance.isEmpty()) {
+    if (acceptance.isEmpty() && isForcer(named)) {
       acceptance =
           Optional.of(
               new Acceptance(named, new HashSet<>(named), polls.open(holders.lane, () -> {})));
@@ -216,9 +222,7 @@ final class ForcedChange {
     return node == holders.self ? replica.log.committed() : poll.answer(node).committed();
   }
 
-  private Loss acceptLoss(long kept, long passedMicros) {
-    // No promise was ahead of true time when it was made. The margin is for this node's clock.
-    long resumeAt = passedMicros + 3 * host.layout().settings().maxUncertainty();
+  private Loss acceptLoss(long kept, long resumeAt) {
     LOG.warn(
         "Lane {} goes on without most of its disks. Its entries after number {} may be lost. Its frontier resumes at {}.",
         name(holders.lane),

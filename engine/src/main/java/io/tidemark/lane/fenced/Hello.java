@@ -18,6 +18,8 @@ record Hello(long nonce, LaneMembership membership, Copy copy, long committed, b
     BLANK,
     /** It is blank, and the node has set aside data that it could not read, perhaps this lane's. */
     UNREADABLE,
+    /** It is blank, and its directory is damaged. That is saved only once all lanes have run. */
+    FORGOTTEN,
     PRESENT
   }
 

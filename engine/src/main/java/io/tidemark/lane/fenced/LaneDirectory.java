@@ -63,6 +63,7 @@ final class LaneDirectory {
   private final Map<Integer, Poll> pollsByLane = new HashMap<>();
   private final SortedMap<Integer, LaneMembership> known;
   private final BitSet learnt = new BitSet();
+  private final boolean wasDamaged;
   private boolean unsaved;
   private boolean saving;
   private int nextLane;
@@ -75,7 +76,9 @@ final class LaneDirectory {
     this.available = available;
     this.openLanes = openLanes;
     worker = host.worker("lane-directory", host.loop());
-    known = AtomicFiles.readChecked(host.disk(), PATH, LaneDirectory::read).orElseGet(TreeMap::new);
+    var saved = AtomicFiles.readChecked(host.disk(), PATH, LaneDirectory::read);
+    wasDamaged = saved.isEmpty() && host.disk().exists(PATH);
+    known = saved.orElseGet(TreeMap::new);
     nextLane = host.self();
     host.loop().every(MembershipPolls.PERIOD_MICROS + AwakeClock.TICK, this::askAboutNextLanes);
   }
@@ -96,6 +99,11 @@ final class LaneDirectory {
     Layout layout = host.layout();
     return IntStream.range(0, layout.cluster().size())
         .filter(lane -> !learnt.get(lane) && layout.holders(lane).length > 0);
+  }
+
+  /** Whether this node had once learnt every lane, but could not read that at its start. */
+  boolean wasDamaged() {
+    return wasDamaged;
   }
 
   boolean isSaved() {

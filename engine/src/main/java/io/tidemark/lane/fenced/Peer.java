@@ -129,9 +129,9 @@ final class Peer {
     return helloReply != null && helloReply.membership().configuration().hasVoter(holders.self);
   }
 
-  /** Whether it has said that it has set aside data that it could not read. */
-  boolean hasUnreadableData() {
-    return helloReply != null && helloReply.copy() == Hello.Copy.UNREADABLE;
+  /** Whether its last reply to a hello said that of its copy. */
+  boolean hasSaid(Hello.Copy copy) {
+    return helloReply != null && helloReply.copy() == copy;
   }
 
   /** Its latest report in this session, or null. */
