@@ -4,17 +4,18 @@
  *
  * A message is one atomic step in which the receiver reads the sender. What it has read stays in
  * its tallies and may be used much later, which stands for delay. Loss is a step not taken. Every
- * timeout may fire at any time. A replaced process runs on for ever, and is never told to stop.
+ * timeout may fire at any time. A replaced process runs on for ever, is never told to stop, and may
+ * answer whatever is sent to its node.
  */
 
-/* Bounds. Sets of nodes are bit masks. */
-#ifndef NODES
+/* Bounds. A set of nodes is a bit mask. */
+#ifndef NODES /* at most 5 */
 #define NODES 3
 #endif
-#ifndef FOUNDERS
+#ifndef FOUNDERS /* the first holders */
 #define FOUNDERS 7
 #endif
-#ifndef TERMS
+#ifndef TERMS /* at most 4 */
 #define TERMS 2
 #endif
 #ifndef ENTRIES
@@ -23,97 +24,203 @@
 #ifndef RESTARTS /* starts with the disk as it was */
 #define RESTARTS 0
 #endif
-#ifndef LOSSES /* starts with an empty or an old disk, of which at most one is outstanding */
-#define LOSSES 0
-#endif
-#ifndef BACKUPS /* 1: a disk may be put back to any earlier moment. 0: it can only be emptied */
-#define BACKUPS 0
-#endif
-#ifndef REPLACED /* 1: when a disk is lost, the process that had it may live on */
-#define REPLACED 0
-#endif
-#ifndef CHANGES /* changes of holders that are begun, each to one of the sets in TARGETS */
+#ifndef CHANGES /* changes of holders that are begun, each to the set TARGET1 or TARGET2 */
 #define CHANGES 0
 #endif
-#ifndef TARGETS /* bit s is set if s is such a set */
-#define TARGETS 0
+#ifndef TARGET1
+#define TARGET1 11
+#endif
+#ifndef TARGET2
+#define TARGET2 TARGET1
 #endif
 
-#define PROCESSES (NODES + REPLACED)
-#define NOBODY 255
-#define bit(n) (1 << (n))
-#define count(s) (((s) & 1) + ((s) >> 1 & 1) + ((s) >> 2 & 1) + ((s) >> 3 & 1) + ((s) >> 4 & 1))
-#define majority(s, of) (2 * count((s) & (of)) > count(of))
-#define voters(p) (P[p].holders | P[p].next)
-#ifdef WITHOUT_JOINT_QUORUM
-#define quorum(p, s) (P[p].next == 0 -> majority(s, P[p].holders) : majority(s, P[p].next))
+/*
+ * Lost disks. The nodes that each loss may strike are given, so that a search can be cut into
+ * parts. A lost disk is emptied, unless RESTORED or GONE says otherwise. These two and REPLACED are
+ * sets of losses: 1 is the first loss, 2 the second, 4 the third, 5 the first and the third.
+ */
+#ifndef LOSSES /* at most 3 */
+#define LOSSES 0
+#endif
+#ifndef LOSE1
+#define LOSE1 31
+#endif
+#ifndef LOSE2
+#define LOSE2 31
+#endif
+#ifndef LOSE3
+#define LOSE3 31
+#endif
+#ifndef RESTORED /* the disk is put back to any earlier moment, even one before other losses */
+#define RESTORED 0
+#endif
+#ifndef OLDEST /* 1: every backup is from the lane's first moment, which makes a search far smaller */
+#define OLDEST 0
+#endif
+#ifndef REPLACED /* the process that had the disk lives on. At most two losses */
+#define REPLACED 0
+#endif
+#ifndef GONE /* the node stays away and may be declared gone. It may come back empty */
+#define GONE 0
+#endif
+#ifndef OVERLAP /* 1: a disk may be lost before every node has been whole since the last loss */
+#define OVERLAP 0
+#endif
+#ifndef FORCE /* 1: the operator may accept the loss, at any time */
+#define FORCE 0
+#endif
+
+#ifdef WITHOUT_ACCEPTED_LOSS
+#define GENERATIONS 2
 #else
-#define quorum(p, s) (majority(s, P[p].holders) && (P[p].next == 0 || majority(s, P[p].next)))
+#define GENERATIONS (1 + FORCE)
+#endif
+
+#define NOBODY 7
+#define bit(n) (1 << (n))
+#define has(s, n) ((s) >> (n) & 1)
+#define count(s) (has(s, 0) + has(s, 1) + has(s, 2) + has(s, 3) + has(s, 4))
+#define lowest(s) ((s) & (32 - (s)))
+#define EVERY_NODE (bit(NODES) - 1)
+#if count(REPLACED) == 2
+#define PROCESSES (NODES + 2)
+#elif REPLACED
+#define PROCESSES (NODES + 1)
+#else
+#define PROCESSES NODES
+#endif
+#if count(RESTORED) == 1
+#define BACKUPS 1
+#else
+#define BACKUPS LOSSES
+#endif
+#define KEEPS_BACKUPS (RESTORED != 0 && !OLDEST)
+#define mayStrike(loss, node) has((loss == 0 -> LOSE1 : (loss == 1 -> LOSE2 : LOSE3)), node)
+
+#define self(p) bit(P[p].node)
+#define voters(p) (P[p].disk.holders | P[p].disk.next)
+#define isVoter(p) has(voters(p), P[p].node)
+#define majority(s, of) (2 * count((s) & (of)) > count(of))
+#ifdef WITHOUT_JOINT_QUORUM
+#define quorum(p, s) majority(s, (P[p].disk.next == 0 -> P[p].disk.holders : P[p].disk.next))
+#else
+#define quorum(p, s) (majority(s, P[p].disk.holders) && (P[p].disk.next == 0 || majority(s, P[p].disk.next)))
+#endif
+#define rank(p) (P[p].disk.generation * 128 + P[p].disk.stamp * 16 + P[p].disk.version)
+#define newer(p, q) (rank(p) > rank(q))
+/* Its configuration was forced, and has had no leader yet. */
+#define justForced(p) (P[p].disk.generation > 0 && P[p].disk.stamp == 0)
+
+/* An incarnation is an even number. The odd number after it marks it as gone. */
+#if GONE
+#define markOn(p, m) (m < NODES -> (P[p].disk.known[m % NODES] & 1) << m : 0)
+#define gone(p) (markOn(p, 0) | markOn(p, 1) | markOn(p, 2) | markOn(p, 3) | markOn(p, 4))
+#else
+#define gone(p) 0
 #endif
 
 /* An entry is its term, and the incarnation that appended it. Only the checks look at the latter. */
-#define termOf(entry) ((entry) >> 3)
-#define end(p) (P[p].length == 0 -> 0 : termOf(P[p].log[P[p].length - 1]) * 8 + P[p].length)
-#define newer(p, q) (P[p].stamp * 16 + P[p].version > P[q].stamp * 16 + P[q].version)
-#define alive(p) (P[p].node != NOBODY)
+#define termOf(entry) ((entry) >> 4)
+#define end(p) (P[p].disk.length == 0 -> 0 : termOf(P[p].disk.log[P[p].disk.length - 1]) * 4 + P[p].disk.length)
 
-mtype = { STARTING, FOLLOWER, LEADER };
+/* Roles. A process that is RELEARNING or IDLE has not opened the lane, and only answers hellos. */
+#define ABSENT 0
+#define RELEARNING 1
+#define IDLE 2
+#define STARTING 3
+#define FOLLOWER 4
+#define LEADER 5
+#define alive(p) (P[p].role != ABSENT)
+#define takesPart(p) (P[p].role >= STARTING)
+#define admitted(p) (P[p].role >= FOLLOWER)
 
-typedef Process {
-  byte node;
-  byte incarnation;
-  mtype role;
-  /* On its disk. */
-  byte term;
-  byte length;
+typedef Disk {
+  unsigned term : 3;
+  unsigned length : 2;
+  unsigned blank : 1;
+  unsigned holders : 5;
+  unsigned next : 5;
+  unsigned generation : 1;
+  unsigned stamp : 3; /* the configuration's term */
+  unsigned version : 3;
   byte log[ENTRIES];
-  byte holders;
-  byte next;
-  byte stamp; /* the configuration's term */
-  byte version;
-  byte known[NODES]; /* the newest incarnation of each node */
-  /* In its memory. */
-  byte heard; /* while STARTING, who has reported; later, who has voted in this term */
-  byte floor;
-  bool spent; /* it may have led in this term already */
-  byte inherited;
-  byte barrier;
-  byte installed; /* who has saved this leader's configuration */
-  byte synced[NODES];
-  byte early[NODES]; /* what that follower has been told that it may commit with the leader alone */
+  byte known[NODES] /* the newest incarnation of each node */
 }
 
+typedef Process {
+  unsigned node : 3;
+  unsigned incarnation : 4;
+  unsigned role : 3;
+  unsigned heard : 5; /* until it is admitted, who has answered; later, who has voted in this term */
+  unsigned blanks : 5; /* who has said that it is blank */
+  unsigned told : 5; /* who has said what it knows, since the operator accepted the loss */
+  unsigned floor : 5;
+  unsigned spent : 1; /* it may have led in this term already */
+  unsigned relearnt : 1;
+  unsigned inherited : 2;
+  unsigned barrier : 3;
+  unsigned installed : 5; /* who has saved this leader's configuration */
+  byte synced[NODES];
+  byte early[NODES]; /* what that follower has been told that it may commit with the leader alone */
+  Disk disk
+}
+
+/* The first NODES are each node's newest process. The rest have been replaced. */
 Process P[PROCESSES];
-Process backup;
 byte owner[TERMS + 1];
-byte restarts, losses, changes;
+byte restarts, losses, changes, incarnations;
+bool lossAccepted;
+#if KEEPS_BACKUPS
+Disk backup[BACKUPS];
+byte backupOf[BACKUPS] = NOBODY;
+#endif
+/* The place, among those that a set of losses names, of one of them. */
+#define place(loss, among) count((among) & (bit(loss) - 1))
 
-/* What the checks remember: each committed entry, and the earliest term in which it was. */
-byte committed[ENTRIES];
-byte committedIn[ENTRIES];
+/* What the assumption and the checks remember. No step of the protocol reads these. */
+byte awaited; /* the nodes that have not been whole since the last loss */
+byte unsound; /* the nodes that have lost their disks, and have not been whole since */
+bool forced;
+bool historyEnded; /* the lane was forced when it had no quorum of sound disks */
+byte committed[GENERATIONS * ENTRIES];
+byte committedIn[GENERATIONS * ENTRIES]; /* the earliest generation and term in which it was */
+#define history(p, number) ((historyEnded -> P[p].disk.generation * ENTRIES : 0) + number)
+#define era(p) (P[p].disk.generation * 8 + P[p].disk.term)
 
-hidden byte i, j, n, set;
+hidden byte i, j, n, set, newest;
 
 /* SPIN does not let a loop end an atomic step, so some of these end with a skip. */
 
-/* Invariant 1: two entries with one number are never both committed. */
+/* Invariant 1: two entries with one number are never both committed. Process p is the leader. */
 inline commit(p, upTo) {
   for (j : 0 .. upTo - 1) {
-    assert(committed[j] == 0 || committed[j] == P[p].log[j]);
-    committedIn[j] = (committed[j] == 0 || P[p].term < committedIn[j] -> P[p].term : committedIn[j]);
-    committed[j] = P[p].log[j]
+    set = history(p, j);
+    assert(committed[set] == 0 || committed[set] == P[p].disk.log[j]);
+    committedIn[set] = (committed[set] == 0 || era(p) < committedIn[set] -> era(p) : committedIn[set]);
+    committed[set] = P[p].disk.log[j]
   }
 }
 
-/* Invariant 2: a leader has every entry that was committed in an earlier term. */
-inline checkLeaders() {
-  for (i : 0 .. PROCESSES - 1) {
-    for (j : 0 .. ENTRIES - 1) {
-      assert(P[i].role != LEADER || committed[j] == 0 || committedIn[j] >= P[i].term ||
-             P[i].log[j] == committed[j])
-    }
-  }
+inline findNewestConfiguration() {
+  newest = 0;
+  for (j : 1 .. PROCESSES - 1) { newest = (newer(j, newest) -> j : newest) }
   skip
+}
+
+/* What a node's status says. It goes by the node's own knowledge, which may be out of date. */
+#ifdef WITHOUT_FULL_SEATS
+#define seatsAreFull(p) true
+#else
+#define seatsAreFull(p) ((gone(p) & voters(p)) == 0)
+#endif
+#define isWhole(p) (P[p].relearnt && (!isVoter(p) || admitted(p) && P[p].floor == 0 && seatsAreFull(p)))
+
+/* The assumption waits for each node to be whole once. It waits for an absent one until it is removed. */
+inline noteWhole(p) {
+  if
+  :: p < NODES && isWhole(p) -> awaited = awaited & ~bit(p); unsound = unsound & ~bit(p)
+  :: else
+  fi
 }
 
 inline stopLeading(p) {
@@ -123,39 +230,60 @@ inline stopLeading(p) {
 }
 
 inline fence(p, newTerm) {
-  P[p].term = newTerm; P[p].spent = false; stopLeading(p);
+  P[p].disk.term = newTerm; P[p].spent = false; stopLeading(p);
   if
-  :: P[p].role != STARTING -> P[p].role = FOLLOWER; P[p].heard = 0
+  :: admitted(p) -> P[p].role = FOLLOWER; P[p].heard = 0
   :: else
   fi
 }
 
-/* Step 3: what an earlier incarnation said is forgotten. */
+inline dropLog(copy) {
+  copy.length = 0;
+  for (j : 0 .. ENTRIES - 1) { copy.log[j] = 0 }
+  skip
+}
+
+/* Merging memberships: what an earlier incarnation said is forgotten. */
 inline learnIncarnation(p, m, number) {
   if
 #ifdef WITHOUT_INCARNATIONS
-  :: number != P[p].known[m] && m != P[p].node ->
+  :: number != P[p].disk.known[m] && m != P[p].node ->
 #else
-  :: number > P[p].known[m] && m != P[p].node ->
+  :: number > P[p].disk.known[m] && m != P[p].node ->
 #endif
-     P[p].known[m] = number;
+     P[p].disk.known[m] = number;
+#ifdef WITHOUT_FORGETTING_REPLIES
+     set = (P[p].role == RELEARNING -> 0 : bit(m));
+#else
+     set = bit(m);
+#endif
 #ifndef WITHOUT_FORGETTING
-     P[p].heard = P[p].heard & ~bit(m); P[p].installed = P[p].installed & ~bit(m);
-     P[p].synced[m] = 0
+     P[p].heard = P[p].heard & ~set; P[p].installed = P[p].installed & ~set; P[p].synced[m] = 0
 #endif
   :: else
+  fi
+}
+
+/* What follows when p has a configuration that it did not make as the leader. */
+inline configurationChanged(p) {
+  if
+  :: P[p].disk.stamp > P[p].disk.term -> fence(p, P[p].disk.stamp)
+  :: else -> if :: P[p].role == LEADER -> P[p].role = FOLLOWER; stopLeading(p) :: else fi
   fi
 }
 
 inline learnConfiguration(p, from) {
   if
   :: newer(from, p) ->
-     P[p].holders = P[from].holders; P[p].next = P[from].next;
-     P[p].stamp = P[from].stamp; P[p].version = P[from].version;
+     P[p].disk.holders = P[from].disk.holders; P[p].disk.next = P[from].disk.next;
+     P[p].disk.stamp = P[from].disk.stamp; P[p].disk.version = P[from].disk.version;
      if
-     :: P[p].stamp > P[p].term -> fence(p, P[p].stamp)
-     :: else -> if :: P[p].role == LEADER -> P[p].role = FOLLOWER; stopLeading(p) :: else fi
-     fi
+     :: P[from].disk.generation > P[p].disk.generation ->
+        P[p].disk.generation = P[from].disk.generation; P[p].told = 0;
+        if :: !isVoter(p) -> dropLog(P[p].disk) :: else fi
+     :: else
+     fi;
+     configurationChanged(p)
   :: else
   fi
 }
@@ -163,14 +291,20 @@ inline learnConfiguration(p, from) {
 #ifdef WITHOUT_INCARNATIONS
 #define listens(p, q) true
 #else
-#define listens(p, q) (P[p].known[P[q].node] <= P[q].incarnation)
+#define listens(p, q) (P[p].disk.known[P[q].node] <= P[q].incarnation)
 #endif
-#define inSession(p, q) (alive(q) && P[p].node != P[q].node && listens(p, q) && listens(q, p))
+#define inSession(p, q) (alive(p) && alive(q) && P[p].node != P[q].node && listens(p, q) && listens(q, p))
+
+#if defined(WITHOUT_CLAIM_AT_START) || defined(WITHOUT_RELEARNING)
+#define hasClaimed(p) takesPart(p)
+#else
+#define hasClaimed(p) true
+#endif
 
 inline noteEarlyCommits(p) {
   for (j : 0 .. NODES - 1) {
     if
-    :: j != P[p].node && quorum(p, bit(j) | bit(P[p].node)) -> P[p].early[j] = P[p].length
+    :: j != P[p].node && quorum(p, bit(j) | self(p)) -> P[p].early[j] = P[p].disk.length
     :: else
     fi
   }
@@ -178,24 +312,21 @@ inline noteEarlyCommits(p) {
 }
 
 inline install(p) {
-  P[p].installed = bit(P[p].node);
-  P[p].barrier = (P[p].length > P[p].inherited -> P[p].length : P[p].inherited + 1);
+  P[p].installed = self(p);
+  P[p].barrier = (P[p].disk.length > P[p].inherited -> P[p].disk.length : P[p].inherited + 1);
   noteEarlyCommits(p)
 }
 
-/* Sets n to the highest entry that a quorum has synced. */
-inline syncedByQuorum(p) {
-  n = 0;
-  for (i : 1 .. P[p].length) {
-    set = bit(P[p].node);
-    for (j : 0 .. NODES - 1) { set = set | (P[p].synced[j] >= i -> bit(j) : 0) }
-    n = (quorum(p, set) -> i : n)
-  }
+/* Makes `set` the nodes that leader p knows to have synced so many entries. */
+inline findSynced(p, entries) {
+  set = (P[p].disk.length >= entries -> self(p) : 0);
+  for (j : 0 .. NODES - 1) { set = set | (P[p].synced[j] >= entries -> bit(j) : 0) }
+  skip
 }
 
-/* Step 10. */
 inline commitAsLeader(p) {
-  syncedByQuorum(p);
+  n = 0;
+  for (i : 1 .. P[p].disk.length) { findSynced(p, i); n = (quorum(p, set) -> i : n) }
   if
 #ifdef WITHOUT_OWN_ENTRY
   :: n > 0 -> commit(p, n)
@@ -206,239 +337,467 @@ inline commitAsLeader(p) {
   fi
 }
 
-/* Step 4. */
-inline admitIfHeard(p) {
-  if
-#ifdef WITHOUT_HEARING_ALL
-  :: quorum(p, P[p].heard | bit(P[p].node)) ->
+/* Sets n to whether leader p may leave its configuration. */
+inline findSettled(p) {
+  findSynced(p, P[p].barrier);
+#if defined(WITHOUT_SAVED_CONFIGURATION)
+  n = quorum(p, set)
+#elif defined(WITHOUT_BARRIER)
+  n = quorum(p, P[p].installed)
+#elif defined(WITHOUT_ONE_QUORUM)
+  n = quorum(p, set) && quorum(p, P[p].installed)
 #else
-  :: (voters(p) & ~(P[p].heard | bit(P[p].node))) == 0 ->
+  n = quorum(p, set & P[p].installed)
 #endif
-     P[p].role = FOLLOWER; P[p].heard = 0;
+}
+
+/* The nodes whose disks p takes to be lost, and whether entries may have been on those alone. */
+#define lost(p) (gone(p) | P[p].blanks | P[p].disk.blank << P[p].node)
+#define mayHaveLostEntries(p, s) (majority(s, P[p].disk.holders) || \
+  majority(s, P[p].disk.next) && has(s | ~voters(p), owner[P[p].disk.stamp]))
+
+/* Admission. A voter hears from all the others, and any other node from a quorum. */
+inline admitIfHeard(p) {
+  set = lost(p);
+#ifdef WITHOUT_HEARING_ALL
+  n = quorum(p, P[p].heard | self(p));
+#else
+  n = (isVoter(p) -> (voters(p) & ~(P[p].heard | self(p) | gone(p))) == 0 : quorum(p, P[p].heard));
+#endif
+#ifndef WITHOUT_STRANDING
+  n = n && !(P[p].disk.blank && !justForced(p) && mayHaveLostEntries(p, set));
+#endif
+  if
+  :: n ->
+     P[p].role = FOLLOWER; P[p].heard = 0; P[p].relearnt = true;
+     P[p].blanks = (FORCE -> P[p].blanks : 0);
+     P[p].disk.blank = P[p].disk.blank && P[p].floor != 0;
 #ifndef WITHOUT_SPENT_TERM
-     P[p].spent = (owner[P[p].term] == P[p].node)
+     P[p].spent = (owner[P[p].disk.term] == P[p].node)
 #endif
   :: else
   fi
 }
 
-#ifdef WITHOUT_LOG_CHECK
-#define backs(q, p) (P[q].role != STARTING && end(p) >= P[q].floor)
-#else
-#define backs(q, p) (P[q].role != STARTING && end(p) >= P[q].floor && end(p) >= end(q))
-#endif
-#define isCandidate(p) (P[p].role == FOLLOWER && owner[P[p].term] == P[p].node && !P[p].spent)
+/* A node opens the lane when it finds that it is a voter, or when it is invited to learn. */
+inline open(p) {
+  P[p].role = STARTING; P[p].heard = 0; P[p].disk.known[P[p].node] = P[p].incarnation
+}
 
-/* Process p takes a report from process q, which has saved p's incarnation first. */
+#ifdef WITHOUT_LOG_CHECK
+#define backs(q, p) (admitted(q) && end(p) >= P[q].floor)
+#else
+#define backs(q, p) (admitted(q) && end(p) >= P[q].floor && end(p) >= end(q))
+#endif
+#define isCandidate(p) (P[p].role == FOLLOWER && owner[P[p].disk.term] == P[p].node && !P[p].spent)
+
+/* Sets n to the number of entries that the two logs have in common. */
+inline findMatch(follower, leader) {
+  n = 0;
+  do
+  :: n < P[leader].disk.length && termOf(P[follower].disk.log[n]) == termOf(P[leader].disk.log[n]) -> n++
+  :: else -> break
+  od;
+  skip
+}
+
+/* A tally that nothing will read would only multiply the states. */
+#define mayChange(p) (changes < CHANGES || P[p].disk.next != 0)
+
 inline takeReport(p, q) {
-  learnIncarnation(q, P[p].node, P[p].incarnation);
-  learnIncarnation(p, P[q].node, P[q].incarnation);
+  if :: P[q].disk.term > P[p].disk.term -> fence(p, P[q].disk.term) :: else fi;
+  if
+  :: P[p].role == STARTING ->
+     P[p].heard = P[p].heard | self(q);
+#ifndef WITHOUT_FLOOR
+     P[p].floor = (end(q) > P[p].floor && end(q) > end(p) -> end(q) : P[p].floor);
+#endif
+     admitIfHeard(p)
+  :: isCandidate(p) && P[q].disk.term == P[p].disk.term && backs(q, p) ->
+     P[p].heard = P[p].heard | self(q)
+  :: P[p].role == LEADER && P[q].disk.term == P[p].disk.term ->
+     findMatch(q, p);
+     P[p].synced[P[q].node] = (admitted(q) -> n : 0);
+     if :: mayChange(p) && !newer(p, q) -> P[p].installed = P[p].installed | self(q) :: else fi;
+     commitAsLeader(p)
+  :: else
+  fi
+}
+
+/*
+ * Process p hears from process q, which has saved p's incarnation first. The message is a report if
+ * both have opened the lane, and otherwise the reply to a hello.
+ */
+inline hear(p, q) {
+  if :: hasClaimed(p) -> learnIncarnation(q, P[p].node, P[p].incarnation) :: else fi;
+  if :: hasClaimed(q) -> learnIncarnation(p, P[q].node, P[q].incarnation) :: else fi;
 #if !defined(WITHOUT_PASSING_ON) && !defined(WITHOUT_INCARNATIONS)
-  for (i : 0 .. NODES - 1) { learnIncarnation(p, i, P[q].known[i]) }
+  for (i : 0 .. NODES - 1) { learnIncarnation(p, i, P[q].disk.known[i]) }
 #endif
 #ifdef WITHOUT_NEWEST_CONFIGURATION
   if :: !isCandidate(p) -> learnConfiguration(p, q) :: else fi;
 #else
   learnConfiguration(p, q);
 #endif
-  if :: P[q].term > P[p].term -> fence(p, P[q].term) :: else fi;
+  if :: !takesPart(p) && isVoter(p) -> open(p) :: else fi;
   if
-  :: P[p].role == STARTING ->
-     P[p].heard = P[p].heard | bit(P[q].node);
-#ifndef WITHOUT_FLOOR
-     P[p].floor = (end(q) > P[p].floor && end(q) > end(p) -> end(q) : P[p].floor);
-#endif
-     admitIfHeard(p)
-  :: isCandidate(p) && P[q].term == P[p].term && backs(q, p) ->
-     P[p].heard = P[p].heard | bit(P[q].node)
-  :: P[p].role == LEADER && P[q].term == P[p].term ->
-     n = 0;
-     do
-     :: P[q].role != STARTING && n < P[p].length && termOf(P[p].log[n]) == termOf(P[q].log[n]) -> n++
-     :: else -> break
-     od;
-     P[p].synced[P[q].node] = n;
-#if CHANGES
-     if :: !newer(p, q) -> P[p].installed = P[p].installed | bit(P[q].node) :: else fi;
-#endif
-     commitAsLeader(p)
+  :: P[p].role == STARTING && P[p].disk.blank && takesPart(q) || lossAccepted ->
+     P[p].blanks = P[p].blanks & ~self(q) | P[q].disk.blank << P[q].node
   :: else
-  fi
+  fi;
+  if :: lossAccepted && P[p].disk.generation == 0 -> P[p].told = P[p].told | self(q) :: else fi;
+  if
+  :: P[p].role == RELEARNING ->
+     P[p].heard = P[p].heard | self(q);
+     if
+     :: quorum(p, P[p].heard) -> P[p].role = IDLE; P[p].heard = 0; P[p].relearnt = true
+     :: else
+     fi
+  :: takesPart(p) && takesPart(q) -> takeReport(p, q)
+  :: else
+  fi;
+  noteWhole(p)
 }
 
-/* Step 9: p takes one more entry from leader q. Step 11: it may commit with the leader alone. */
+/* Process p takes one more entry from leader q. It may commit with the leader alone. */
 inline takeEntry(p, q) {
   learnIncarnation(p, P[q].node, P[q].incarnation);
-  if :: P[q].term > P[p].term -> fence(p, P[q].term) :: else fi;
-  n = 0;
-  do
-  :: n < P[q].length && termOf(P[p].log[n]) == termOf(P[q].log[n]) -> n++
-  :: else -> break
-  od;
+  if :: P[q].disk.term > P[p].disk.term -> fence(p, P[q].disk.term) :: else fi;
+  findMatch(p, q);
   if
-  :: n < P[q].length ->
-     for (j : n .. ENTRIES - 1) { P[p].log[j] = 0 }
-     P[p].log[n] = P[q].log[n]; n++; P[p].length = n
+  :: n < P[q].disk.length ->
+     for (j : n .. ENTRIES - 1) { P[p].disk.log[j] = 0 }
+     P[p].disk.log[n] = P[q].disk.log[n]; n++; P[p].disk.length = n
   :: else
   fi;
   P[p].floor = (end(p) >= P[p].floor -> 0 : P[p].floor);
+  P[p].disk.blank = P[p].disk.blank && P[p].floor != 0;
   n = (P[q].early[P[p].node] < n -> P[q].early[P[p].node] : n);
   if
-  :: n > 0 && termOf(P[p].log[n - 1]) == P[p].term -> commit(p, n)
+  :: n > 0 && termOf(P[p].disk.log[n - 1]) == P[p].disk.term -> commit(q, n)
   :: else
-  fi
+  fi;
+  noteWhole(p)
 }
 
 inline copyDisk(to, from) {
-  to.term = from.term; to.length = from.length; to.holders = from.holders; to.next = from.next;
-  to.stamp = from.stamp; to.version = from.version;
+  to.term = from.term; to.length = from.length; to.blank = from.blank;
+  to.holders = from.holders; to.next = from.next;
+  to.generation = from.generation; to.stamp = from.stamp; to.version = from.version;
   for (j : 0 .. ENTRIES - 1) { to.log[j] = from.log[j] }
   for (j : 0 .. NODES - 1) { to.known[j] = from.known[j] }
   skip
 }
 
-/* An emptied node knows only whom to ask first: the holders that the layout gives. */
-inline emptyDisk(disk) {
-  disk.term = 0; disk.length = 0; disk.holders = FOUNDERS; disk.next = 0; disk.stamp = 0; disk.version = 0;
-  for (j : 0 .. ENTRIES - 1) { disk.log[j] = 0 }
-  for (j : 0 .. NODES - 1) { disk.known[j] = 0 }
+inline emptyDisk(copy) {
+  copy.term = 0; copy.blank = true; copy.holders = 0; copy.next = 0; copy.generation = 0; copy.stamp = 0; copy.version = 0;
+  for (j : 0 .. NODES - 1) { copy.known[j] = 0 }
+  dropLog(copy)
 }
 
-/* Steps 1 and 2. The hellos that find a higher number are left out: a counter gives one. */
+inline firstDisk(copy, m) {
+  emptyDisk(copy); copy.term = 1; copy.blank = !has(FOUNDERS, m); copy.holders = FOUNDERS; copy.stamp = 1; copy.version = 1
+}
+
+inline stop(p) {
+  P[p].role = ABSENT; P[p].heard = 0; P[p].blanks = 0; P[p].told = 0; P[p].floor = 0;
+  P[p].spent = false; P[p].relearnt = false; stopLeading(p)
+}
+
+/* The hellos that find a higher incarnation are left out: a counter gives one. */
 inline start(p) {
-  P[p].incarnation = restarts + losses;
+  incarnations++; P[p].incarnation = 2 * incarnations;
 #ifdef WITHOUT_SAVED_INCARNATIONS
-  for (j : 0 .. NODES - 1) { P[p].known[j] = 0 }
+  for (j : 0 .. NODES - 1) { P[p].disk.known[j] = 0 }
 #endif
-  P[p].known[P[p].node] = P[p].incarnation;
-  P[p].role = STARTING; P[p].heard = 0; P[p].floor = 0; P[p].spent = false; stopLeading(p)
+  P[p].role = RELEARNING;
+  if :: isVoter(p) -> open(p) :: else fi;
+  if :: hasClaimed(p) -> P[p].disk.known[p] = P[p].incarnation :: else fi;
+#ifdef WITHOUT_RELEARNING
+  findNewestConfiguration();
+  if
+  :: !isVoter(p) && !has(voters(newest), p) -> P[p].role = IDLE; P[p].relearnt = true; noteWhole(p)
+  :: else
+  fi
+#endif
 }
 
-/* Sets n to whether every node has caught up, so that the next disk may be lost. */
-inline allWhole() {
-  n = true;
-  for (j : 0 .. NODES - 1) { n = n && P[j].role != STARTING && P[j].floor == 0 }
+inline keepRunning(old, p) {
+  copyDisk(P[old].disk, P[p].disk);
+  P[old].node = p; P[old].incarnation = P[p].incarnation; P[old].role = P[p].role;
+  P[old].heard = P[p].heard; P[old].blanks = P[p].blanks; P[old].told = P[p].told;
+  P[old].floor = P[p].floor; P[old].spent = P[p].spent; P[old].relearnt = P[p].relearnt;
+  P[old].inherited = P[p].inherited; P[old].barrier = P[p].barrier; P[old].installed = P[p].installed;
+  for (j : 0 .. NODES - 1) { P[old].synced[j] = P[p].synced[j]; P[old].early[j] = P[p].early[j] }
+  skip
 }
 
-#define isSettled(p) (P[p].role == LEADER && SAVED_BY_QUORUM(p) && PAST_BARRIER(p))
-#ifdef WITHOUT_SAVED_CONFIGURATION
-#define SAVED_BY_QUORUM(p) true
+inline loseDisk(p) {
+  if :: has(REPLACED, losses) -> n = NODES + place(losses, REPLACED); keepRunning(n, p) :: else fi;
+  stop(p);
+  if
+#if KEEPS_BACKUPS
+  :: has(RESTORED, losses) ->
+     n = place(losses, RESTORED); copyDisk(P[p].disk, backup[n]); emptyDisk(backup[n]); backupOf[n] = NOBODY
 #else
-#define SAVED_BY_QUORUM(p) quorum(p, P[p].installed)
+  :: has(RESTORED, losses) -> firstDisk(P[p].disk, p)
 #endif
-#ifdef WITHOUT_BARRIER
-#define PAST_BARRIER(p) true
+  :: else -> emptyDisk(P[p].disk)
+  fi;
+  unsound = (GENERATIONS > 1 -> unsound | bit(p) : 0);
+  awaited = (losses + 1 < LOSSES && !OVERLAP -> EVERY_NODE : 0);
+  if :: !has(GONE, losses) -> start(p) :: else fi;
+  losses++;
+  for (i : 0 .. NODES - 1) { noteWhole(i) }
+  skip
+}
+
+#define absentBit(m) (m < NODES -> (P[m % NODES].role == ABSENT) << m : 0)
+#define absent (absentBit(0) | absentBit(1) | absentBit(2) | absentBit(3) | absentBit(4))
+
+/* Process p makes the next generation's configuration, with these holders. */
+inline force(p, newHolders) {
+  /* Invariant 3: a generation has one forced configuration. */
+  assert(!forced);
+  findNewestConfiguration();
+  forced = true; historyEnded = !quorum(newest, EVERY_NODE & ~unsound);
+  P[p].disk.holders = newHolders; P[p].disk.next = 0;
+  P[p].disk.generation = 1; P[p].disk.stamp = 0; P[p].disk.version = 1; P[p].told = 0;
+  configurationChanged(p);
+  if :: !takesPart(p) && isVoter(p) -> open(p) :: else fi
+}
+
+/* Sets `set` to the survivors, and n to the node whose turn it is to force the lane. */
+inline findSurvivors(p) {
+  set = lost(p); set = voters(p) & ~set;
+  n = EVERY_NODE & ~absent;
+#if defined(WITHOUT_FIXED_FORCER) || defined(WITHOUT_ACCEPTED_LOSS)
+  n = ((set & P[p].disk.holders) != 0 -> set & P[p].disk.holders : (set != 0 -> set : n));
+#endif
+  n = lowest(n)
+}
+
+#ifdef WITHOUT_ASKING_ALL
+#define hasAskedAll(p) true
 #else
-#define PAST_BARRIER(p) (n >= P[p].barrier)
+#define hasAskedAll(p) ((P[p].told | self(p) | absent) == EVERY_NODE)
 #endif
 
-#define REPORT(q) :: d_step { q < PROCESSES && alive(p) && inSession(p, q % PROCESSES) -> \
-                              takeReport(p, q % PROCESSES); checkLeaders() }
-#define ENTRY(q) :: d_step { q < PROCESSES && alive(p) && inSession(p, q % PROCESSES) \
-                             && P[p].role != STARTING && P[q % PROCESSES].role == LEADER \
-                             && P[q % PROCESSES].term >= P[p].term -> \
-                             takeEntry(p, q % PROCESSES); checkLeaders() }
-/* Step 6. A term gets its owner when it is first used. */
-#define FENCE(t, m) :: d_step { t <= TERMS && m < NODES && alive(p) && P[p].role != STARTING \
-                                && t > P[p].term && (voters(p) & bit(m)) != 0 \
+/* The first leader of a forced configuration needs all its voters. */
+#ifdef WITHOUT_UNANIMOUS_START
+#define elects(s, p) quorum(p, s)
+#else
+#define elects(s, p) (justForced(p) -> (voters(p) & ~(s)) == 0 : quorum(p, s))
+#endif
+
+#define HEAR(q) :: d_step { q < PROCESSES && inSession(p, q % PROCESSES) -> \
+                            hear(p, q % PROCESSES) }
+#define ENTRY(q) :: d_step { q < PROCESSES && P[q % PROCESSES].role == LEADER && admitted(p) \
+                             && inSession(p, q % PROCESSES) \
+                             && P[q % PROCESSES].disk.term >= P[p].disk.term -> \
+                             takeEntry(p, q % PROCESSES) }
+#define FROM(q) HEAR(q) ENTRY(q)
+
+/* A term gets its owner when it is first used. */
+#define FENCE(t, m) :: d_step { t <= TERMS && m < NODES && admitted(p) && t > P[p].disk.term && has(voters(p), m) \
                                 && (owner[t % (TERMS + 1)] == m || owner[t % (TERMS + 1)] == NOBODY) -> \
                                 owner[t % (TERMS + 1)] = m; fence(p, t) }
 #define FENCES(t) FENCE(t, 0) FENCE(t, 1) FENCE(t, 2) FENCE(t, 3) FENCE(t, 4)
-/* Step 13. */
-#define CHANGE(s) :: d_step { (TARGETS >> s & 1) && changes < CHANGES && P[p].role == LEADER \
-                              && P[p].next == 0 && P[p].holders != s \
-                              && (P[p].holders & bit(P[p].node)) != 0 -> \
-                              syncedByQuorum(p); \
+
+/* A change begins. The leader may name any node, whether it has caught up or not. */
+#ifdef WITHOUT_CONSTANT_SIZE
+#define keepsSize(s) true
+#else
+#define keepsSize(s) (count(s) == count(FOUNDERS))
+#endif
+#define CHANGE(s) :: d_step { changes < CHANGES && keepsSize(s) && P[p].role == LEADER && isVoter(p) \
+                              && P[p].disk.next == 0 && P[p].disk.holders != s -> \
+                              findSettled(p); \
                               if \
-                              :: isSettled(p) -> changes++; P[p].next = s; P[p].version++; install(p) \
+                              :: n -> changes++; P[p].disk.next = s; P[p].disk.version++; install(p) \
                               :: else \
                               fi }
 
+/* The operator's word is true, and reaches a node before the absent one has been removed. */
+#ifdef WITHOUT_LAPSING_WORD
+#define wordStands(m) true
+#else
+#define wordStands(m) (losses == LOSSES && has(GONE, LOSSES - 1) || OVERLAP || has(awaited, m))
+#endif
+#define MARK(m) :: d_step { GONE && has(absent, m) && alive(p) && P[p].node != m && wordStands(m) -> \
+                            n = P[p].disk.known[m % NODES] | 1; learnIncarnation(p, m % NODES, n) }
+
+#define BACK_UP(loss) :: d_step { has(RESTORED, loss) && losses <= loss && p < NODES && alive(p) && mayStrike(loss, p) \
+                                  && backupOf[place(loss, RESTORED)] == NOBODY -> \
+                                  n = place(loss, RESTORED); backupOf[n] = p; copyDisk(backup[n], P[p].disk) }
+#if KEEPS_BACKUPS
+#define hasBackup(p) (!has(RESTORED, losses) || backupOf[place(losses, RESTORED)] == p)
+#else
+#define hasBackup(p) true
+#endif
+
 proctype Node(byte p) {
   do
-  REPORT(0) REPORT(1) REPORT(2) REPORT(3) REPORT(4) REPORT(5)
-  ENTRY(0) ENTRY(1) ENTRY(2) ENTRY(3) ENTRY(4) ENTRY(5)
-  FENCES(2) FENCES(3) FENCES(4)
-  CHANGE(1) CHANGE(2) CHANGE(3) CHANGE(4) CHANGE(5) CHANGE(6) CHANGE(7) CHANGE(11) CHANGE(13)
-  CHANGE(14)
-
-  /* Step 7. */
-  :: d_step {
-       alive(p) && isCandidate(p) && backs(p, p) && (voters(p) & bit(P[p].node)) != 0 &&
-       quorum(p, P[p].heard | bit(P[p].node)) ->
-       P[p].role = LEADER; P[p].spent = true; P[p].heard = 0; P[p].inherited = P[p].length;
-#if CHANGES && !defined(WITHOUT_STAMP)
-       P[p].stamp = P[p].term;
+  FROM(0) FROM(1) FROM(2)
+#if PROCESSES > 3
+  FROM(3)
 #endif
-       install(p); checkLeaders()
+#if PROCESSES > 4
+  FROM(4)
+#endif
+#if PROCESSES > 5
+  FROM(5) FROM(6)
+#endif
+#if TERMS > 1
+  FENCES(2)
+#endif
+#if TERMS > 2
+  FENCES(3) FENCES(4)
+#endif
+#if CHANGES
+  CHANGE(TARGET1)
+#endif
+#if CHANGES && TARGET2 != TARGET1
+  CHANGE(TARGET2)
+#endif
+#if GONE
+  MARK(0) MARK(1) MARK(2) MARK(3) MARK(4)
+#endif
+#if KEEPS_BACKUPS
+  BACK_UP(0) BACK_UP(1) BACK_UP(2)
+#endif
+
+  /* It is invited to learn. */
+  :: d_step { CHANGES && alive(p) && !takesPart(p) && P[p].disk.version > 0 && has(TARGET1 | TARGET2, P[p].node) -> open(p) }
+
+  /* It leads. */
+  :: d_step {
+       isCandidate(p) && backs(p, p) && isVoter(p) && elects(P[p].heard | self(p), p) ->
+       P[p].role = LEADER; P[p].spent = true; P[p].heard = 0; P[p].inherited = P[p].disk.length;
+#if (CHANGES || GENERATIONS > 1) && !defined(WITHOUT_STAMP)
+       P[p].disk.stamp = P[p].disk.term;
+#endif
+       install(p)
      }
 
-  /* Step 8. */
+  /* It appends an entry. */
   :: d_step {
-       P[p].role == LEADER && P[p].length < ENTRIES ->
-       P[p].log[P[p].length] = P[p].term * 8 + P[p].incarnation; P[p].length++;
+       P[p].role == LEADER && P[p].disk.length < ENTRIES ->
+       P[p].disk.log[P[p].disk.length] = P[p].disk.term * 16 + P[p].incarnation; P[p].disk.length++;
        noteEarlyCommits(p)
      }
 
-  /* Step 14. */
+  /* It finishes a change. */
   :: d_step {
-       P[p].role == LEADER && P[p].next != 0 ->
-       syncedByQuorum(p);
+       P[p].role == LEADER && P[p].disk.next != 0 ->
+       findSettled(p);
        if
-       :: isSettled(p) -> P[p].holders = P[p].next; P[p].next = 0; P[p].version++; install(p)
+       :: n -> P[p].disk.holders = P[p].disk.next; P[p].disk.next = 0; P[p].disk.version++; install(p); noteWhole(p)
        :: else
        fi
      }
 
-  :: d_step { p < NODES && restarts < RESTARTS -> restarts++; start(p) }
+  :: d_step { p < NODES && alive(p) && restarts < RESTARTS -> restarts++; stop(p); start(p) }
 
   :: d_step {
-       BACKUPS && p < NODES && losses < LOSSES && backup.node == NOBODY ->
-       backup.node = p; copyDisk(backup, P[p])
+       p < NODES && alive(p) && losses < LOSSES && mayStrike(losses, p) && awaited == 0 && !forced && hasBackup(p) ->
+       loseDisk(p)
      }
 
+#if GONE
+  /* A mark or a forced configuration may be all that a start was waiting for. */
+  :: d_step { P[p].role == STARTING -> admitIfHeard(p); noteWhole(p) }
+
+  /* An absent node comes back empty. */
+  :: d_step { p < NODES && !alive(p) -> start(p) }
+
+  /* An absent node is removed, once it has no seat and every other node is whole. */
   :: d_step {
-       p < NODES && losses < LOSSES && (backup.node == p || backup.node == NOBODY) ->
-       allWhole();
-       if
-       :: n || losses == 0 ->
-#if REPLACED
-          if
-          :: !alive(NODES) ->
-             copyDisk(P[NODES], P[p]);
-             P[NODES].node = p; P[NODES].incarnation = P[p].incarnation; P[NODES].role = P[p].role;
-             P[NODES].heard = P[p].heard; P[NODES].floor = P[p].floor; P[NODES].spent = P[p].spent;
-             P[NODES].inherited = P[p].inherited; P[NODES].barrier = P[p].barrier;
-             P[NODES].installed = P[p].installed;
-             for (j : 0 .. NODES - 1) {
-               P[NODES].synced[j] = P[p].synced[j]; P[NODES].early[j] = P[p].early[j]
-             }
-          :: else
-          fi;
+       p < NODES && !alive(p) && awaited == bit(p) ->
+       findNewestConfiguration();
+       n = !has(voters(newest), p);
+       for (i : 0 .. NODES - 1) { n = n && (!alive(i) || isWhole(i)) }
+       awaited = (n -> 0 : awaited)
+     }
 #endif
-          if :: backup.node == p -> copyDisk(P[p], backup) :: else -> emptyDisk(P[p]) fi;
-          backup.node = NOBODY; emptyDisk(backup);
-          losses++; start(p)
+
+#ifdef WITHOUT_FULL_SEATS
+  /* An absent node that is marked no longer keeps the others from being whole. */
+  :: d_step { p < NODES && alive(p) && awaited != 0 && (awaited & ~gone(p)) == 0 -> awaited = 0 }
+#endif
+
+#if FORCE
+  :: d_step { p == 0 && losses == LOSSES && !lossAccepted -> lossAccepted = true }
+
+  /* It forces the lane. The holders are the survivors, and then any other nodes. */
+  :: d_step {
+       lossAccepted && alive(p) && P[p].disk.generation == 0 && (absent & ~gone(p)) == 0 && hasAskedAll(p) ->
+       findSurvivors(p);
+       if
+       :: n == self(p) && P[p].disk.version > 0 && !quorum(p, set) ->
+          for (j : 0 .. NODES - 1) { set = set | (count(set) < count(FOUNDERS) && alive(j) -> bit(j) : 0) }
+          if :: count(set) == count(FOUNDERS) -> force(p, set) :: else fi
        :: else
        fi
      }
+#endif
+
+#ifdef WITHOUT_ACCEPTED_LOSS
+  /* A mark alone forces a lane that seems to have lost its quorum, but no entries. */
+  :: d_step {
+       admitted(p) && P[p].disk.generation == 0 && gone(p) != 0 ->
+       set = lost(p); i = mayHaveLostEntries(p, set); findSurvivors(p);
+       if :: n == self(p) && !i && !quorum(p, set) && count(set) <= 2 -> force(p, set) :: else fi
+     }
+#endif
   od
 }
 
-/* Node 0 has just been elected in term 1, and every log is empty. */
+/* Sets n to whether p lacks an entry that was committed before that generation and term. */
+inline findLacking(p, before) {
+  n = false;
+  for (j : 0 .. ENTRIES - 1) {
+    set = history(p, j);
+    n = n || committed[set] != 0 && committedIn[set] < before && P[p].disk.log[j] != committed[set]
+  }
+  skip
+}
+
+/*
+ * Invariant 2: a leader has every entry that was committed in an earlier term. So has any process
+ * that the others would elect now, which checks one more term than the search goes through.
+ */
+inline checkLeaders() {
+  for (i : 0 .. PROCESSES - 1) {
+    findLacking(i, era(i));
+    assert(!(P[i].role == LEADER && n));
+    findLacking(i, (P[i].disk.generation + 1) * 8);
+    if
+    :: n && isVoter(i) && backs(i, i) ->
+       set = self(i);
+       for (j : 0 .. PROCESSES - 1) { set = set | (backs(j, i) && inSession(i, j) && !newer(j, i) -> self(j) : 0) }
+       assert(!elects(set, i))
+    :: else
+    fi
+  }
+  skip
+}
+
+/* Node 0 has just been elected in term 1, every log is empty, and every node is whole. */
 init {
   atomic {
     d_step {
-      backup.node = NOBODY; emptyDisk(backup);
       for (i : 0 .. TERMS) { owner[i] = NOBODY }
-      for (i : 0 .. PROCESSES - 1) {
-        emptyDisk(P[i]);
-        P[i].node = (i < NODES -> i : NOBODY); P[i].role = FOLLOWER; P[i].term = 1;
-        P[i].stamp = (CHANGES > 0); P[i].version = (CHANGES > 0)
+      for (i : 0 .. NODES - 1) {
+        firstDisk(P[i].disk, i);
+        P[i].node = i; P[i].role = (has(FOUNDERS, i) -> FOLLOWER : IDLE); P[i].relearnt = true
       }
       owner[1] = 0; P[0].role = LEADER; P[0].spent = true; install(0); skip
     }
     byte p;
     for (p : 0 .. PROCESSES - 1) { run Node(p) }
   }
+  do
+  :: d_step { checkLeaders() }
+  od
 }
