@@ -170,6 +170,7 @@ Process P[PROCESSES];
 byte owner[TERMS + 1];
 byte restarts, losses, changes, incarnations;
 bool lossAccepted;
+byte named; /* the nodes that the operator named in accepting the loss */
 #if KEEPS_BACKUPS
 Disk backup[BACKUPS];
 byte backupOf[BACKUPS] = NOBODY;
@@ -356,6 +357,12 @@ inline findSettled(p) {
 #define mayHaveLostEntries(p, s) (majority(s, P[p].disk.holders) || \
   majority(s, P[p].disk.next) && has(s | ~voters(p), owner[P[p].disk.stamp]))
 
+#ifdef WITHOUT_FIXED_FORCER
+#define mayForce(p) (lossAccepted && P[p].disk.generation == 0 && !has(named, P[p].node))
+#else
+#define mayForce(p) (lossAccepted && P[p].disk.generation == 0 && self(p) == lowest(EVERY_NODE & ~named))
+#endif
+
 /* Admission. A voter hears from all the others, and any other node from a quorum. */
 inline admitIfHeard(p) {
   set = lost(p);
@@ -370,7 +377,7 @@ inline admitIfHeard(p) {
   if
   :: n ->
      P[p].role = FOLLOWER; P[p].heard = 0; P[p].relearnt = true;
-     P[p].blanks = (FORCE -> P[p].blanks : 0);
+     P[p].blanks = (mayForce(p) -> P[p].blanks : 0);
      P[p].disk.blank = P[p].disk.blank && P[p].floor != 0;
 #ifndef WITHOUT_SPENT_TERM
      P[p].spent = (owner[P[p].disk.term] == P[p].node)
@@ -441,11 +448,11 @@ inline hear(p, q) {
 #endif
   if :: !takesPart(p) && isVoter(p) -> open(p) :: else fi;
   if
-  :: P[p].role == STARTING && P[p].disk.blank && takesPart(q) || lossAccepted ->
+  :: P[p].role == STARTING && P[p].disk.blank && takesPart(q) || mayForce(p) ->
      P[p].blanks = P[p].blanks & ~self(q) | P[q].disk.blank << P[q].node
   :: else
   fi;
-  if :: lossAccepted && P[p].disk.generation == 0 -> P[p].told = P[p].told | self(q) :: else fi;
+  if :: mayForce(p) -> P[p].told = P[p].told | self(q) :: else fi;
   if
   :: P[p].role == RELEARNING ->
      P[p].heard = P[p].heard | self(q);
@@ -570,7 +577,7 @@ inline force(p, newHolders) {
 /* Sets `set` to the survivors, and n to the node whose turn it is to force the lane. */
 inline findSurvivors(p) {
   set = lost(p); set = voters(p) & ~set;
-  n = EVERY_NODE & ~absent;
+  n = EVERY_NODE & ~named;
 #if defined(WITHOUT_FIXED_FORCER) || defined(WITHOUT_ACCEPTED_LOSS)
   n = ((set & P[p].disk.holders) != 0 -> set & P[p].disk.holders : (set != 0 -> set : n));
 #endif
@@ -580,7 +587,7 @@ inline findSurvivors(p) {
 #ifdef WITHOUT_ASKING_ALL
 #define hasAskedAll(p) true
 #else
-#define hasAskedAll(p) ((P[p].told | self(p) | absent) == EVERY_NODE)
+#define hasAskedAll(p) ((P[p].told | self(p) | named) == EVERY_NODE)
 #endif
 
 /* The first leader of a forced configuration needs all its voters. */
@@ -727,11 +734,12 @@ proctype Node(byte p) {
 #endif
 
 #if FORCE
-  :: d_step { p == 0 && losses == LOSSES && !lossAccepted -> lossAccepted = true }
+  /* The operator accepts the loss, and names the absent nodes, or the emptied ones as well. */
+  :: d_step { p < 2 && losses == LOSSES && !lossAccepted -> lossAccepted = true; named = (p == 0 -> absent : unsound) }
 
   /* It forces the lane. The holders are the survivors, and then any other nodes. */
   :: d_step {
-       lossAccepted && alive(p) && P[p].disk.generation == 0 && (absent & ~gone(p)) == 0 && hasAskedAll(p) ->
+       mayForce(p) && alive(p) && hasAskedAll(p) ->
        findSurvivors(p);
        if
        :: n == self(p) && P[p].disk.version > 0 && !quorum(p, set) ->
