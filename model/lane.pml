@@ -111,15 +111,26 @@
 /* Its configuration was forced, and has had no leader yet. */
 #define justForced(p) (P[p].disk.generation > 0 && P[p].disk.stamp == 0)
 
-/* An incarnation is an even number. The odd number after it marks it as gone. */
+/*
+ * An incarnation is a number and, as its nonce, the serial number of the process that claimed it.
+ * A mark takes the place of the nonce, and silences every process that has claimed that number.
+ */
+#define FENCED 1
+#define DECLARED_GONE 2
+#define numberOf(incarnation) ((incarnation) >> 5)
+#define markOf(incarnation) ((incarnation) & 3)
+#define marked(incarnation, mark) ((incarnation) & 224 | mark)
+#define supersedes(a, b) (((a) & 227) > ((b) & 227))
+#define FIRST_INCARNATION 32
+#define own(p) P[p].disk.known[P[p].node]
 #if GONE
-#define markOn(p, m) (m < NODES -> (P[p].disk.known[m % NODES] & 1) << m : 0)
+#define markOn(p, m) (m < NODES -> (markOf(P[p].disk.known[m % NODES]) == DECLARED_GONE) << m : 0)
 #define gone(p) (markOn(p, 0) | markOn(p, 1) | markOn(p, 2) | markOn(p, 3) | markOn(p, 4))
 #else
 #define gone(p) 0
 #endif
 
-/* An entry is its term, and the incarnation that appended it. Only the checks look at the latter. */
+/* An entry is its term, and the process that appended it. Only the checks look at the latter. */
 #define termOf(entry) ((entry) >> 4)
 #define end(p) (P[p].disk.length == 0 -> 0 : termOf(P[p].disk.log[P[p].disk.length - 1]) * 4 + P[p].disk.length)
 
@@ -149,14 +160,15 @@ typedef Disk {
 
 typedef Process {
   unsigned node : 3;
-  unsigned incarnation : 4;
+  unsigned serial : 3;
   unsigned role : 3;
-  unsigned heard : 5; /* until it is admitted, who has answered; later, who has voted in this term */
+  unsigned heard : 5; /* who has answered its start; later, who has voted; for a leader, its learners */
   unsigned blanks : 5; /* who has said that it is blank */
   unsigned told : 5; /* who has said what it knows, since the operator accepted the loss */
   unsigned floor : 5;
   unsigned spent : 1; /* it may have led in this term already */
   unsigned relearnt : 1;
+  unsigned exposed : 1; /* it has been replaced, and has seen a reason to ask its home lane */
   unsigned inherited : 2;
   unsigned barrier : 3;
   unsigned installed : 5; /* who has saved this leader's configuration */
@@ -168,7 +180,7 @@ typedef Process {
 /* The first NODES are each node's newest process. The rest have been replaced. */
 Process P[PROCESSES];
 byte owner[TERMS + 1];
-byte restarts, losses, changes, incarnations;
+byte starts, restarts, losses, changes;
 bool lossAccepted;
 byte named; /* the nodes that the operator named in accepting the loss */
 #if KEEPS_BACKUPS
@@ -188,7 +200,7 @@ byte committedIn[GENERATIONS * ENTRIES]; /* the earliest generation and term in 
 #define history(p, number) ((historyEnded -> P[p].disk.generation * ENTRIES : 0) + number)
 #define era(p) (P[p].disk.generation * 8 + P[p].disk.term)
 
-hidden byte i, j, n, set, newest;
+hidden byte i, j, n, set, newest, incoming;
 
 /* SPIN does not let a loop end an atomic step, so some of these end with a skip. */
 
@@ -245,18 +257,17 @@ inline dropLog(copy) {
 }
 
 /* Merging memberships: what an earlier incarnation said is forgotten. */
-inline learnIncarnation(p, m, number) {
+inline learnIncarnation(p, m, incarnation) {
   if
 #ifdef WITHOUT_INCARNATIONS
-  :: number != P[p].disk.known[m] && m != P[p].node ->
+  :: incarnation != P[p].disk.known[m] && m != P[p].node ->
 #else
-  :: number > P[p].disk.known[m] && m != P[p].node ->
+  :: supersedes(incarnation, P[p].disk.known[m]) && m != P[p].node ->
 #endif
-     P[p].disk.known[m] = number;
+     set = (P[p].role == RELEARNING && numberOf(incarnation) == numberOf(P[p].disk.known[m]) -> 0 : bit(m));
+     P[p].disk.known[m] = incarnation;
 #ifdef WITHOUT_FORGETTING_REPLIES
-     set = (P[p].role == RELEARNING -> 0 : bit(m));
-#else
-     set = bit(m);
+     set = (P[p].role == RELEARNING -> 0 : set);
 #endif
 #ifndef WITHOUT_FORGETTING
      P[p].heard = P[p].heard & ~set; P[p].installed = P[p].installed & ~set; P[p].synced[m] = 0
@@ -265,11 +276,66 @@ inline learnIncarnation(p, m, number) {
   fi
 }
 
+/*
+ * A process claims an incarnation when it finds that it is a voter, is invited to learn, or has met
+ * a rival. It does not first wait for every hello to be answered, so rivals are met more often here.
+ */
+inline claim(p) {
+  stopLeading(p); P[p].role = STARTING; P[p].heard = 0; P[p].floor = 0;
+  assert(numberOf(own(p)) < 7);
+  P[p].disk.known[P[p].node] = (numberOf(own(p)) + 1) * 32 + P[p].serial * 4
+}
+
+/* A process that has not opened the lane fences whichever process of its node has. */
+inline fenceEarlierProcess(p) {
+#ifndef WITHOUT_FENCING
+  if
+  :: own(p) != 0 && markOf(own(p)) == 0 -> P[p].disk.known[P[p].node] = marked(own(p), FENCED); P[p].heard = 0
+  :: else
+  fi
+#else
+  skip
+#endif
+}
+
+/*
+ * The home lane is not modelled. A poll of it tells a process whether it has been replaced, which
+ * holds because its successor does not relearn before it has been admitted there.
+ */
+#define isReplaced(p) (p >= NODES)
+#ifdef WITHOUT_HOME_POLL
+#define passesHomePoll(p) true
+#else
+#define passesHomePoll(p) (!isReplaced(p))
+#endif
+
+#define isRival(incarnation, p) (incarnation != own(p) && numberOf(incarnation) >= numberOf(own(p)))
+
+/* A replaced process would stop on such a message from q. It can do more harm if that never arrives. */
+#ifdef WITHOUT_INCARNATIONS
+#define wouldStop(p, q) false
+#else
+#define wouldStop(p, q) (isReplaced(p) && takesPart(p) && isRival(P[q].disk.known[P[p].node], p))
+#endif
+
+/* Process p is told of an incarnation of its own node. */
+inline learnOwnIncarnation(p, incarnation) {
+  if
+  :: !takesPart(p) && supersedes(incarnation, own(p)) ->
+     P[p].disk.known[P[p].node] = incarnation;
+     P[p].heard = 0; P[p].exposed = !passesHomePoll(p);
+     if :: !isReplaced(p) -> fenceEarlierProcess(p) :: else fi
+  :: takesPart(p) && !isReplaced(p) && isRival(incarnation, p) ->
+     P[p].disk.known[P[p].node] = incarnation; claim(p)
+  :: else
+  fi
+}
+
 /* What follows when p has a configuration that it did not make as the leader. */
 inline configurationChanged(p) {
   if
   :: P[p].disk.stamp > P[p].disk.term -> fence(p, P[p].disk.stamp)
-  :: else -> if :: P[p].role == LEADER -> P[p].role = FOLLOWER; stopLeading(p) :: else fi
+  :: else -> if :: P[p].role == LEADER -> P[p].role = FOLLOWER; P[p].heard = 0; stopLeading(p) :: else fi
   fi
 }
 
@@ -291,16 +357,12 @@ inline learnConfiguration(p, from) {
 
 #ifdef WITHOUT_INCARNATIONS
 #define listens(p, q) true
+#define hasSaved(q, p) true
 #else
-#define listens(p, q) (P[p].disk.known[P[q].node] <= P[q].incarnation)
+#define hasSaved(q, p) (P[q].disk.known[P[p].node] == own(p))
+#define listens(p, q) (P[p].disk.known[P[q].node] == own(q) || numberOf(P[p].disk.known[P[q].node]) < numberOf(own(q)))
 #endif
-#define inSession(p, q) (alive(p) && alive(q) && P[p].node != P[q].node && listens(p, q) && listens(q, p))
-
-#if defined(WITHOUT_CLAIM_AT_START) || defined(WITHOUT_RELEARNING)
-#define hasClaimed(p) takesPart(p)
-#else
-#define hasClaimed(p) true
-#endif
+#define inSession(p, q) (P[p].node != P[q].node && listens(p, q) && listens(q, p))
 
 inline noteEarlyCommits(p) {
   for (j : 0 .. NODES - 1) {
@@ -369,7 +431,7 @@ inline admitIfHeard(p) {
 #ifdef WITHOUT_HEARING_ALL
   n = quorum(p, P[p].heard | self(p));
 #else
-  n = (isVoter(p) -> (voters(p) & ~(P[p].heard | self(p) | gone(p))) == 0 : quorum(p, P[p].heard));
+  n = (isVoter(p) -> (voters(p) & ~(P[p].heard | self(p) | gone(p))) == 0 : quorum(p, P[p].heard) && passesHomePoll(p));
 #endif
 #ifndef WITHOUT_STRANDING
   n = n && !(P[p].disk.blank && !justForced(p) && mayHaveLostEntries(p, set));
@@ -384,11 +446,6 @@ inline admitIfHeard(p) {
 #endif
   :: else
   fi
-}
-
-/* A node opens the lane when it finds that it is a voter, or when it is invited to learn. */
-inline open(p) {
-  P[p].role = STARTING; P[p].heard = 0; P[p].disk.known[P[p].node] = P[p].incarnation
 }
 
 #ifdef WITHOUT_LOG_CHECK
@@ -425,42 +482,47 @@ inline takeReport(p, q) {
   :: P[p].role == LEADER && P[q].disk.term == P[p].disk.term ->
      findMatch(q, p);
      P[p].synced[P[q].node] = (admitted(q) -> n : 0);
+     if :: changes < CHANGES && admitted(q) -> P[p].heard = P[p].heard | self(q) & ~voters(p) :: else fi;
      if :: mayChange(p) && !newer(p, q) -> P[p].installed = P[p].installed | self(q) :: else fi;
      commitAsLeader(p)
   :: else
   fi
 }
 
+/* A reply to a hello counts unless it comes from a process that is known to have been replaced. */
+#define replyCounts(p, q) (numberOf(own(q)) >= numberOf(P[p].disk.known[P[q].node]))
+
 /*
- * Process p hears from process q, which has saved p's incarnation first. The message is a report if
- * both have opened the lane, and otherwise the reply to a hello.
+ * Process p hears from process q, which has first saved what p says of its own node. The message is
+ * a report if both have opened the lane, and otherwise the reply to a hello.
  */
 inline hear(p, q) {
-  if :: hasClaimed(p) -> learnIncarnation(q, P[p].node, P[p].incarnation) :: else fi;
-  if :: hasClaimed(q) -> learnIncarnation(p, P[q].node, P[q].incarnation) :: else fi;
+  incoming = own(p); learnIncarnation(q, P[p].node, incoming);
+  incoming = own(q); learnIncarnation(p, P[q].node, incoming);
 #if !defined(WITHOUT_PASSING_ON) && !defined(WITHOUT_INCARNATIONS)
-  for (i : 0 .. NODES - 1) { learnIncarnation(p, i, P[q].disk.known[i]) }
+  for (i : 0 .. NODES - 1) { incoming = P[q].disk.known[i]; learnIncarnation(p, i, incoming) }
 #endif
+  incoming = P[q].disk.known[P[p].node]; learnOwnIncarnation(p, incoming);
 #ifdef WITHOUT_NEWEST_CONFIGURATION
   if :: !isCandidate(p) -> learnConfiguration(p, q) :: else fi;
 #else
   learnConfiguration(p, q);
 #endif
-  if :: !takesPart(p) && isVoter(p) -> open(p) :: else fi;
+  if :: !takesPart(p) && isVoter(p) && !P[p].exposed -> claim(p) :: else fi;
   if
-  :: P[p].role == STARTING && P[p].disk.blank && takesPart(q) || mayForce(p) ->
+  :: replyCounts(p, q) && (P[p].role == STARTING && P[p].disk.blank && takesPart(q) || mayForce(p)) ->
      P[p].blanks = P[p].blanks & ~self(q) | P[q].disk.blank << P[q].node
   :: else
   fi;
-  if :: mayForce(p) -> P[p].told = P[p].told | self(q) :: else fi;
+  if :: mayForce(p) && replyCounts(p, q) -> P[p].told = P[p].told | self(q) :: else fi;
   if
-  :: P[p].role == RELEARNING ->
+  :: P[p].role == RELEARNING && replyCounts(p, q) && !supersedes(own(p), P[q].disk.known[P[p].node]) ->
      P[p].heard = P[p].heard | self(q);
      if
      :: quorum(p, P[p].heard) -> P[p].role = IDLE; P[p].heard = 0; P[p].relearnt = true
      :: else
      fi
-  :: takesPart(p) && takesPart(q) -> takeReport(p, q)
+  :: takesPart(p) && takesPart(q) && inSession(p, q) && hasSaved(q, p) -> takeReport(p, q)
   :: else
   fi;
   noteWhole(p)
@@ -468,7 +530,7 @@ inline hear(p, q) {
 
 /* Process p takes one more entry from leader q. It may commit with the leader alone. */
 inline takeEntry(p, q) {
-  learnIncarnation(p, P[q].node, P[q].incarnation);
+  incoming = own(q); learnIncarnation(p, P[q].node, incoming);
   if :: P[q].disk.term > P[p].disk.term -> fence(p, P[q].disk.term) :: else fi;
   findMatch(p, q);
   if
@@ -503,7 +565,9 @@ inline emptyDisk(copy) {
 }
 
 inline firstDisk(copy, m) {
-  emptyDisk(copy); copy.term = 1; copy.blank = !has(FOUNDERS, m); copy.holders = FOUNDERS; copy.stamp = 1; copy.version = 1
+  emptyDisk(copy); copy.term = 1; copy.blank = !has(FOUNDERS, m); copy.holders = FOUNDERS; copy.stamp = 1; copy.version = 1;
+  for (j : 0 .. NODES - 1) { copy.known[j] = has(FOUNDERS, j) * FIRST_INCARNATION }
+  skip
 }
 
 inline stop(p) {
@@ -511,15 +575,13 @@ inline stop(p) {
   P[p].spent = false; P[p].relearnt = false; stopLeading(p)
 }
 
-/* The hellos that find a higher incarnation are left out: a counter gives one. */
 inline start(p) {
-  incarnations++; P[p].incarnation = 2 * incarnations;
+  starts++; P[p].serial = starts;
 #ifdef WITHOUT_SAVED_INCARNATIONS
-  for (j : 0 .. NODES - 1) { P[p].disk.known[j] = 0 }
+  for (j : 0 .. NODES - 1) { P[p].disk.known[j] = (j == p -> own(p) : 0) }
 #endif
   P[p].role = RELEARNING;
-  if :: isVoter(p) -> open(p) :: else fi;
-  if :: hasClaimed(p) -> P[p].disk.known[p] = P[p].incarnation :: else fi;
+  if :: isVoter(p) -> claim(p) :: else -> fenceEarlierProcess(p) fi;
 #ifdef WITHOUT_RELEARNING
   findNewestConfiguration();
   if
@@ -531,7 +593,7 @@ inline start(p) {
 
 inline keepRunning(old, p) {
   copyDisk(P[old].disk, P[p].disk);
-  P[old].node = p; P[old].incarnation = P[p].incarnation; P[old].role = P[p].role;
+  P[old].node = p; P[old].serial = P[p].serial; P[old].role = P[p].role;
   P[old].heard = P[p].heard; P[old].blanks = P[p].blanks; P[old].told = P[p].told;
   P[old].floor = P[p].floor; P[old].spent = P[p].spent; P[old].relearnt = P[p].relearnt;
   P[old].inherited = P[p].inherited; P[old].barrier = P[p].barrier; P[old].installed = P[p].installed;
@@ -571,7 +633,7 @@ inline force(p, newHolders) {
   P[p].disk.holders = newHolders; P[p].disk.next = 0;
   P[p].disk.generation = 1; P[p].disk.stamp = 0; P[p].disk.version = 1; P[p].told = 0;
   configurationChanged(p);
-  if :: !takesPart(p) && isVoter(p) -> open(p) :: else fi
+  if :: !takesPart(p) && isVoter(p) && !P[p].exposed -> claim(p) :: else fi
 }
 
 /* Sets `set` to the survivors, and n to the node whose turn it is to force the lane. */
@@ -597,7 +659,8 @@ inline findSurvivors(p) {
 #define elects(s, p) (justForced(p) -> (voters(p) & ~(s)) == 0 : quorum(p, s))
 #endif
 
-#define HEAR(q) :: d_step { q < PROCESSES && inSession(p, q % PROCESSES) -> \
+#define HEAR(q) :: d_step { q < PROCESSES && alive(p) && alive(q % PROCESSES) && P[p].node != P[q % PROCESSES].node \
+                            && !wouldStop(p, q % PROCESSES) -> \
                             hear(p, q % PROCESSES) }
 #define ENTRY(q) :: d_step { q < PROCESSES && P[q % PROCESSES].role == LEADER && admitted(p) \
                              && inSession(p, q % PROCESSES) \
@@ -611,28 +674,24 @@ inline findSurvivors(p) {
                                 owner[t % (TERMS + 1)] = m; fence(p, t) }
 #define FENCES(t) FENCE(t, 0) FENCE(t, 1) FENCE(t, 2) FENCE(t, 3) FENCE(t, 4)
 
-/* A change begins. The leader may name any node, whether it has caught up or not. */
+/* A change begins. The leader may name any learner that has reported, whether it has caught up or not. */
 #ifdef WITHOUT_CONSTANT_SIZE
 #define keepsSize(s) true
 #else
 #define keepsSize(s) (count(s) == count(FOUNDERS))
 #endif
 #define CHANGE(s) :: d_step { changes < CHANGES && keepsSize(s) && P[p].role == LEADER && isVoter(p) \
-                              && P[p].disk.next == 0 && P[p].disk.holders != s -> \
+                              && P[p].disk.next == 0 && P[p].disk.holders != s && (s & ~voters(p) & ~P[p].heard) == 0 -> \
                               findSettled(p); \
                               if \
-                              :: n -> changes++; P[p].disk.next = s; P[p].disk.version++; install(p) \
+                              :: n -> changes++; P[p].heard = 0; P[p].disk.next = s; P[p].disk.version++; install(p) \
                               :: else \
                               fi }
 
 /* The operator's word is true, and reaches a node before the absent one has been removed. */
-#ifdef WITHOUT_LAPSING_WORD
-#define wordStands(m) true
-#else
 #define wordStands(m) (losses == LOSSES && has(GONE, LOSSES - 1) || OVERLAP || has(awaited, m))
-#endif
 #define MARK(m) :: d_step { GONE && has(absent, m) && alive(p) && P[p].node != m && wordStands(m) -> \
-                            n = P[p].disk.known[m % NODES] | 1; learnIncarnation(p, m % NODES, n) }
+                            incoming = marked(P[p].disk.known[m % NODES], DECLARED_GONE); learnIncarnation(p, m % NODES, incoming) }
 
 #define BACK_UP(loss) :: d_step { has(RESTORED, loss) && losses <= loss && p < NODES && alive(p) && mayStrike(loss, p) \
                                   && backupOf[place(loss, RESTORED)] == NOBODY -> \
@@ -675,7 +734,8 @@ proctype Node(byte p) {
 #endif
 
   /* It is invited to learn. */
-  :: d_step { CHANGES && alive(p) && !takesPart(p) && P[p].disk.version > 0 && has(TARGET1 | TARGET2, P[p].node) -> open(p) }
+  :: d_step { CHANGES && alive(p) && !takesPart(p) && !P[p].exposed && P[p].disk.version > 0 &&
+              has(TARGET1 | TARGET2, P[p].node) -> claim(p) }
 
   /* It leads. */
   :: d_step {
@@ -690,7 +750,7 @@ proctype Node(byte p) {
   /* It appends an entry. */
   :: d_step {
        P[p].role == LEADER && P[p].disk.length < ENTRIES ->
-       P[p].disk.log[P[p].disk.length] = P[p].disk.term * 16 + P[p].incarnation; P[p].disk.length++;
+       P[p].disk.log[P[p].disk.length] = P[p].disk.term * 16 + P[p].serial; P[p].disk.length++;
        noteEarlyCommits(p)
      }
 
@@ -737,12 +797,13 @@ proctype Node(byte p) {
   /* The operator accepts the loss, and names the absent nodes, or the emptied ones as well. */
   :: d_step { p < 2 && losses == LOSSES && !lossAccepted -> lossAccepted = true; named = (p == 0 -> absent : unsound) }
 
-  /* It forces the lane. The holders are the survivors, and then any other nodes. */
+  /* It forces the lane. The holders are the survivors, itself, and then any other nodes. */
   :: d_step {
        mayForce(p) && alive(p) && hasAskedAll(p) ->
        findSurvivors(p);
        if
        :: n == self(p) && P[p].disk.version > 0 && !quorum(p, set) ->
+          set = set | self(p);
           for (j : 0 .. NODES - 1) { set = set | (count(set) < count(FOUNDERS) && alive(j) -> bit(j) : 0) }
           if :: count(set) == count(FOUNDERS) -> force(p, set) :: else fi
        :: else
