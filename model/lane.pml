@@ -24,6 +24,9 @@
 #ifndef RESTARTS /* starts with the disk as it was */
 #define RESTARTS 0
 #endif
+#ifndef RESTARTING /* the nodes that may do so */
+#define RESTARTING 31
+#endif
 #ifndef CHANGES /* changes of holders that are begun, each to the set TARGET1 or TARGET2 */
 #define CHANGES 0
 #endif
@@ -169,6 +172,7 @@ typedef Process {
   unsigned spent : 1; /* it may have led in this term already */
   unsigned relearnt : 1;
   unsigned exposed : 1; /* it has been replaced, and has seen a reason to ask its home lane */
+  unsigned needsPoll : 1; /* it must ask its home lane before it is admitted */
   unsigned inherited : 2;
   unsigned barrier : 3;
   unsigned installed : 5; /* who has saved this leader's configuration */
@@ -256,12 +260,27 @@ inline dropLog(copy) {
   skip
 }
 
-/* Merging memberships: what an earlier incarnation said is forgotten. */
+inline forget(p, m) {
+#ifndef WITHOUT_FORGETTING
+  P[p].heard = P[p].heard & ~set; P[p].installed = P[p].installed & ~set; P[p].synced[m] = 0;
+#endif
+  skip
+}
+
+#ifdef WITHOUT_FENCING_TIES
+#define isTie(a, b) false
+#else
+#define isTie(a, b) (a != b && (a & 227) == (b & 227))
+#endif
+
+/* Merging memberships. Two claims of one number silence each other. What a silenced process said is forgotten. */
 inline learnIncarnation(p, m, incarnation) {
   if
 #ifdef WITHOUT_INCARNATIONS
   :: incarnation != P[p].disk.known[m] && m != P[p].node ->
 #else
+  :: isTie(incarnation, P[p].disk.known[m]) && m != P[p].node ->
+     P[p].disk.known[m] = marked(incarnation, FENCED); set = (P[p].role == RELEARNING -> 0 : bit(m)); forget(p, m)
   :: supersedes(incarnation, P[p].disk.known[m]) && m != P[p].node ->
 #endif
      set = (P[p].role == RELEARNING && numberOf(incarnation) == numberOf(P[p].disk.known[m]) -> 0 : bit(m));
@@ -269,19 +288,17 @@ inline learnIncarnation(p, m, incarnation) {
 #ifdef WITHOUT_FORGETTING_REPLIES
      set = (P[p].role == RELEARNING -> 0 : set);
 #endif
-#ifndef WITHOUT_FORGETTING
-     P[p].heard = P[p].heard & ~set; P[p].installed = P[p].installed & ~set; P[p].synced[m] = 0
-#endif
+     forget(p, m)
   :: else
   fi
 }
 
-/*
- * A process claims an incarnation when it finds that it is a voter, is invited to learn, or has met
- * a rival. It does not first wait for every hello to be answered, so rivals are met more often here.
- */
+/* A process claims an incarnation when it finds that it is a voter, is invited to learn, or has met a rival. */
 inline claim(p) {
   stopLeading(p); P[p].role = STARTING; P[p].heard = 0; P[p].floor = 0;
+#ifndef WITHOUT_LASTING_POLL
+  P[p].needsPoll = REPLACED != 0 && (!isVoter(p) || markOf(own(p)) == FENCED);
+#endif
   assert(numberOf(own(p)) < 7);
   P[p].disk.known[P[p].node] = (numberOf(own(p)) + 1) * 32 + P[p].serial * 4
 }
@@ -323,8 +340,7 @@ inline learnOwnIncarnation(p, incarnation) {
   if
   :: !takesPart(p) && supersedes(incarnation, own(p)) ->
      P[p].disk.known[P[p].node] = incarnation;
-     P[p].heard = 0; P[p].exposed = !passesHomePoll(p);
-     if :: !isReplaced(p) -> fenceEarlierProcess(p) :: else fi
+     P[p].exposed = !passesHomePoll(p)
   :: takesPart(p) && !isReplaced(p) && isRival(incarnation, p) ->
      P[p].disk.known[P[p].node] = incarnation; claim(p)
   :: else
@@ -431,14 +447,15 @@ inline admitIfHeard(p) {
 #ifdef WITHOUT_HEARING_ALL
   n = quorum(p, P[p].heard | self(p));
 #else
-  n = (isVoter(p) -> (voters(p) & ~(P[p].heard | self(p) | gone(p))) == 0 : quorum(p, P[p].heard) && passesHomePoll(p));
+  n = (isVoter(p) -> (voters(p) & ~(P[p].heard | self(p) | gone(p))) == 0 : quorum(p, P[p].heard));
 #endif
+  n = n && (isVoter(p) && !P[p].needsPoll || passesHomePoll(p));
 #ifndef WITHOUT_STRANDING
   n = n && !(P[p].disk.blank && !justForced(p) && mayHaveLostEntries(p, set));
 #endif
   if
   :: n ->
-     P[p].role = FOLLOWER; P[p].heard = 0; P[p].relearnt = true;
+     P[p].role = FOLLOWER; P[p].heard = 0; P[p].relearnt = true; P[p].needsPoll = false;
      P[p].blanks = (mayForce(p) -> P[p].blanks : 0);
      P[p].disk.blank = P[p].disk.blank && P[p].floor != 0;
 #ifndef WITHOUT_SPENT_TERM
@@ -493,6 +510,24 @@ inline takeReport(p, q) {
 #define replyCounts(p, q) (numberOf(own(q)) >= numberOf(P[p].disk.known[P[q].node]))
 
 /*
+ * Before a voter claims, every other voter has answered a hello. That protects only against a process
+ * that is replaced while it starts. Searches without restarts leave the wait out, and allow more.
+ */
+inline claimIfDiscovered(p) {
+  if
+  :: !takesPart(p) && isVoter(p) && !P[p].exposed &&
+     (!RESTARTS || (voters(p) & ~(P[p].heard | self(p) | gone(p))) == 0) -> claim(p)
+  :: else
+  fi
+}
+
+#ifdef WITHOUT_CONFIRMED_SEAT
+#define confirmsSeat(q, p) true
+#else
+#define confirmsSeat(q, p) has(voters(q), P[p].node)
+#endif
+
+/*
  * Process p hears from process q, which has first saved what p says of its own node. The message is
  * a report if both have opened the lane, and otherwise the reply to a hello.
  */
@@ -503,12 +538,23 @@ inline hear(p, q) {
   for (i : 0 .. NODES - 1) { incoming = P[q].disk.known[i]; learnIncarnation(p, i, incoming) }
 #endif
   incoming = P[q].disk.known[P[p].node]; learnOwnIncarnation(p, incoming);
+  n = isVoter(p);
 #ifdef WITHOUT_NEWEST_CONFIGURATION
   if :: !isCandidate(p) -> learnConfiguration(p, q) :: else fi;
 #else
   learnConfiguration(p, q);
 #endif
-  if :: !takesPart(p) && isVoter(p) && !P[p].exposed -> claim(p) :: else fi;
+  if
+  :: RESTARTS && !takesPart(p) && isVoter(p) ->
+#ifndef WITHOUT_CONFIRMED_SEAT
+     P[p].heard = (n -> P[p].heard : 0);
+#endif
+     P[p].heard = P[p].heard | (replyCounts(p, q) && confirmsSeat(q, p) -> self(q) : 0)
+  :: !takesPart(p) && n && !isVoter(p) -> P[p].heard = 0
+  :: else
+  fi;
+  claimIfDiscovered(p);
+  if :: !takesPart(p) && !isVoter(p) && !isReplaced(p) -> fenceEarlierProcess(p) :: else fi;
   if
   :: replyCounts(p, q) && (P[p].role == STARTING && P[p].disk.blank && takesPart(q) || mayForce(p)) ->
      P[p].blanks = P[p].blanks & ~self(q) | P[q].disk.blank << P[q].node
@@ -516,7 +562,7 @@ inline hear(p, q) {
   fi;
   if :: mayForce(p) && replyCounts(p, q) -> P[p].told = P[p].told | self(q) :: else fi;
   if
-  :: P[p].role == RELEARNING && replyCounts(p, q) && !supersedes(own(p), P[q].disk.known[P[p].node]) ->
+  :: P[p].role == RELEARNING && !isVoter(p) && replyCounts(p, q) && !supersedes(own(p), P[q].disk.known[P[p].node]) ->
      P[p].heard = P[p].heard | self(q);
      if
      :: quorum(p, P[p].heard) -> P[p].role = IDLE; P[p].heard = 0; P[p].relearnt = true
@@ -572,7 +618,7 @@ inline firstDisk(copy, m) {
 
 inline stop(p) {
   P[p].role = ABSENT; P[p].heard = 0; P[p].blanks = 0; P[p].told = 0; P[p].floor = 0;
-  P[p].spent = false; P[p].relearnt = false; stopLeading(p)
+  P[p].spent = false; P[p].relearnt = false; P[p].needsPoll = false; stopLeading(p)
 }
 
 inline start(p) {
@@ -581,7 +627,7 @@ inline start(p) {
   for (j : 0 .. NODES - 1) { P[p].disk.known[j] = (j == p -> own(p) : 0) }
 #endif
   P[p].role = RELEARNING;
-  if :: isVoter(p) -> claim(p) :: else -> fenceEarlierProcess(p) fi;
+  if :: isVoter(p) -> claimIfDiscovered(p) :: else -> fenceEarlierProcess(p) fi;
 #ifdef WITHOUT_RELEARNING
   findNewestConfiguration();
   if
@@ -596,6 +642,7 @@ inline keepRunning(old, p) {
   P[old].node = p; P[old].serial = P[p].serial; P[old].role = P[p].role;
   P[old].heard = P[p].heard; P[old].blanks = P[p].blanks; P[old].told = P[p].told;
   P[old].floor = P[p].floor; P[old].spent = P[p].spent; P[old].relearnt = P[p].relearnt;
+  P[old].needsPoll = P[p].needsPoll;
   P[old].inherited = P[p].inherited; P[old].barrier = P[p].barrier; P[old].installed = P[p].installed;
   for (j : 0 .. NODES - 1) { P[old].synced[j] = P[p].synced[j]; P[old].early[j] = P[p].early[j] }
   skip
@@ -633,12 +680,12 @@ inline force(p, newHolders) {
   P[p].disk.holders = newHolders; P[p].disk.next = 0;
   P[p].disk.generation = 1; P[p].disk.stamp = 0; P[p].disk.version = 1; P[p].told = 0;
   configurationChanged(p);
-  if :: !takesPart(p) && isVoter(p) && !P[p].exposed -> claim(p) :: else fi
+  claimIfDiscovered(p)
 }
 
 /* Sets `set` to the survivors, and n to the node whose turn it is to force the lane. */
 inline findSurvivors(p) {
-  set = lost(p); set = voters(p) & ~set;
+  set = lost(p) | named & ~P[p].told; set = voters(p) & ~set;
   n = EVERY_NODE & ~named;
 #if defined(WITHOUT_FIXED_FORCER) || defined(WITHOUT_ACCEPTED_LOSS)
   n = ((set & P[p].disk.holders) != 0 -> set & P[p].disk.holders : (set != 0 -> set : n));
@@ -690,7 +737,7 @@ inline findSurvivors(p) {
 
 /* The operator's word is true, and reaches a node before the absent one has been removed. */
 #define wordStands(m) (losses == LOSSES && has(GONE, LOSSES - 1) || OVERLAP || has(awaited, m))
-#define MARK(m) :: d_step { GONE && has(absent, m) && alive(p) && P[p].node != m && wordStands(m) -> \
+#define MARK(m) :: d_step { has(absent & voters(p), m) && alive(p) && isVoter(p) && P[p].node != m && wordStands(m) -> \
                             incoming = marked(P[p].disk.known[m % NODES], DECLARED_GONE); learnIncarnation(p, m % NODES, incoming) }
 
 #define BACK_UP(loss) :: d_step { has(RESTORED, loss) && losses <= loss && p < NODES && alive(p) && mayStrike(loss, p) \
@@ -734,7 +781,7 @@ proctype Node(byte p) {
 #endif
 
   /* It is invited to learn. */
-  :: d_step { CHANGES && alive(p) && !takesPart(p) && !P[p].exposed && P[p].disk.version > 0 &&
+  :: d_step { CHANGES && alive(p) && !takesPart(p) && !isVoter(p) && !P[p].exposed && P[p].disk.version > 0 &&
               has(TARGET1 | TARGET2, P[p].node) -> claim(p) }
 
   /* It leads. */
@@ -764,7 +811,7 @@ proctype Node(byte p) {
        fi
      }
 
-  :: d_step { p < NODES && alive(p) && restarts < RESTARTS -> restarts++; stop(p); start(p) }
+  :: d_step { p < NODES && alive(p) && restarts < RESTARTS && has(RESTARTING, p) -> restarts++; stop(p); start(p) }
 
   :: d_step {
        p < NODES && alive(p) && losses < LOSSES && mayStrike(losses, p) && awaited == 0 && !forced && hasBackup(p) ->
