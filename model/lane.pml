@@ -735,10 +735,11 @@ inline findSurvivors(p) {
                               :: else \
                               fi }
 
-/* The operator's word is true, and reaches a node before the absent one has been removed. */
+/* The operator's word is true, and comes before the absent node is removed. Who gets it must be whole again. */
 #define wordStands(m) (losses == LOSSES && has(GONE, LOSSES - 1) || OVERLAP || has(awaited, m))
 #define MARK(m) :: d_step { has(absent & voters(p), m) && alive(p) && isVoter(p) && P[p].node != m && wordStands(m) -> \
-                            incoming = marked(P[p].disk.known[m % NODES], DECLARED_GONE); learnIncarnation(p, m % NODES, incoming) }
+                            incoming = marked(P[p].disk.known[m % NODES], DECLARED_GONE); learnIncarnation(p, m % NODES, incoming); \
+                            awaited = awaited | (awaited != 0 && p < NODES -> bit(p) : 0) }
 
 #define BACK_UP(loss) :: d_step { has(RESTORED, loss) && losses <= loss && p < NODES && alive(p) && mayStrike(loss, p) \
                                   && backupOf[place(loss, RESTORED)] == NOBODY -> \
