@@ -532,7 +532,9 @@ inline claimIfDiscovered(p) {
  * a report if both have opened the lane, and otherwise the reply to a hello.
  */
 inline hear(p, q) {
-  incoming = own(p); learnIncarnation(q, P[p].node, incoming);
+  /* A gone mark never travels without the configuration, so q learns one only when it hears from p. */
+  incoming = own(p);
+  if :: markOf(incoming) != DECLARED_GONE -> learnIncarnation(q, P[p].node, incoming) :: else fi;
   incoming = own(q); learnIncarnation(p, P[q].node, incoming);
 #if !defined(WITHOUT_PASSING_ON) && !defined(WITHOUT_INCARNATIONS)
   for (i : 0 .. NODES - 1) { incoming = P[q].disk.known[i]; learnIncarnation(p, i, incoming) }
@@ -736,8 +738,8 @@ inline findSurvivors(p) {
                               fi }
 
 /* The operator's word is true, and comes before the absent node is removed. Who gets it must be whole again. */
-#define wordStands(m) (losses == LOSSES && has(GONE, LOSSES - 1) || OVERLAP || has(awaited, m))
-#define MARK(m) :: d_step { has(absent & voters(p), m) && alive(p) && isVoter(p) && P[p].node != m && wordStands(m) -> \
+#define isMember(m) (losses == LOSSES && has(GONE, LOSSES - 1) || OVERLAP || has(awaited, m))
+#define MARK(m) :: d_step { has(absent & voters(p), m) && alive(p) && isVoter(p) && P[p].node != m && isMember(m) -> \
                             incoming = marked(P[p].disk.known[m % NODES], DECLARED_GONE); learnIncarnation(p, m % NODES, incoming); \
                             awaited = awaited | (awaited != 0 && p < NODES -> bit(p) : 0) }
 
@@ -823,8 +825,8 @@ proctype Node(byte p) {
   /* A mark or a forced configuration may be all that a start was waiting for. */
   :: d_step { P[p].role == STARTING -> admitIfHeard(p); noteWhole(p) }
 
-  /* An absent node comes back empty. */
-  :: d_step { p < NODES && !alive(p) -> start(p) }
+  /* An absent node comes back empty, unless it has been removed. */
+  :: d_step { p < NODES && !alive(p) && isMember(p) -> start(p) }
 
   /* An absent node is removed, once it has no seat and every other node is whole. */
   :: d_step {
