@@ -172,7 +172,7 @@ typedef Process {
   unsigned spent : 1; /* it may have led in this term already */
   unsigned relearnt : 1;
   unsigned exposed : 1; /* it has been replaced, and has seen a reason to ask its home lane */
-  unsigned needsPoll : 1; /* it must ask its home lane before it is admitted */
+  unsigned asLearner : 1; /* it claimed when it was no voter, and has not been admitted */
   unsigned inherited : 2;
   unsigned barrier : 3;
   unsigned installed : 5; /* who has saved this leader's configuration */
@@ -296,9 +296,7 @@ inline learnIncarnation(p, m, incarnation) {
 /* A process claims an incarnation when it finds that it is a voter, is invited to learn, or has met a rival. */
 inline claim(p) {
   stopLeading(p); P[p].role = STARTING; P[p].heard = 0; P[p].floor = 0;
-#ifndef WITHOUT_LASTING_POLL
-  P[p].needsPoll = REPLACED != 0 && (!isVoter(p) || markOf(own(p)) == FENCED);
-#endif
+  P[p].asLearner = REPLACED != 0 && !isVoter(p);
   assert(numberOf(own(p)) < 7);
   P[p].disk.known[P[p].node] = (numberOf(own(p)) + 1) * 32 + P[p].serial * 4
 }
@@ -325,6 +323,8 @@ inline fenceEarlierProcess(p) {
 #else
 #define passesHomePoll(p) (!isReplaced(p))
 #endif
+
+#define mayClaim(p) (passesHomePoll(p) || !P[p].exposed && markOf(own(p)) != FENCED)
 
 #define isRival(incarnation, p) (incarnation != own(p) && numberOf(incarnation) >= numberOf(own(p)))
 
@@ -449,13 +449,13 @@ inline admitIfHeard(p) {
 #else
   n = (isVoter(p) -> (voters(p) & ~(P[p].heard | self(p) | gone(p))) == 0 : quorum(p, P[p].heard));
 #endif
-  n = n && (isVoter(p) && !P[p].needsPoll || passesHomePoll(p));
+  n = n && (isVoter(p) && !P[p].asLearner || passesHomePoll(p));
 #ifndef WITHOUT_STRANDING
   n = n && !(P[p].disk.blank && !justForced(p) && mayHaveLostEntries(p, set));
 #endif
   if
   :: n ->
-     P[p].role = FOLLOWER; P[p].heard = 0; P[p].relearnt = true; P[p].needsPoll = false;
+     P[p].role = FOLLOWER; P[p].heard = 0; P[p].relearnt = true; P[p].asLearner = false;
      P[p].blanks = (mayForce(p) -> P[p].blanks : 0);
      P[p].disk.blank = P[p].disk.blank && P[p].floor != 0;
 #ifndef WITHOUT_SPENT_TERM
@@ -515,7 +515,7 @@ inline takeReport(p, q) {
  */
 inline claimIfDiscovered(p) {
   if
-  :: !takesPart(p) && isVoter(p) && !P[p].exposed &&
+  :: !takesPart(p) && isVoter(p) && mayClaim(p) &&
      (!RESTARTS || (voters(p) & ~(P[p].heard | self(p) | gone(p))) == 0) -> claim(p)
   :: else
   fi
@@ -545,6 +545,14 @@ inline hear(p, q) {
   if :: !isCandidate(p) -> learnConfiguration(p, q) :: else fi;
 #else
   learnConfiguration(p, q);
+#endif
+#ifndef WITHOUT_NEW_CLAIM
+  if
+  :: P[p].asLearner && isVoter(p) ->
+     P[p].disk.known[P[p].node] = marked(own(p), FENCED);
+     P[p].role = RELEARNING; P[p].asLearner = false; P[p].heard = 0; P[p].floor = 0
+  :: else
+  fi;
 #endif
   if
   :: RESTARTS && !takesPart(p) && isVoter(p) ->
@@ -620,7 +628,7 @@ inline firstDisk(copy, m) {
 
 inline stop(p) {
   P[p].role = ABSENT; P[p].heard = 0; P[p].blanks = 0; P[p].told = 0; P[p].floor = 0;
-  P[p].spent = false; P[p].relearnt = false; P[p].needsPoll = false; stopLeading(p)
+  P[p].spent = false; P[p].relearnt = false; P[p].asLearner = false; stopLeading(p)
 }
 
 inline start(p) {
@@ -644,7 +652,7 @@ inline keepRunning(old, p) {
   P[old].node = p; P[old].serial = P[p].serial; P[old].role = P[p].role;
   P[old].heard = P[p].heard; P[old].blanks = P[p].blanks; P[old].told = P[p].told;
   P[old].floor = P[p].floor; P[old].spent = P[p].spent; P[old].relearnt = P[p].relearnt;
-  P[old].needsPoll = P[p].needsPoll;
+  P[old].asLearner = P[p].asLearner;
   P[old].inherited = P[p].inherited; P[old].barrier = P[p].barrier; P[old].installed = P[p].installed;
   for (j : 0 .. NODES - 1) { P[old].synced[j] = P[p].synced[j]; P[old].early[j] = P[p].early[j] }
   skip
@@ -784,7 +792,7 @@ proctype Node(byte p) {
 #endif
 
   /* It is invited to learn. */
-  :: d_step { CHANGES && alive(p) && !takesPart(p) && !isVoter(p) && !P[p].exposed && P[p].disk.version > 0 &&
+  :: d_step { CHANGES && alive(p) && !takesPart(p) && !isVoter(p) && mayClaim(p) && P[p].disk.version > 0 &&
               has(TARGET1 | TARGET2, P[p].node) -> claim(p) }
 
   /* It leads. */
