@@ -527,6 +527,9 @@ inline claimIfDiscovered(p) {
 #define confirmsSeat(q, p) has(voters(q), P[p].node)
 #endif
 
+/* A learner that had saved p's membership would know that it is a voter. It must hear from p first. */
+#define missesSeat(q, p) (P[q].asLearner && has(voters(p), P[q].node) && newer(p, q))
+
 /*
  * Process p hears from process q, which has first saved what p says of its own node. The message is
  * a report if both have opened the lane, and otherwise the reply to a hello.
@@ -578,7 +581,7 @@ inline hear(p, q) {
      :: quorum(p, P[p].heard) -> P[p].role = IDLE; P[p].heard = 0; P[p].relearnt = true
      :: else
      fi
-  :: takesPart(p) && takesPart(q) && inSession(p, q) && hasSaved(q, p) -> takeReport(p, q)
+  :: takesPart(p) && takesPart(q) && inSession(p, q) && hasSaved(q, p) && !missesSeat(q, p) -> takeReport(p, q)
   :: else
   fi;
   noteWhole(p)
