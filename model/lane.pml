@@ -5,7 +5,7 @@
  * A message is one atomic step in which the receiver reads the sender. What it has read stays in
  * its tallies and may be used much later, which stands for delay. Loss is a step not taken. Every
  * timeout may fire at any time. A replaced process runs on for ever, is never told to stop, and may
- * answer whatever is sent to its node.
+ * answer whatever is sent to its node. The bounds below are set with -D.
  */
 
 /* Bounds. A set of nodes is a bit mask. */
@@ -123,7 +123,8 @@
 #define numberOf(incarnation) ((incarnation) >> 5)
 #define markOf(incarnation) ((incarnation) & 3)
 #define marked(incarnation, mark) ((incarnation) & 224 | mark)
-#define supersedes(a, b) (((a) & 227) > ((b) & 227))
+#define withoutNonce(incarnation) ((incarnation) & 227)
+#define supersedes(a, b) (withoutNonce(a) > withoutNonce(b))
 #define FIRST_INCARNATION 32
 #define own(p) P[p].disk.known[P[p].node]
 #if GONE
@@ -260,6 +261,7 @@ inline dropLog(copy) {
   skip
 }
 
+/* Forgets what node m has acknowledged, and takes `set` out of the tallies of answers. */
 inline forget(p, m) {
 #ifndef WITHOUT_FORGETTING
   P[p].heard = P[p].heard & ~set; P[p].installed = P[p].installed & ~set; P[p].synced[m] = 0;
@@ -270,7 +272,7 @@ inline forget(p, m) {
 #ifdef WITHOUT_FENCING_TIES
 #define isTie(a, b) false
 #else
-#define isTie(a, b) (a != b && (a & 227) == (b & 227))
+#define isTie(a, b) (a != b && withoutNonce(a) == withoutNonce(b))
 #endif
 
 /* Merging memberships. Two claims of one number silence each other. What a silenced process said is forgotten. */
@@ -550,6 +552,7 @@ inline hear(p, q) {
   learnConfiguration(p, q);
 #endif
 #ifndef WITHOUT_NEW_CLAIM
+  /* A learner that becomes a voter before it is admitted fences its claim, and starts again. */
   if
   :: P[p].asLearner && isVoter(p) ->
      P[p].disk.known[P[p].node] = marked(own(p), FENCED);
