@@ -2,7 +2,10 @@
 from collections import namedtuple
 
 import clocks
+import disks
+import gone
 import members
+import polls
 import processes
 from faults import Faults
 
@@ -52,13 +55,36 @@ LIES = {"as many clocks lie as may": (clocks.lie, 0)}
 MORE_LIES = {"one clock more lies than may": (clocks.lie, 1)}
 JUMPS = {"most clocks jump a year ahead": (clocks.jump_most, 1), "most clocks jump a year back": (clocks.jump_most, -1)}
 
-Trial = namedtuple("Trial", "nodes settings faults")
+NO_SPARE = {f"restart with {disk} disk beside a {'cut' if by_cut else 'dead'} node": (Faults.absence_without_spare, by_cut, disk)
+            for by_cut, disk in ((False, "its own"), (True, "an empty"), (False, "an old"))}
+RESTORE = {"restore a stand-in's backup": (disks.restore_backup, ())}
+RESTORE_GROWN = {"restore a backup after growth": (disks.restore_backup, ("virginia", "frankfurt"))}
+UNREADABLE = {"no holder can read its logs": (disks.unreadable_logs, "lanes/*.log"), "no holder can read any file": (disks.unreadable_logs, "**/*")}
+KEEP = {"one node has a short keep for a while": (disks.keep_on_one_node,)}
+HEALTHY = {"a healthy node is called gone": (gone.healthy,)}
+ONLY_COPIES = {"the only copies are called gone": (gone.only_copies,)}
+HALF = {"half of the regions are gone": (gone.half_of_the_regions,)}
+GONE_OF_THREE = {"one of three is gone after a power cut": (gone.one_of_three,)}
+FORCED = {"accept the loss of two replaced disks": (gone.accept_loss, True)}
+FORCED_EARLY = {"accept a loss before the new machines come": (gone.accept_loss, False)}
+POLLS = {"idle polls": (polls.idle,)}
+
+# A trial's faults are dealt out to as many clusters as it has `parts`, so that those can run side by side.
+# `rate` and `flood` are in events a second. The longest trials come first.
+Trial = namedtuple("Trial", "nodes settings faults parts rate flood", defaults=(1, 1000, 20_000))
+LIGHT = {"rate": 500, "flood": 10_000}
 TRIALS = {
-    "failures": Trial(6, (), {**LINKS, **ABSENCES, **LOSSES, **CUTS, **LONG_CUT, **FULL, **STALLS, **UPSETS, **BAD_CLOCKS}),
-    "machines": Trial(6, ("keep=90d", "clock_faults=2"), {**DISKS, **STOPS, **REPLACEMENTS, **LIES, **MORE_LIES, **JUMPS}),
-    "members": Trial(6, (), {**ADDS, **REMOVALS, **RACES, **GONE}),
+    "failures": Trial(6, (), {**LINKS, **ABSENCES, **LOSSES, **CUTS, **LONG_CUT, **FULL, **STALLS, **UPSETS, **BAD_CLOCKS}, parts=3),
+    "members": Trial(6, (), {**ADDS, **REMOVALS, **RACES, **GONE}, parts=2),
+    "machines": Trial(6, ("keep=90d", "clock_faults=2"), {**DISKS, **STOPS, **REPLACEMENTS, **LIES, **MORE_LIES, **JUMPS}, parts=2),
     "fleet": Trial(12, (), {**ATTRITION, **DISKS, **STOPS, **LIES}),
-    "no-spare": Trial(3, ("keep=90d",), {**ABSENCES, **DISKS, **REPLACEMENTS, **JUMPS}),
+    "no-spare": Trial(3, ("keep=90d",), {**NO_SPARE, **DISKS, **REPLACEMENTS, **JUMPS}, parts=2),
+    "gone": Trial(6, (), {**HEALTHY, **ONLY_COPIES, **FORCED, **HALF}, **LIGHT),
+    "stalls": Trial(3, (), {**GONE_OF_THREE, **FORCED, **FORCED_EARLY, **UNREADABLE, **POLLS}, **LIGHT),
+    "backup": Trial(6, (), RESTORE, **LIGHT),
+    "growth": Trial(3, (), RESTORE_GROWN, **LIGHT),
+    "keep": Trial(3, ("horizon=3s",), KEEP),
+    "flood": Trial(6, (), {**CUTS, **UPSETS, **{name: LOSSES[name] for name in ("kill a region", "wipe a disk")}}, rate=2000, flood=100_000),
 }
 FAULTS = {name: fault for trial in TRIALS.values() for name, fault in trial.faults.items()}
 SHORT = ["pause a region", "cut a region", "a node's clock an hour ahead", "roll a disk back", "lose a lane's quorum",
@@ -66,7 +92,10 @@ SHORT = ["pause a region", "cut a region", "a node's clock an hour ahead", "roll
 
 # A promise is left out of a run that plans none of its faults. In any other run, no evidence is a failure.
 NEEDS = {
-    18: LOSSES | CUTS | LONG_CUT | BAD_CLOCKS | ABSENCES | ATTRITION | STOPS | REPLACEMENTS | REMOVALS | GONE | LIES | MORE_LIES | JUMPS,
+    18: LOSSES | CUTS | LONG_CUT | BAD_CLOCKS | ABSENCES | ATTRITION | STOPS | REPLACEMENTS | REMOVALS | GONE | LIES | MORE_LIES | JUMPS
+    | NO_SPARE | RESTORE | RESTORE_GROWN,
     19: CUTS, 20: STALLS, 21: BAD_CLOCKS | JUMPS, 25: FULL, 28: LINKS, 29: ABSENCES, 61: LONG_CUT, 62: ATTRITION, 65: REPLACEMENTS,
-    66: STOPS, 67: ADDS, 68: REMOVALS, 69: RACES, 70: GONE, 71: JUMPS, 73: LIES, 74: MORE_LIES, 75: DISKS,
+    66: STOPS, 67: ADDS, 68: REMOVALS, 69: RACES, 70: GONE | GONE_OF_THREE, 71: JUMPS, 73: LIES, 74: MORE_LIES, 75: DISKS,
+    79: NO_SPARE, 80: RESTORE | RESTORE_GROWN, 81: HEALTHY, 82: ONLY_COPIES, 83: FORCED | FORCED_EARLY, 84: HALF, 85: UNREADABLE, 86: KEEP,
+    87: POLLS, 88: STALLS | NO_SPARE | GONE | GONE_OF_THREE | FORCED | FORCED_EARLY,
 }

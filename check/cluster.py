@@ -1,5 +1,6 @@
 """A real local cluster, driven only by ./tidemark, signals and its nodes.json."""
 import contextlib
+import hashlib
 import json
 import os
 import re
@@ -24,9 +25,13 @@ def tidemark(*arguments, timeout=600, variables=None):
     return subprocess.run(command, capture_output=True, text=True, timeout=timeout, stdin=subprocess.DEVNULL, env={**os.environ, **(variables or {})})
 
 
-def read_ndjson(file):
+def each_ndjson(file):
     with open(file) as lines:
-        return [json.loads(line) for line in lines]
+        yield from map(json.loads, lines)
+
+
+def read_ndjson(file):
+    return list(each_ndjson(file))
 
 
 def read_urls(folder):
@@ -34,12 +39,17 @@ def read_urls(folder):
 
 
 @contextlib.contextmanager
-def sieve(file, unwanted):
-    """A pipe into the file, which drops the lines that match a pattern. They might not fit on the disk."""
+def piped(command, file):
+    """A named pipe that leads through a command into the file."""
     os.mkfifo(pipe := file.with_suffix(".pipe"))
-    with open(file, "w") as out, subprocess.Popen(["grep", "-v", unwanted, pipe], stdout=out), open(pipe, "w"):
+    with open(file, "w") as out, subprocess.Popen([*command, pipe], stdout=out), open(pipe, "w"):
         yield pipe
     pipe.unlink()
+
+
+def contents(folder):
+    """{each file under the folder: its SHA-256}"""
+    return {str(file.relative_to(folder)): hashlib.sha256(file.read_bytes()).hexdigest() for file in folder.rglob("*") if file.is_file()}
 
 
 class Cluster:
@@ -160,6 +170,12 @@ class Cluster:
         lines = self.call(name, "/metrics").body.splitlines()
         return sum(float(line.split()[-1]) for line in lines if line[0] != "#" and re.search(pattern, line))
 
+    def sample(self, name, metric):
+        """The text of this node's value for a metric, or None if it gives none."""
+        reply = self.call(name, "/metrics")
+        found = reply.status == 200 and re.search(rf"^{metric}(?:{{.*}})? (\S+)", reply.body, re.MULTILINE)
+        return found[1] if found else None
+
     def alive(self, name):
         return self.running(self.node(name))
 
@@ -189,10 +205,10 @@ class Cluster:
         if self.data(name).exists():  # a node that died young may not have made it yet
             shutil.rmtree(self.data(name))
 
-    def audit(self, but=None):
-        """(exit code, what it said, saved copies, replayed results). Copies whose key starts with `but` are left out."""
+    def audit(self, sieve=None):
+        """(exit code, what it said, saved copies, replayed results). The copies pass through the command `sieve`, and are read lazily."""
         files = self.folder / "records.ndjson", self.folder / "results.ndjson"
-        with sieve(files[0], f'"key": *"{but}') if but else contextlib.nullcontext(files[0]) as records:
+        with piped(sieve, files[0]) if sieve else contextlib.nullcontext(files[0]) as records:
             done = self.command("audit", "--records", records, "--results", files[1], timeout=1800)
-        exports = [read_ndjson(file) if file.exists() else [] for file in files]
-        return done.returncode, (done.stdout + done.stderr)[-1500:], *exports
+        records, results = (each_ndjson(file) if file.exists() else [] for file in files)
+        return done.returncode, (done.stdout + done.stderr)[-1500:], records, list(results)

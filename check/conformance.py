@@ -7,6 +7,7 @@ import contract_changes as changes
 import contract_cli as cli
 import contract_http as http
 import contract_limits as limits
+import contract_refusals as refusals
 import contract_settings as settings
 import deployment
 import operations
@@ -15,6 +16,7 @@ import web
 from cluster import Cluster, Trouble
 from visitor import Visitor
 
+PARTS = 4  # so many processes share the clauses of a full run
 SIX = 6, (), ("--per-process", 6)  # one process starts fastest
 
 # (number, title, its function, the cluster that it needs: nodes, settings, flags and environment variables)
@@ -25,6 +27,8 @@ CLAUSES = [
     (33, "Holds, frontiers, and when each part is final", http.finality, SIX),
     (34, "Once: the first copy in order counts", http.once, SIX),
     (35, "Parameters, problems, status, metrics and plain HTTP", http.calls, SIX),
+    (89, "Sizes that can't keep the promises are refused", refusals.sizes, SIX),
+    (90, "Folders of an older format are refused, and left as they are", refusals.older_format, SIX),
 ]
 LONG = [
     *((36, " ".join(map(str, ("32 again, with --nodes", nodes, *sets, *flags))), settings.answers, (nodes, sets, flags))
@@ -33,7 +37,7 @@ LONG = [
     (38, "horizon=3s: holds lapse, and ids can be used again", settings.horizon, (3, ("horizon=3s",))),
     (39, "max_uncertainty=300ms, and other names for the kinds", settings.renamed, (3, settings.RENAMED)),
     (40, "up, start, down and nodes.json; a deleted data folder", cli.lifecycle, (7,)),
-    (40, "The same with 2 nodes", cli.lifecycle, (2,)),
+    (40, "The same with 3 nodes", cli.lifecycle, (3,)),
     (41, "fault", cli.fault, (4,)),
     (42, "audit", cli.audit, (3,)),
     (43, "node; settings that differ", cli.node, (3, ("within=20ms",))),
@@ -54,7 +58,9 @@ LONG = [
     (57, "Limits on strangers and on each token", limits.floods, (3, (), ("--secure",), limits.OPTIONS)),
     (58, "Two holders of a lane are gone for good", changes.two_gone, (6,)),
     (59, "Data folders: private, of one cluster, and audited with their finals", changes.folders, (3,)),
-    (76, "A lone founder with an empty disk waits for those that have joined", changes.grown, (1,)),
+    (76, "A cluster of one node can't grow", refusals.alone, (1,)),
+    (89, "Five replicas need five nodes", refusals.five_stay_five, (5, ("replicas=5",))),
+    (91, "init and status warn of a cluster's weak points", refusals.warnings, (3,)),
 ]
 
 
@@ -65,14 +71,14 @@ def attempt(check, visitor):
         yield False, traceback.format_exc()[-900:]  # an answer so unexpected that the clause can't go on
 
 
-def clauses(folder, port, seed, short, only):
-    """Yields (number, title, evidence). The short clauses share a cluster; each long one has its own."""
+def clauses(folder, port, seed, short, only, part):
+    """Yields (number, title, evidence). The short clauses share a cluster; each long one has its own. `part` is a slice of those clusters."""
     groups = [CLAUSES] + ([] if short else [[clause] for clause in LONG])
     groups = [[clause for clause in group if not only or clause[0] in only] for group in groups]
-    for at, group in enumerate(filter(None, groups)):
+    for at, group in list(enumerate(filter(None, groups)))[part]:
         nodes, *rest = group[0][3]
         try:
-            with Cluster(folder / f"contract-{at}", nodes, port, *rest) as cluster:
+            with Cluster(folder / f"contract-{at}" / "cluster", nodes, port, *rest) as cluster:
                 visitor = Visitor(cluster, random.Random(seed), port)
                 for number, title, check, _ in group:
                     yield number, title, attempt(check, visitor)

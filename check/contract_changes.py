@@ -111,27 +111,6 @@ def two_gone(v):
     yield exits("audit", cluster.command("audit"), 0)
 
 
-def grown(v):
-    """A cluster's only founder loses its disk after others have joined, and starts before they do."""
-    cluster, founder = v.cluster, v.node
-    yield exits("add", cluster.command("members add", "--count", 2), 0)
-    results = save_everywhere(v)
-    cluster.must("down")
-    cluster.wipe(founder)
-    cluster.start([founder])
-    deadline = now() + 20 * SECOND
-    while now() < deadline:
-        reply = v.post([v.event()], timeout=5)
-        yield reply.status != 200, ("it saves alone", reply)
-        reply = cluster.call(founder, web.path("windows", results[0]["window"], "keys", results[0]["key"]), timeout=5)
-        yield reply.status not in (200, 404) or reply.status == 200 and not is_final(reply.body), ("it answers alone", reply)
-        web.sleep_until(now() + SECOND)
-    cluster.up()
-    yield same("whole once the others are back", cluster.await_whole(), True)
-    yield from unchanged(v, "with the others back", results)
-    yield exits("audit", cluster.command("audit"), 0)
-
-
 def folders(v):
     cluster, results = v.cluster, save_everywhere(v)
     data, aside = cluster.data(v.node), cluster.folder.parent / "own-disk"

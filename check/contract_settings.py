@@ -4,9 +4,9 @@ from rules import Truth, is_final, saved_copy, values
 from visitor import outcome, problem, same
 from web import MS, SECOND, now
 
-VARIANTS = [(1, (), ()), (2, (), ()), (3, (), ()), (6, (), ()), (3, ("match_device=true",), ()),
-            (3, ("window=100ms",), ()), (6, ("replicas=5",), ()), (3, ("replicas=5",), ()), (4, ("replicas=1",), ()),
-            (4, ("replicas=2",), ()), (3, ("window=2s", "within=300ms"), ()), (3, ("within=0",), ()), (14, (), ("--per-process", 5, "--wan"))]
+VARIANTS = [(1, (), ()), (3, (), ()), (4, (), ()), (6, (), ()), (3, ("match_device=true",), ()), (3, ("window=100ms",), ()),
+            (1, ("replicas=5",), ()), (5, ("replicas=5",), ()), (6, ("replicas=5",), ()), (3, ("window=2s", "within=300ms"), ()),
+            (3, ("within=0",), ()), (14, (), ("--per-process", 5, "--wan"))]
 RENAMED = ("max_uncertainty=300ms", "authorization_kind=order", "signal_kind=click")
 
 

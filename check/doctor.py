@@ -3,13 +3,15 @@ import itertools
 import json
 
 import catalogue
-from flood import is_flood
+import polls
+from flood import BATCH, NAME_LENGTH, is_flood
 from history import History
 from load import HOT
-from promises import PROMISES
+from promises import PROMISES, led_lanes
 from rules import is_final
 
 HOUR = 3_600_000_000
+FIRST_BATCH = "0" * NAME_LENGTH  # it is abandoned, before any fault
 
 
 def saved(line):
@@ -89,6 +91,21 @@ def deny(line):
     line.update(status=404, body={"status": 404, "detail": "Forged."})
 
 
+def miscount_flood(figure, amount):
+    """Only promise 77 is asked, and it reads no final, so this is the same as a cluster whose logs and finals agree on the error."""
+    return lambda line: add(("totals", figure), amount)(next(result for result in line["results"] if is_flood(result["key"])))
+
+
+def confirm_one_more(line):
+    """An event beyond the batch's last, which therefore can't be in the logs."""
+    line["confirmed"] = f"{int(line['confirmed'], 16) | 1 << BATCH:x}"
+
+
+def drop_one_event(line):
+    logged = int(line["logged"], 16)
+    line["logged"] = f"{logged & logged - 1:x}"
+
+
 # (promise, what the forged cluster did, the type of line, which one, the change; None repeats the line)
 FORGERIES = [
     (1, "lost a saved event", "audit", bool, lambda line: line.update(records=line["records"][::2])),
@@ -126,8 +143,6 @@ FORGERIES = [
     (22, "lost a node", *fails("survived")),
     (23, "failed without saying why", "result", lambda line: (line["status"] or 0) >= 400, lambda line: line.update(body="")),
     (24, "replayed another sum", "audit", bool, lambda line: add(("totals", "sum"), 1)(next(r for r in line["results"] if not is_flood(r["key"])))),
-    (27, "lost a batch", "poured", lambda line: line["saved"], None),
-    (27, "doubled a batch", "poured", lambda line: line["saved"], remove),
     (27, "missed a pair in the flood", "streamed", lambda line: about_flood(line) and final(line), add(("body", "pairs", "likely"), 1)),
     (27, "skipped a final in the flood", "streamed", lambda line: about_flood(line) and final(line), remove),
     (28, "stopped for a link", *fails("goes round")),
@@ -162,6 +177,28 @@ FORGERIES = [
     (73, "followed the liars", "status", lambda line: line.get("among_liars") == "few" and narrowed(line), shift_clock),
     (74, "followed the liars too far", "status", lambda line: line.get("among_liars") == "many" and narrowed(line), shift_clock),
     (75, "was whole without an old final", "result", lambda line: line.get("whole") and saved(line), lambda line: line.update(status=503)),
+    (77, "lost a batch", "poured", lambda line: line["saved"], None),
+    (77, "doubled a batch", "poured", lambda line: line["saved"], remove),
+    (77, "lost one event", "audit", bool, miscount_flood("signals", -1)),
+    (77, "doubled one event", "audit", bool, miscount_flood("signals", 1)),
+    (77, "lost one cent", "audit", bool, miscount_flood("sum", -1)),
+    (77, "counted an event in doubt that is not in its logs", "settled", lambda line: line["logged"] != "0", drop_one_event),
+    (77, "lost the one event that it confirmed of a batch in doubt", "poured", lambda line: not line["saved"], confirm_one_more),
+    (77, "saved the events that it refused", "poured", lambda line: not line["saved"] and line["name"] == FIRST_BATCH, lambda line: line.update(possible="0")),
+    (78, "let a lane shrink", "status", lambda line: saved(line) and led_lanes(line), lambda line: led_lanes(line)[0]["holders"].pop()),
+    (79, "saved with one holder of three", *fails("waits for the absent")),
+    (79, "dropped a holder that it could not replace", "holders", lambda line: line["fault"] in catalogue.NO_SPARE,
+     lambda line: next(iter(line["lanes"].values())).remove(line["away"][0])),
+    (80, "lost its way after a restore", *fails("outlives a restore")),
+    (81, "took a healthy node for gone", *fails("refuses --gone")),
+    (82, "gave up the only copies without a word", *fails("guards history")),
+    (83, "stayed stalled after --accept-loss", *fails("forced")),
+    (84, "waited for ever for dead regions", *fails("outlives half")),
+    (85, "wrote over what it could not read", *fails("keeps unreadable data")),
+    (86, "gave 410 with keep = 0", *fails("has its history back")),
+    (87, "let idle polls delay a final", *ruins("polled", delay=polls.LONGEST_DELAY + 1)),
+    (88, "reported a lag that is no number", *ruins("lag", seconds="NaN")),
+    (88, "raised no alert in a stall", *fails("alert fires")),
 ]
 
 
@@ -172,10 +209,6 @@ def forgeries_are_caught(lines, honest, checked):
             yield False, f"No line could be altered to show a cluster that {crime}."
             continue
         forged = json.loads(json.dumps(lines[at]))
-        if kind == "poured":  # a batch in doubt may count or not, so the forged one must outweigh all of those
-            outweigh = sum(not batch["saved"] for batch in honest.of["poured"])
-            if outweigh:
-                alter = add(("amount",), (1 if alter is None else -1) * (outweigh + 1) * 10**9)
         if alter:
             alter(forged)
         history = History([*lines[:at], forged, *lines[at + bool(alter):]])

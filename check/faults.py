@@ -15,7 +15,9 @@ from web import SECOND, now
 
 PATIENCE = 30  # seconds; what has not happened by then counts as never
 UNTIL_REPLACED = 10 + 5  # seconds until an absent holder has a stand-in: the guide's, and time to notice
-UNTIL_DROPPED = 30 + 5  # the same, until a lane without a spare node goes on with two holders
+LONG_ABSENCE = 35  # seconds; longer than a horizon, and than any timeout after which a lane might give a holder up
+STALL = 10  # seconds for which a stall is watched; twice `away_after`
+ALERT_LAG = 5  # seconds; the limit of TidemarkFinalsStalled in docs/alerts.yml
 DISKS = ["its own", "an empty", "an old"]
 
 
@@ -226,10 +228,12 @@ class Faults:
         return {home: holders for home, (holders, _) in self.usual.items()}
 
     def serves(self, what, node, detail):
-        """The node must become ready, save a new event, and have its final."""
+        """The node must become ready, save a new event, and have its final. Returns whether it did."""
         ready = web.eventually(lambda: self.cluster.status(node).get("ready"), 3 * PATIENCE)
         saved = ready and self.save([node])
-        self.saw(what, self.shows([node], saved, is_final), [node, detail, saved or self.cluster.status(node)])
+        served = self.shows([node], saved, is_final)
+        self.saw(what, served, [node, detail, saved or self.cluster.status(node)])
+        return served
 
     def restart(self, node, disk):
         """Kills a node, and starts it with "its own", "an empty" or "an old" disk."""
@@ -272,14 +276,57 @@ class Faults:
         time.sleep(self.random.uniform(0, 1))
         self.restart(pair[1], "its own")
 
-    def done_without(self, away, began):
-        """Waits as long as the guide says that it takes, and then no lane may count on the nodes that are away."""
-        rest = self.others(away)
-        spare = len(rest) >= self.rules.replicas
-        web.sleep_until(began + (UNTIL_REPLACED if spare else UNTIL_DROPPED) * SECOND)
-        holders = self.cluster.holders(rest)
-        self.client.note("holders", fault=self.name, away=away, copies=min(len(rest), self.rules.replicas),
+    def done_without(self, away, began, seconds=UNTIL_REPLACED):
+        """Waits as long as the guide says that it takes to replace the nodes that are away, and notes each lane's holders."""
+        web.sleep_until(began + seconds * SECOND)
+        holders = self.cluster.holders(self.others(away))
+        self.client.note("holders", fault=self.name, away=away, copies=self.rules.replicas,
                          lanes={home: holders.get(home, []) for home in self.cluster.names})
+
+    def absence_without_spare(self, by_cut, disk):
+        """One of three nodes stays away, and a second restarts. Nothing may be saved or become final until the first is back."""
+        away, second = ([node] for node in self.random.sample(self.cluster.names, 2))
+        if by_cut:
+            self.cluster.must("fault", "cut", *away)
+        else:
+            self.cluster.kill(away)
+        began = now()
+        self.goes_on(away)
+        self.done_without(away, began, LONG_ABSENCE)
+        self.goes_on(away)
+        self.restart(*second, disk)
+        self.stalls("waits for the absent", self.others(away), saving=False)
+        self.saw("waits for the absent", not self.cluster.status(*second).get("ready"), [second, "is ready"])
+        if by_cut:
+            self.cluster.must("fault", "heal")
+        else:
+            self.cluster.start(away)
+        for node in self.cluster.names:
+            self.serves("resumes with the absent", node, [away, second, disk])
+
+    def stalls(self, what, nodes, saving=True):
+        """For a while, no window from now on may become final on these nodes. Unless some lane is `saving`, they may save nothing."""
+        web.eventually(lambda: all(map(self.cluster.status, nodes)), 3 * PATIENCE)
+        window, until = self.rules.start(now()) + self.rules.window, now() + STALL * SECOND
+        while now() < until:
+            for node in nodes:
+                reply = self.client.result(node, "idle", window, wait="500ms")
+                self.saw(what, reply.status != 200 or reply.body["totals"]["status"] != "final", [node, "gave a final", reply.body])
+                if not saving:
+                    receipt = self.probe([node])[1]
+                    self.saw(what, receipt["status"] != "saved", [node, "saved", receipt])
+            time.sleep(0.2)
+        self.alert_fires(nodes)
+
+    def alert_fires(self, nodes):
+        """During a stall. The alert looks at the least lag that any node reports."""
+        def lags():
+            samples = {node: self.cluster.sample(node, "tidemark_frontier_lag_seconds") for node in nodes}
+            for node, seconds in samples.items():
+                self.client.note("lag", fault=self.name, node=node, seconds=seconds)
+            time.sleep(0.5)
+            return all(seconds and float(seconds) > ALERT_LAG for seconds in samples.values())
+        self.saw("alert fires", web.eventually(lags, PATIENCE), nodes)
 
     def lose_in_turn(self):
         """A region dies, and then one node after another: each time the one that shares the most lanes with the dead."""
@@ -321,6 +368,8 @@ class Faults:
         self.saw("provisional goes on", self.shows(rest, saved, lambda result: result["totals"]["count"] == 1), [late, saved])
         if saved:
             self.finals_wait(rest[0], saved)
+        web.eventually(lambda: all(map(self.cluster.status, rest)), 3 * PATIENCE)
+        self.alert_fires(rest)
         self.cluster.start(late)
 
     def finals_wait(self, node, saved):
@@ -348,7 +397,7 @@ class Faults:
             members = self.cluster.members(node)
             silent = {each["name"] for each in members.get("nodes", []) if not each["answered"]}
             self.saw("names the missing", silent >= set(victims) and members["stalls"], [victims, node, sorted(silent), members.get("stalls")])
-        time.sleep(self.linger)
+        self.alert_fires(rest)
         self.cluster.start(victims)
         self.saw("finals resume", self.shows(rest, saved, is_final), saved)
 

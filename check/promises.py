@@ -4,10 +4,12 @@ Each yields (kept, what was seen) once for each piece of evidence.
 """
 import bisect
 import itertools
+import math
 from collections import Counter, defaultdict
 
 import catalogue
 import flood
+import polls
 from clocks import LIE_MS
 from history import frozen
 from load import LAST
@@ -263,8 +265,8 @@ def full_disks_refuse(history):
     return seen(history, "disk-full")
 
 
-@promise(27, "Under a flood, each saved event counts once, and all nodes and the replay agree")
-def flood_adds_up(history):
+@promise(27, "Under a flood, all nodes and the replay agree, and each final is streamed once")
+def flood_is_agreed(history):
     replayed = {(r["key"], r["window"]): r for line, r in history.flooded if line["type"] == "audit"}
     streamed, first = defaultdict(Counter), {}
     for line, result in history.flooded:
@@ -277,17 +279,31 @@ def flood_adds_up(history):
     due = Counter(name for name in replayed if name[1] <= history.of["end"][0]["last_window"]) if history.of["end"] else Counter()
     for name in (line["name"] for line in history.of["subscribed"] if not line["keys"]):
         yield from ((streamed[name][final] == 1, (name, final, f"came {streamed[name][final]} times")) for final in due)
-    batches = history.of["poured"]
-    for key, (figure, of_batch) in itertools.product(flood.KEYS, {"count": lambda _: 1, "signals": lambda _: 1, "sum": lambda b: b["amount"]}.items()):
-        total = sum(result["totals"][figure] for result in replayed.values() if result["key"] == key)
-        least, most = (flood.EACH * sum(map(of_batch, some)) for some in ([batch for batch in batches if batch["saved"]], batches))
-        yield least <= total <= most, (key, figure, least, total, most)
+
+
+@promise(77, "Under a flood, each saved event counts once, and no refused one counts at all")
+def flood_adds_up(history):
+    """The logs say which events of each batch in doubt were saved, so the totals must be exact."""
+    logged = {line["name"]: int(line["logged"], 16) for line in history.of["settled"]}
+    doubts = [batch for batch in history.of["poured"] if not batch["saved"]]
+    for batch in doubts:
+        lost, invented = int(batch["confirmed"], 16) & ~logged[batch["name"]], logged[batch["name"]] & ~int(batch["possible"], 16)
+        yield not lost and not invented, f"Batch {batch['name']}: {lost.bit_count()} saved events are lost, {invented.bit_count()} refused ones are logged."
+    saved, totals = [batch for batch in history.of["poured"] if batch["saved"]], defaultdict(Counter)
+    for line, result in history.flooded:
+        if line["type"] == "audit":
+            totals[result["key"]].update(result["totals"])
+    for (key, kind), events in flood.masks_by_place().items():
+        counts = [(flood.EACH, batch) for batch in saved] + [((logged[batch["name"]] & events).bit_count(), batch) for batch in doubts]
+        count, cents = sum(count for count, _ in counts), sum(count * batch["amount"] for count, batch in counts)
+        for figure, due in ({"count": count, "sum": cents} if kind == "authorization" else {"signals": count}).items():
+            yield totals[key][figure] == due, f"{key}: {figure} is {totals[key][figure]}, and should be {due}."
 
 
 def flood_summary(batches):
     saved, seconds = sum(batch["saved"] for batch in batches), (batches[-1]["at"] - batches[0]["sent"]) / SECOND
     return (f"The flood: {saved * flood.BATCH:,} events saved, {saved * flood.BATCH / seconds:,.0f} a second. Of {len(batches):,} batches, "
-            f"{sum(batch['tries'] > 1 for batch in batches):,} were resent, and {len(batches) - saved:,} stayed in doubt.")
+            f"{sum(batch['tries'] > 1 for batch in batches):,} were resent, and {len(batches) - saved:,} were settled from the logs.")
 
 
 @promise(28, "With links broken, their ends restart, save events and have finals")
@@ -302,7 +318,7 @@ def holders_are_present(history, faults):
                 yield len(holders) == line["copies"] and not set(holders) & set(line["away"]), (line["at"], line["away"], lane, holders)
 
 
-@promise(29, "A region that is away is replaced or dropped in time, and the others may then restart with any disk")
+@promise(29, "A region that is away is replaced in time, and the others may then restart with any disk")
 def does_without(history):
     yield from holders_are_present(history, catalogue.ABSENCES)
     yield from seen(history, "does without")
@@ -351,7 +367,7 @@ def work_returns(history):
 def history_stays(history):
     yield from seen(history, "whole")
     for kind in ("result", "window", "page", "event", "ended"):
-        yield from ((False, line) for line in history.of[kind] if line["status"] == 410)
+        yield from ((history.had_short_keep(line), line) for line in history.of[kind] if line["status"] == 410)
 
 
 def never_heard(history):
@@ -408,7 +424,7 @@ def changes_are_ordered(history):
 @promise(70, "After a power cut the cluster waits for a missing node, and goes on after `members remove --gone`")
 def goes_on_without(history):
     yield from seen(history, "gone")
-    yield from members_agree(history, catalogue.GONE)
+    yield from members_agree(history, catalogue.GONE | catalogue.GONE_OF_THREE)
     yield from never_heard(history)
 
 
@@ -462,6 +478,74 @@ def whole_is_honest(history):
     now_owned = {(line["node"], line["key"]) for line in asked if line["status"] == 200}
     yield from (((line["node"], line["key"]) not in now_owned, line) for line in asked if line["status"] == 421)
     yield bool(now_owned), "No node that had lost its disk computed any of the keys."
+
+
+def led_lanes(status):
+    return [lane for lane in status["body"].get("lanes", []) if lane["leads"]]
+
+
+@promise(78, "No lane ever runs with fewer than `replicas` voters")
+def lanes_never_shrink(history):
+    for line in history.answered("status"):
+        yield from ((len(set(lane["holders"])) >= history.rules.replicas, (line["node"], line["at"], lane)) for lane in led_lanes(line))
+
+
+@promise(79, "Without a spare node an absent holder keeps its seat, and a second node's restart waits for it")
+def waits_for_the_absent(history):
+    for line in history.of["holders"]:
+        if line["fault"] in catalogue.NO_SPARE:
+            yield from ((holders == sorted(history.cluster["names"]), (line["at"], lane, holders)) for lane, holders in line["lanes"].items())
+    yield from seen(history, "waits for the absent", "resumes with the absent")
+
+
+@promise(80, "An old backup may be restored after every other disk has been emptied in turn")
+def outlives_a_restore(history):
+    return seen(history, "outlives a restore")
+
+
+@promise(81, "`--gone` refuses a node that answers and has its data, and changes nothing")
+def spares_the_healthy(history):
+    yield from seen(history, "refuses --gone")
+    yield from members_agree(history, catalogue.HEALTHY)
+
+
+@promise(82, "Plain `--gone` refuses the only disks that have some old events, and names the lane and the times")
+def guards_history(history):
+    return seen(history, "guards history")
+
+
+@promise(83, "A lane that has lost two disks waits for `--accept-loss`, and then for `replicas` voters")
+def forces_only_when_told(history):
+    yield from seen(history, "waits to be forced", "forced")
+    yield from members_agree(history, catalogue.FORCED | catalogue.FORCED_EARLY)
+
+
+@promise(84, "With half of the regions gone, the rest can restart and go on, on the operator's word")
+def outlives_half(history):
+    yield from seen(history, "outlives half")
+    yield from members_agree(history, catalogue.HALF)
+
+
+@promise(85, "Logs that no holder can read are kept as they are, and never pass for a new lane")
+def unreadable_is_not_new(history):
+    return seen(history, "keeps unreadable data", "is no new lane", "reads its logs again")
+
+
+@promise(86, "What one node removed under a short `keep` comes back with `keep = 0`, and is never called removed by others")
+def removal_does_not_spread(history):
+    return seen(history, "removed by its own keep", "has its history back")
+
+
+@promise(87, "Thousands of idle polls do not delay finals")
+def polls_are_harmless(history):
+    yield from seen(history, "takes polls")
+    yield from ((line["delay"] is not None and line["delay"] <= polls.LONGEST_DELAY, line) for line in history.of["polled"])
+
+
+@promise(88, "In a stall, the frontier's lag is a number on every node, and the critical alert's condition holds")
+def stalls_are_measured(history):
+    yield from ((line["seconds"] is not None and math.isfinite(float(line["seconds"])), line) for line in history.of["lag"])
+    yield from seen(history, "alert fires")
 
 
 def delays(history):

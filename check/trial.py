@@ -51,7 +51,11 @@ def record(cluster, folder, seed, rate, flood_rate, faults, linger):
         for process in processes.values():
             process.join()
     cluster.must("down")
-    code, said, records, results = cluster.audit(but=flood.PREFIX)
+    doubts = [line for part in folder.glob("f*.part") for line in read_ndjson(part) if line["type"] == "poured" and not line["saved"]]
+    code, said, records, results = cluster.audit(flood.sieve(doubts))
+    records, logged = flood.settle(doubts, records)
+    for batch in doubts:
+        client.note("settled", name=batch["name"], logged=logged[batch["name"]])
     client.note("audit", code=code, said=said, records=records, results=results)
     return merge(folder)
 

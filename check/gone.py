@@ -1,0 +1,159 @@
+"""What `members remove --gone` must refuse, and the stalls that an operator must be able to end with it."""
+import itertools
+import re
+import signal
+import subprocess
+import time
+
+import members
+import web
+from cluster import Trouble
+from faults import PATIENCE, STALL
+
+LONGEST = 3 * PATIENCE  # seconds for one command
+BETWEEN_LOSSES = 2  # seconds; long enough for the third holder to have all that was saved, and too short for a stand-in to be called
+TIME = re.compile(r"\d{4}-\d\d-\d\dT\d\d:\d\d")
+
+
+def finish(process):
+    """(the command's exit code, or None if it had to be ended; all that it said)"""
+    try:
+        said = process.communicate(timeout=LONGEST)
+    except subprocess.TimeoutExpired:
+        process.kill()
+        return None, "".join(process.communicate())
+    return process.returncode, "".join(said)
+
+
+def declare(faults, nodes, *flags):
+    return finish(faults.cluster.begin("members remove", "--gone", *flags, *nodes))
+
+
+def all_serve(faults, what, nodes, detail):
+    """Ends the trial at the first node that does not, since each of the others would take as long to say the same."""
+    for node in nodes:
+        if not faults.serves(what, node, detail):
+            raise Trouble(f"{node} does not serve after '{faults.name}'.")
+
+
+def healthy(faults):
+    """The operator names a running node by mistake: alone, with --accept-loss, and beside one that is really down."""
+    cluster, before = faults.cluster, faults.cluster.nodes()
+    well, down = faults.random.sample(cluster.names, 2)
+
+    def refuses(nodes, *flags):
+        code, said = declare(faults, nodes, *flags)
+        faults.saw("refuses --gone", code == 1 and well in said, [nodes, flags, code, said[-600:]])
+        if code == 0:
+            raise Trouble(f"{well} was declared gone while it ran.")
+
+    refuses([well])
+    refuses([well], "--accept-loss")
+    cluster.kill([down])
+    refuses([down, well])
+    cluster.start([down])
+    all_serve(faults, "refuses --gone", [down, well], "is still a member")
+    faults.restart(well, "its own")
+    all_serve(faults, "refuses --gone", [well], "may still use its disk")
+    members.agree(faults, before, [node["name"] for node in before])
+
+
+def kill_in_turn(faults, victims):
+    """Each is replaced in its lanes before the next dies."""
+    for count in range(1, len(victims) + 1):
+        faults.cluster.kill(victims[count - 1 : count])
+        rest, away = faults.others(victims[:count]), set(victims[:count])
+
+        def replaced():
+            holders = faults.cluster.holders(rest)
+            return all(home in holders and not away & set(holders[home]) for home in faults.cluster.names)
+        if not web.eventually(replaced, PATIENCE):
+            raise Trouble(f"{sorted(away)} were not replaced in their lanes.")
+        time.sleep(STALL / 2)
+
+
+def only_copies(faults):
+    """All three holders of a lane die in turn. Their stand-ins run it, but have not copied its past."""
+    cluster, (home,) = faults.cluster, faults.one()
+    victims = faults.holders()[home]
+    web.sleep_until(faults.born + (3 * faults.rules.horizon + 30 * web.SECOND))  # stand-ins copy the last two horizons and 30 s at once
+    kill_in_turn(faults, victims)
+    code, said = declare(faults, victims)
+    faults.saw("guards history", code == 1 and home in said and TIME.search(said), [victims, code, said[-600:]])
+    if code != 1:
+        raise Trouble(f"{victims} were declared gone with the only copies of a lane's past.")
+    cluster.start(victims)
+    all_serve(faults, "guards history", victims, "is still a member")
+
+
+def half_of_the_regions(faults):
+    """They die in turn, and then the rest have a power cut. Some holder of each lane survives, so nothing need be lost."""
+    cluster, before, lanes, regions = faults.cluster, faults.cluster.nodes(), faults.holders().values(), faults.cluster.regions().values()
+    halves = [sum(half, []) for half in itertools.combinations(regions, len(regions) // 2)]
+    victims = faults.random.choice([half for half in halves if not any(set(holders) <= set(half) for holders in lanes)])
+    rest = faults.others(victims)
+    kill_in_turn(faults, victims)
+    faults.power_cut()
+    for node in victims:
+        cluster.wipe(node)
+    cluster.start(rest)
+    web.eventually(lambda: all(map(cluster.status, rest)), 3 * PATIENCE)
+    code, said = declare(faults, victims)
+    if code == 1 and "--accept-loss" in said:
+        code, said = declare(faults, victims, "--accept-loss")
+    faults.saw("outlives half", code == 0, [victims, code, said[-600:]])
+    if code != 0:
+        raise Trouble(f"--gone {victims} ended with {code}.")
+    members.agree(faults, before, rest)
+    all_serve(faults, "outlives half", rest, victims)
+    members.top_up(faults)
+
+
+def one_of_three(faults):
+    """After a power cut one of three machines is missing. Plain --gone lets two go on, until a new machine takes its name."""
+    cluster, before, missing = faults.cluster, faults.cluster.nodes(), faults.one()
+    rest = faults.others(missing)
+    faults.power_cut()
+    cluster.wipe(*missing)
+    cluster.start(rest)
+    faults.stalls("gone", rest, saving=False)
+    code, said = declare(faults, missing)
+    faults.saw("gone", code in (0, 1), [missing, code, said[-600:]])  # it can't be removed, so the command may call its work unfinished
+    all_serve(faults, "gone", rest, said[-600:])
+    faults.restart(rest[0], "its own")
+    all_serve(faults, "gone", rest, "no start waits for a node that is gone")
+    cluster.start(missing)
+    all_serve(faults, "gone", missing, "a new machine has its name")
+    members.agree(faults, before, cluster.names)
+
+
+def accept_loss(faults, machines_first):
+    """Two holders of a lane lose their disks, and are replaced by empty machines, before or after the operator accepts the loss.
+
+    The second dies a little after the first. So the third has every saved event, and the record is judged as strictly as ever.
+    """
+    cluster, before = faults.cluster, faults.cluster.nodes()
+    names, victims = cluster.names, faults.random.sample(faults.holders()[faults.one()[0]], 2)
+    saving = len(names) > faults.rules.replicas
+    cluster.signal(victims[:1], signal.SIGKILL)
+    time.sleep(BETWEEN_LOSSES)
+    cluster.signal(victims[1:], signal.SIGKILL)
+    cluster.kill(victims)
+    for node in victims:
+        cluster.wipe(node)
+    if machines_first:
+        cluster.start(victims)
+    running = names if machines_first else faults.others(victims)
+    web.eventually(lambda: all(map(cluster.status, running)), 3 * PATIENCE)
+    code, said = declare(faults, victims)
+    faults.saw("waits to be forced", code == 1 and "--accept-loss" in said, [victims, code, said[-600:]])
+    faults.stalls("waits to be forced", running, saving)
+    command = cluster.begin("members remove", "--gone", "--accept-loss", *victims)
+    if not machines_first:
+        faults.stalls("waits to be forced", running, saving)
+        cluster.start(victims)
+    code, said = finish(command)
+    faults.saw("forced", code == 0 or code == 1 and not machines_first, [victims, code, said[-600:]])
+    faults.saw("forced", cluster.names == names, ["the empty machines stay members", cluster.names])
+    all_serve(faults, "forced", cluster.names, said[-600:])
+    members.agree(faults, before, names)
