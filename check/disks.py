@@ -5,9 +5,9 @@ import time
 
 import members
 import web
-from cluster import contents
+from cluster import Trouble, contents
 from faults import LONG_ABSENCE, PATIENCE, STALL
-from gone import all_serve
+from gone import all_serve, kill_in_turn
 from load import KEYS
 from rules import is_final
 from web import SECOND, now
@@ -24,27 +24,32 @@ def empty_in_turn(faults, nodes):
 def restore_backup(faults, regions):
     """A backup is taken during a long absence. Later the lanes move on, all other disks are emptied in turn, and it is restored.
 
-    The backup is of the absent node's stand-in, if it has one, and so names holders that have since forgotten that lane.
-    In a cluster of three there is none, and the lane moves on because nodes are added in `regions`.
+    The backup then names a majority of holders that have left the absent node's lane, and the others of those are emptied last,
+    so that they have forgotten it. They are two stand-ins or, in a cluster of three, two founders that nodes in `regions` displace.
     """
     cluster, backup = faults.cluster, faults.cluster.folder.parent / "old-backup"
-    (away,) = cluster.regions()["london"] if regions else faults.one()
-    usual, began = faults.holders()[away], now()
-    cluster.kill([away])
-    faults.goes_on([away])
+    (home,) = cluster.regions()["london"] if regions else faults.one()
+    usual, began = faults.holders()[home], now()
+    if regions:
+        cluster.kill(away := [home])
+    else:
+        kill_in_turn(faults, away := [home, next(node for node in usual if node != home)])
+    faults.goes_on(away)
     web.sleep_until(began + LONG_ABSENCE * SECOND)
-    holders = cluster.holders(faults.others([away])).get(away, [])
-    restored = next((node for node in holders if node not in usual), faults.others([away])[0])
+    holders = cluster.holders(faults.others(away))[home]
+    restored, *forgetful = [node for node in faults.others(away) if node in holders and (regions or node not in usual)]
     with faults.paused([restored]):
         time.sleep(0.1)
         shutil.copytree(cluster.data(restored), backup)
-    cluster.start([away])
+    cluster.start(away)
     faults.all_whole()
     for region in regions:
         members.must(faults, "outlives a restore", "members add", "--region", region)
     faults.client.refresh()
     faults.note_placement()
-    empty_in_turn(faults, faults.others([restored]))
+    if {restored, *forgetful} & set(now_held := faults.holders()[home]):
+        raise Trouble(f"The lane of {home} has not moved on, so the backup tests nothing: {holders}, and then {now_held}.")
+    empty_in_turn(faults, faults.others([restored, *forgetful]) + forgetful)
     cluster.kill([restored])
     cluster.wipe(restored)
     backup.rename(cluster.data(restored))

@@ -4,14 +4,13 @@ import json
 
 import catalogue
 import polls
-from flood import BATCH, NAME_LENGTH, is_flood
+from flood import BATCH, is_flood
 from history import History
 from load import HOT
 from promises import PROMISES, led_lanes
 from rules import is_final
 
 HOUR = 3_600_000_000
-FIRST_BATCH = "0" * NAME_LENGTH  # it is abandoned, before any fault
 
 
 def saved(line):
@@ -101,9 +100,12 @@ def confirm_one_more(line):
     line["confirmed"] = f"{int(line['confirmed'], 16) | 1 << BATCH:x}"
 
 
-def drop_one_event(line):
-    logged = int(line["logged"], 16)
-    line["logged"] = f"{logged & logged - 1:x}"
+def drop_one_event(field):
+    """Takes the first event that is in the logs out of one of the masks of a batch in doubt."""
+    def alter(line):
+        logged = int(line["logged"], 16)
+        line[field] = f"{int(line[field], 16) & ~(logged & -logged):x}"
+    return alter
 
 
 # (promise, what the forged cluster did, the type of line, which one, the change; None repeats the line)
@@ -182,9 +184,9 @@ FORGERIES = [
     (77, "lost one event", "audit", bool, miscount_flood("signals", -1)),
     (77, "doubled one event", "audit", bool, miscount_flood("signals", 1)),
     (77, "lost one cent", "audit", bool, miscount_flood("sum", -1)),
-    (77, "counted an event in doubt that is not in its logs", "settled", lambda line: line["logged"] != "0", drop_one_event),
-    (77, "lost the one event that it confirmed of a batch in doubt", "poured", lambda line: not line["saved"], confirm_one_more),
-    (77, "saved the events that it refused", "poured", lambda line: not line["saved"] and line["name"] == FIRST_BATCH, lambda line: line.update(possible="0")),
+    (77, "counted an event in doubt that is not in its logs", "settled", lambda line: line["logged"] != "0", drop_one_event("logged")),
+    (77, "lost the one event that it confirmed of a batch in doubt", "settled", bool, confirm_one_more),
+    (77, "saved one event that it refused", "settled", lambda line: line["logged"] != "0", drop_one_event("possible")),
     (78, "let a lane shrink", "status", lambda line: saved(line) and led_lanes(line), lambda line: led_lanes(line)[0]["holders"].pop()),
     (79, "saved with one holder of three", *fails("waits for the absent")),
     (79, "dropped a holder that it could not replace", "holders", lambda line: line["fault"] in catalogue.NO_SPARE,

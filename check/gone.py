@@ -118,7 +118,7 @@ def one_of_three(faults):
     cluster.start(rest)
     faults.stalls("gone", rest, saving=False)
     code, said = declare(faults, missing)
-    faults.saw("gone", code in (0, 1), [missing, code, said[-600:]])  # it can't be removed, so the command may call its work unfinished
+    faults.saw("gone", code == 0, [missing, code, said[-600:]])
     all_serve(faults, "gone", rest, said[-600:])
     faults.restart(rest[0], "its own")
     all_serve(faults, "gone", rest, "no start waits for a node that is gone")
@@ -153,7 +153,7 @@ def accept_loss(faults, machines_first):
         faults.stalls("waits to be forced", running, saving)
         cluster.start(victims)
     code, said = finish(command)
-    faults.saw("forced", code == 0 or code == 1 and not machines_first, [victims, code, said[-600:]])
+    faults.saw("forced", code == 0, [victims, code, said[-600:]])
     faults.saw("forced", cluster.names == names, ["the empty machines stay members", cluster.names])
     all_serve(faults, "forced", cluster.names, said[-600:])
     members.agree(faults, before, names)

@@ -77,8 +77,9 @@ def accepted_loss(v):
         yield same("saves before the loss is accepted", v.send(v.event(), node)["status"] == "saved", False)
         reply = v.get("windows", results[0]["window"], "keys", results[0]["key"], node=node, local="true")
         yield reply.status != 200 or reply.body["totals"]["status"] != "final" or reply.body["totals"] == results[0]["totals"], reply
-    # Three nodes can't spare two, so those stay members, with their empty disks.
-    yield exits("--accept-loss", cluster.command(*gone, "--accept-loss"), 1)
+    names = cluster.names
+    yield exits("--accept-loss", cluster.command(*gone, "--accept-loss"), 0)
+    yield same("nodes that came back empty stay members", cluster.names, names)
     web.eventually(lambda: all(cluster.status(node).get("whole") for node in cluster.names))
     yield from unchanged(v, "after the loss was accepted", results + save_everywhere(v))
     yield exits("audit", cluster.command("audit"), 0)

@@ -284,8 +284,8 @@ def flood_is_agreed(history):
 @promise(77, "Under a flood, each saved event counts once, and no refused one counts at all")
 def flood_adds_up(history):
     """The logs say which events of each batch in doubt were saved, so the totals must be exact."""
-    logged = {line["name"]: int(line["logged"], 16) for line in history.of["settled"]}
-    doubts = [batch for batch in history.of["poured"] if not batch["saved"]]
+    doubts = history.of["settled"]
+    logged = {batch["name"]: int(batch["logged"], 16) for batch in doubts}
     for batch in doubts:
         lost, invented = int(batch["confirmed"], 16) & ~logged[batch["name"]], logged[batch["name"]] & ~int(batch["possible"], 16)
         yield not lost and not invented, f"Batch {batch['name']}: {lost.bit_count()} saved events are lost, {invented.bit_count()} refused ones are logged."

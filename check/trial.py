@@ -55,7 +55,7 @@ def record(cluster, folder, seed, rate, flood_rate, faults, linger):
     code, said, records, results = cluster.audit(flood.sieve(doubts))
     records, logged = flood.settle(doubts, records)
     for batch in doubts:
-        client.note("settled", name=batch["name"], logged=logged[batch["name"]])
+        client.note("settled", **{field: batch[field] for field in ("name", "amount", "confirmed", "possible")}, logged=logged[batch["name"]])
     client.note("audit", code=code, said=said, records=records, results=results)
     return merge(folder)
 
