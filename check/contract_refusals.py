@@ -18,7 +18,7 @@ OLDER_FORMAT = Path(__file__).with_name("older-format.tar.gz")  # three nodes of
 
 def says_why(what, done, code=None):
     kept, seen = exits(what, done, code)
-    return kept and re.search("replicas|one node|single node", done.stderr), seen
+    return kept and re.search("replicas|copies|one node|single node", done.stderr), seen
 
 
 def init(folder, regions, *arguments):

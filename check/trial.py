@@ -89,10 +89,14 @@ def sweep(client, rules, pick, first_window, last_window):
         list(pool.map(read, windows[:-1], keys))
     posts = [line for line in read_ndjson(client.file.name.replace("main.part", "q.part")) if line["type"] == "post"]
     saved = [event for post in posts if post["status"] == 200 for event in post["events"] if "sent" in event]
-    for event in pick.sample(saved, min(len(saved), 100)):
-        client.event(next(nodes), event, **settled)
+
+    def look_up(event):
+        client.event(next(nodes), event, **{**settled, "wait": "5s"})  # all is final by now, and a lost event takes the whole wait
         if event["kind"] == "authorization":
             client.pairs(nodes, event["key"], rules.start(event["sent"]), 5, authorization=event["id"])
+
+    with ThreadPoolExecutor(SWEEPERS) as pool:
+        list(pool.map(look_up, pick.sample(saved, min(len(saved), 100))))
 
 
 def merge(folder):
