@@ -22,10 +22,11 @@ def empty_in_turn(faults, nodes):
 
 
 def restore_backup(faults, regions):
-    """A backup is taken during a long absence. Later the lanes move on, all other disks are emptied in turn, and it is restored.
+    """A backup is taken during a long absence. Later the lanes move on, other disks are emptied in turn, and it is restored.
 
     The backup then names a majority of holders that have left the absent node's lane, and the others of those are emptied last,
     so that they have forgotten it. They are two stand-ins or, in a cluster of three, two founders that nodes in `regions` displace.
+    The lane's present holders keep their disks: emptying those too hid the split that this fault is meant to find.
     """
     cluster, backup = faults.cluster, faults.cluster.folder.parent / "old-backup"
     (home,) = cluster.regions()["london"] if regions else faults.one()
@@ -49,7 +50,7 @@ def restore_backup(faults, regions):
     faults.note_placement()
     if {restored, *forgetful} & set(now_held := faults.holders()[home]):
         raise Trouble(f"The lane of {home} has not moved on, so the backup tests nothing: {holders}, and then {now_held}.")
-    empty_in_turn(faults, faults.others([restored, *forgetful]) + forgetful)
+    empty_in_turn(faults, faults.others([restored, *forgetful, *now_held]) + forgetful)
     cluster.kill([restored])
     cluster.wipe(restored)
     backup.rename(cluster.data(restored))

@@ -498,7 +498,7 @@ def waits_for_the_absent(history):
     yield from seen(history, "waits for the absent", "resumes with the absent")
 
 
-@promise(80, "An old backup may be restored after every other disk has been emptied in turn")
+@promise(80, "An old backup may be restored after other disks have been emptied in turn")
 def outlives_a_restore(history):
     return seen(history, "outlives a restore")
 
