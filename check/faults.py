@@ -294,6 +294,7 @@ class Faults:
         self.goes_on(away)
         self.done_without(away, began, LONG_ABSENCE)
         self.goes_on(away)
+        time.sleep(self.linger)  # so that the stall delays none of the windows that were just timed
         self.restart(*second, disk)
         self.stalls("waits for the absent", self.others(away), saving=False)
         self.saw("waits for the absent", not self.cluster.status(*second).get("ready"), [second, "is ready"])
