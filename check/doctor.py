@@ -1,11 +1,11 @@
 """Shows that the check can fail: each forgery alters one line of a good history, and one promise must notice."""
 import itertools
 import json
+from collections import defaultdict
 
 import catalogue
 import polls
 from flood import BATCH, is_flood
-from history import History
 from load import HOT
 from promises import PROMISES, led_lanes
 from rules import is_final
@@ -204,16 +204,20 @@ FORGERIES = [
 ]
 
 
-def forgeries_are_caught(lines, honest, checked):
+def forgeries_are_caught(all_lines, honest, checked):
+    by_type = defaultdict(list)
+    for line in all_lines:
+        by_type[line["type"]].append(line)
     for number, crime, kind, chosen, alter in (forgery for forgery in FORGERIES if forgery[0] in checked):
-        at = next((at for at, line in enumerate(lines) if line["type"] == kind and chosen(line) and (number == 27 or not about_flood(line))), None)
+        lines = by_type[kind]
+        at = next((at for at, line in enumerate(lines) if chosen(line) and (number == 27 or not about_flood(line))), None)
         if at is None:
             yield False, f"No line could be altered to show a cluster that {crime}."
             continue
         forged = json.loads(json.dumps(lines[at]))
         if alter:
             alter(forged)
-        history = History([*lines[:at], forged, *lines[at + bool(alter):]])
+        history = honest.with_lines(kind, [*lines[:at], forged, *lines[at + bool(alter):]])
         if kind != "post":  # the same was saved, so the slow part need not be done again
             history.copies, history.saved, history.logged, history.truth = honest.copies, honest.saved, honest.logged, honest.truth
         yield not all(kept for kept, _ in PROMISES[number][1](history)), f"Promise {number} passed a cluster that {crime}."

@@ -22,12 +22,18 @@ def receipts(post):
 
 
 class History:
-    def __init__(self, lines):
-        self.of, self.flooded = defaultdict(list), []
+    def __init__(self, lines, others=None, flooded=()):
+        """`others` and `flooded` are further lines that have already been sorted."""
+        self.of, self.flooded = defaultdict(list, others or {}), list(flooded)
         for line in filter(None, map(self.without_flood, lines)):
             self.of[line["type"]].append(line)
         self.cluster, self.audit = self.of["cluster"][0], self.of["audit"][0]
         self.rules = Rules(self.cluster["settings"])
+
+    def with_lines(self, kind, lines):
+        """The same history, with these lines in place of all those of one type."""
+        others = {other: kept for other, kept in self.of.items() if other != kind}
+        return History(lines, others, (each for each in self.flooded if each[0]["type"] != kind))
 
     def without_flood(self, line):
         """Moves the flood's results to `flooded`, as (the line, a result in it), since we have no record of its events."""
