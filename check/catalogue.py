@@ -64,6 +64,7 @@ KEEP = {"one node has a short keep for a while": (disks.keep_on_one_node,)}
 HEALTHY = {"a healthy node is called gone": (gone.healthy,)}
 ONLY_COPIES = {"the only copies are called gone": (gone.only_copies,)}
 HALF = {"half of the regions are gone": (gone.half_of_the_regions,)}
+STALE = {"two nodes are gone while a third is cut off": (gone.beside_a_cut_node,)}
 GONE_OF_THREE = {"one of three is gone after a power cut": (gone.one_of_three,)}
 FORCED = {"accept the loss of two replaced disks": (gone.accept_loss, True)}
 FORCED_EARLY = {"accept a loss before the new machines come": (gone.accept_loss, False)}
@@ -79,8 +80,9 @@ TRIALS = {
     "machines": Trial(6, ("keep=90d", "clock_faults=2"), {**DISKS, **STOPS, **REPLACEMENTS, **LIES, **MORE_LIES, **JUMPS}, parts=2),
     "fleet": Trial(12, (), {**ATTRITION, **DISKS, **STOPS, **LIES}),
     "no-spare": Trial(3, ("keep=90d",), {**NO_SPARE, **DISKS, **REPLACEMENTS, **JUMPS}, parts=2),
-    "gone": Trial(6, (), {**HEALTHY, **ONLY_COPIES, **FORCED, **HALF}, **LIGHT),
+    "gone": Trial(6, (), {**HEALTHY, **ONLY_COPIES, **FORCED, **HALF}, parts=2, **LIGHT),
     "stalls": Trial(3, (), {**GONE_OF_THREE, **FORCED, **FORCED_EARLY, **UNREADABLE, **POLLS}, **LIGHT),
+    "stale": Trial(9, (), STALE, **LIGHT),
     "backup": Trial(6, (), RESTORE, **LIGHT),
     "growth": Trial(3, (), RESTORE_GROWN, **LIGHT),
     "keep": Trial(3, ("horizon=3s",), KEEP),
@@ -97,5 +99,5 @@ NEEDS = {
     19: CUTS, 20: STALLS, 21: BAD_CLOCKS | JUMPS, 25: FULL, 28: LINKS, 29: ABSENCES, 61: LONG_CUT, 62: ATTRITION, 65: REPLACEMENTS,
     66: STOPS, 67: ADDS, 68: REMOVALS, 69: RACES, 70: GONE | GONE_OF_THREE, 71: JUMPS, 73: LIES, 74: MORE_LIES, 75: DISKS,
     79: NO_SPARE, 80: RESTORE | RESTORE_GROWN, 81: HEALTHY, 82: ONLY_COPIES, 83: FORCED | FORCED_EARLY, 84: HALF, 85: UNREADABLE, 86: KEEP,
-    87: POLLS, 88: STALLS | NO_SPARE | GONE | GONE_OF_THREE | FORCED | FORCED_EARLY,
+    87: POLLS, 88: STALLS | NO_SPARE | GONE | GONE_OF_THREE | FORCED | FORCED_EARLY, 92: STALE,
 }

@@ -201,6 +201,7 @@ FORGERIES = [
     (87, "let idle polls delay a final", *ruins("polled", delay=polls.LONGEST_DELAY + 1)),
     (88, "reported a lag that is no number", *ruins("lag", seconds="NaN")),
     (88, "raised no alert in a stall", *fails("alert fires")),
+    (92, "followed a node that was cut off", *fails("loses nothing by a stale node")),
 ]
 
 

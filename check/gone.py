@@ -58,18 +58,49 @@ def healthy(faults):
     members.agree(faults, before, [node["name"] for node in before])
 
 
-def kill_in_turn(faults, victims):
-    """Each is replaced in its lanes before the next dies."""
-    for count in range(1, len(victims) + 1):
-        faults.cluster.kill(victims[count - 1 : count])
-        rest, away = faults.others(victims[:count]), set(victims[:count])
+def await_stand_ins(faults, away):
+    def replaced():
+        holders = faults.cluster.holders(faults.others(away))
+        return all(home in holders and not set(away) & set(holders[home]) for home in faults.cluster.names)
+    if not web.eventually(replaced, PATIENCE):
+        raise Trouble(f"{away} were not replaced in their lanes.")
+    time.sleep(STALL / 2)
 
-        def replaced():
-            holders = faults.cluster.holders(rest)
-            return all(home in holders and not away & set(holders[home]) for home in faults.cluster.names)
-        if not web.eventually(replaced, PATIENCE):
-            raise Trouble(f"{sorted(away)} were not replaced in their lanes.")
-        time.sleep(STALL / 2)
+
+def kill_in_turn(faults, victims, away=()):
+    """Each is replaced in its lanes before the next dies. Some other nodes may be `away` already."""
+    for at, victim in enumerate(victims):
+        faults.cluster.kill([victim])
+        await_stand_ins(faults, [*away, *victims[: at + 1]])
+
+
+def beside_a_cut_node(faults):
+    """A holder is cut off, and the other two die in turn and are truly gone. The lane runs on stand-ins, but the first does not know it.
+
+    The operator reaches that node too. The command may refuse while the cut lasts, but the node must not take the lane back to its own past.
+    """
+    cluster, before, regions = faults.cluster, faults.cluster.nodes(), faults.cluster.regions().values()
+    lanes = [holders for holders in faults.holders().values() if 2 * sum(set(nodes) <= set(holders) for nodes in regions) < len(regions)]
+    cut, *victims = faults.random.sample(faults.random.choice(lanes), 3)
+    rest = faults.others(victims)
+    faults.control(cluster.names, "cut", nodes=[cut])
+    await_stand_ins(faults, [cut])
+    kill_in_turn(faults, victims, [cut])
+    for node in victims:
+        cluster.wipe(node)
+    command = cluster.begin("members remove", "--gone", *victims)
+    time.sleep(2 * STALL)
+    faults.control(rest, "cut", nodes=[])
+    code, said = finish(command)
+    if code == 1:
+        all_serve(faults, "loses nothing by a stale node", [cut], said[-600:])
+        time.sleep(STALL)
+        code, said = declare(faults, victims)
+    faults.saw("loses nothing by a stale node", code == 0, [cut, victims, code, said[-600:]])
+    if code != 0:
+        raise Trouble(f"--gone {victims} ended with {code}.")
+    members.agree(faults, before, rest)
+    all_serve(faults, "loses nothing by a stale node", rest, [cut, victims])
 
 
 def only_copies(faults):

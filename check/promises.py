@@ -548,6 +548,12 @@ def stalls_are_measured(history):
     yield from seen(history, "alert fires")
 
 
+@promise(92, "A true `--gone` forces nothing, even on a node that was cut off and knows only the lane's old holders")
+def stale_nodes_force_nothing(history):
+    yield from seen(history, "loses nothing by a stale node")
+    yield from members_agree(history, catalogue.STALE)
+
+
 def delays(history):
     """{fault: the longest time from a window's end until a subscriber had all its finals}, for single failures."""
     had = defaultdict(dict)
