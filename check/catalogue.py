@@ -82,7 +82,7 @@ TRIALS = {
     "no-spare": Trial(3, ("keep=90d",), {**NO_SPARE, **DISKS, **REPLACEMENTS, **JUMPS}, parts=2),
     "gone": Trial(6, (), {**HEALTHY, **ONLY_COPIES, **FORCED, **HALF}, parts=2, **LIGHT),
     "stalls": Trial(3, (), {**GONE_OF_THREE, **FORCED, **FORCED_EARLY, **UNREADABLE, **POLLS}, **LIGHT),
-    "stale": Trial(9, (), STALE, **LIGHT),
+    "stale": Trial(9, ("partitions=9",), STALE, **LIGHT),
     "backup": Trial(6, (), RESTORE, **LIGHT),
     "growth": Trial(3, (), RESTORE_GROWN, **LIGHT),
     "keep": Trial(3, ("horizon=3s",), KEEP),
