@@ -36,6 +36,12 @@ def all_serve(faults, what, nodes, detail):
             raise Trouble(f"{node} does not serve after '{faults.name}'.")
 
 
+def none_removed(faults, before):
+    faults.all_whole()
+    faults.settle()
+    members.agree(faults, before, [node["name"] for node in before])
+
+
 def healthy(faults):
     """The operator names a running node by mistake: alone, with --accept-loss, and beside one that is really down."""
     cluster, before = faults.cluster, faults.cluster.nodes()
@@ -55,7 +61,7 @@ def healthy(faults):
     all_serve(faults, "refuses --gone", [down, well], "is still a member")
     faults.restart(well, "its own")
     all_serve(faults, "refuses --gone", [well], "may still use its disk")
-    members.agree(faults, before, [node["name"] for node in before])
+    none_removed(faults, before)
 
 
 def await_stand_ins(faults, away):
@@ -99,8 +105,10 @@ def beside_a_cut_node(faults):
     faults.saw("loses nothing by a stale node", code == 0, [cut, victims, code, said[-600:]])
     if code != 0:
         raise Trouble(f"--gone {victims} ended with {code}.")
-    members.agree(faults, before, rest)
     all_serve(faults, "loses nothing by a stale node", rest, [cut, victims])
+    faults.all_whole()
+    time.sleep(STALL)  # the node that was cut off takes its partitions back, and only then is the new placement noted
+    members.agree(faults, before, rest)
 
 
 def only_copies(faults):
@@ -155,7 +163,7 @@ def one_of_three(faults):
     all_serve(faults, "gone", rest, "no start waits for a node that is gone")
     cluster.start(missing)
     all_serve(faults, "gone", missing, "a new machine has its name")
-    members.agree(faults, before, cluster.names)
+    none_removed(faults, before)
 
 
 def accept_loss(faults, machines_first):
@@ -187,4 +195,4 @@ def accept_loss(faults, machines_first):
     faults.saw("forced", code == 0, [victims, code, said[-600:]])
     faults.saw("forced", cluster.names == names, ["the empty machines stay members", cluster.names])
     all_serve(faults, "forced", cluster.names, said[-600:])
-    members.agree(faults, before, names)
+    none_removed(faults, before)
