@@ -48,6 +48,39 @@ Clause 40 and its like also expected exactly three nodes to answer `?local=true`
 require three right answers at once, no wrong one, and exactly three once the stand-in has gone, which it must. Clause 76 came
 from a bug that a review found, and failed until that was fixed. With `--set away_after=60s`, 62 fails on real nodes, as it should.
 
+## Batches in doubt, and promises without exceptions
+
+**Problem.** The flood's totals had only to lie between the batches that were confirmed and all that were sent. So one lost batch
+could hide among those in doubt. The self-test showed this by failing, and was then wrongly changed to forge a larger loss.
+
+| option | cost | verdict |
+|---|---|---|
+| Judge every flood event from the export | Up to 50 million records in one trial | Too slow and too large |
+| Send a batch again until it is confirmed | None | Impossible: after a horizon it is refused |
+| Export only the batches in doubt, and keep a bit for each of their events | 9 to 121 batches in a trial | Chosen |
+
+The totals must now be exact. The forgeries lose one batch, one event and one cent, and lose or invent one event of a batch in
+doubt. One batch every 10 s is abandoned, so they always run beside doubts, and the short run now has a small flood.
+
+**The new promises** (76 to 92) were written from the contract's words, and tried on the code from before the fixes:
+
+| promise | on the earlier code |
+|---|---|
+| 76, 89 to 91: sizes, older folders, warnings | Broken |
+| 78: never fewer than `replicas` voters | Broken, even with spare nodes, since every swap passed through two holders |
+| 80: a restored backup | The lane split, and the audit failed (24). A first version emptied *every* other disk, and found nothing |
+| 84: half of the regions | `--gone` never ended |
+| 85: unreadable logs | All nodes saved events and gave finals on new lanes |
+| 86: `keep` on one node | 410 with `keep = 0`, which spread to a second owner |
+| 87: idle polls | Finals were up to 44 s late |
+| 92: `--gone` beside a node that is cut off | Kept. The known bug needs a cut within a change of holders, which only the simulation can aim at |
+
+79 and 81 to 83 were not run on that code. 88 failed after a power cut, on code that lacked its fix. Clause 58 also
+found a crash: a node that was asked whether it is whole just after a change of members.
+
+**Side by side.** The whole check took an hour. Its trials are now dealt out to 22 parts that run at once, at the rates of the run
+below, and one trial keeps the heaviest load.
+
 ## The latest run
 
 On the commit "Record four findings of the simulation, and what stays open". Each command ran once. **All 75 promises and clauses
