@@ -27,7 +27,6 @@ CLAUSES = [
     (33, "Holds, frontiers, and when each part is final", http.finality, SIX),
     (34, "Once: the first copy in order counts", http.once, SIX),
     (35, "Parameters, problems, status, metrics and plain HTTP", http.calls, SIX),
-    (89, "Sizes that can't keep the promises are refused", refusals.sizes, SIX),
     (90, "Folders of an older format are refused, and left as they are", refusals.older_format, SIX),
 ]
 LONG = [
@@ -59,6 +58,7 @@ LONG = [
     (58, "Two holders of a lane are gone for good", changes.two_gone, (6,)),
     (59, "Data folders: private, of one cluster, and audited with their finals", changes.folders, (3,)),
     (76, "A cluster of one node can't grow", refusals.alone, (1,)),
+    (89, "Sizes that can't keep the promises are refused", refusals.sizes, (1,)),
     (89, "Five replicas need five nodes", refusals.five_stay_five, (5, ("replicas=5",))),
     (91, "init and status warn of a cluster's weak points", refusals.warnings, (3,)),
 ]

@@ -75,8 +75,16 @@ doubt. One batch every 10 s is abandoned, so they always run beside doubts, and 
 | 87: idle polls | Finals were up to 44 s late |
 | 92: `--gone` beside a node that is cut off | Kept. The known bug needs a cut within a change of holders, which only the simulation can aim at |
 
-79 and 81 to 83 were not run on that code. 88 failed after a power cut, on code that lacked its fix. Clause 58 also
-found a crash: a node that was asked whether it is whole just after a change of members.
+79 and 81 to 83 were not run on that code. 88 failed after a power cut, on code that lacked its fix.
+
+On the first versions of the fixes, these checks found four more things:
+
+| promise | what was seen |
+|---|---|
+| 85 | With noise in every file, and not only in the logs, all nodes overwrote their logs and began new lanes, and the audit passed |
+| 9 | After `--accept-loss` among three nodes, the frontier was up to 876 ms ahead of the true time, and windows were final up to 300 ms early |
+| 86, 64, 15 | A node that had run with a short `keep` went on giving 410 to `?local=true` with `keep = 0`, and called itself whole |
+| 58 | A node crashed when it was asked whether it is whole just after a change of members |
 
 **Side by side.** The whole check took an hour. Its trials are now dealt out to 22 parts that run at once, at the rates of the run
 below, and one trial keeps the heaviest load.
