@@ -72,7 +72,7 @@ POLLS = {"idle polls": (polls.idle,)}
 
 # A trial's faults are dealt out to as many clusters as it has `parts`, so that those can run side by side.
 # `rate` and `flood` are in events a second. The longest trials come first.
-Trial = namedtuple("Trial", "nodes settings faults parts rate flood", defaults=(1, 1000, 20_000))
+Trial = namedtuple("Trial", "nodes settings faults parts rate flood", defaults=(1, 2000, 100_000))
 LIGHT = {"rate": 500, "flood": 10_000}
 TRIALS = {
     "failures": Trial(6, (), {**LINKS, **ABSENCES, **LOSSES, **CUTS, **LONG_CUT, **FULL, **STALLS, **UPSETS, **BAD_CLOCKS}, parts=3),
@@ -86,7 +86,6 @@ TRIALS = {
     "backup": Trial(6, (), RESTORE, **LIGHT),
     "growth": Trial(3, (), RESTORE_GROWN, **LIGHT),
     "keep": Trial(3, ("horizon=3s",), KEEP),
-    "flood": Trial(6, (), {**CUTS, **UPSETS, **{name: LOSSES[name] for name in ("kill a region", "wipe a disk")}}, rate=2000, flood=100_000),
 }
 FAULTS = {name: fault for trial in TRIALS.values() for name, fault in trial.faults.items()}
 SHORT = ["pause a region", "cut a region", "a node's clock an hour ahead", "roll a disk back", "lose a lane's quorum",

@@ -160,3 +160,4 @@
 | In a cluster of three, `--gone` exited with 1 after it had made finals flow again, because the node could not be removed | an outside review | it waits until the frontier moves, says that the node stays a member, and exits with 0; `LostDisksTest` |
 | A forced lane's frontier resumed a second ahead of true time, so with all lanes forced, windows were final before they had ended. No value was wrong | `check/`, promise 9 | the forcer waits that second instead |
 | One damaged log in a cluster's first second kept a lane from ever being founded | the simulation | that takes most of its holders' logs, or a damaged directory |
+| With noise in every file, a node took its whole log for one torn write, and overwrote it | `check/`, promise 85 | even a garbled mark shows that something was synced; `UnreadableLogsTest` |

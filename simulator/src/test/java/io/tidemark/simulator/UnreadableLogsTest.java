@@ -34,7 +34,9 @@ class UnreadableLogsTest {
     FIRST_HEADER,
     /** Before the event, and after the lanes were founded. */
     MIDDLE,
-    EVERY_BYTE
+    EVERY_BYTE,
+    /** Every byte, and also the file that says how far the log was synced. */
+    EVERY_BYTE_AND_THE_MARK
   }
 
   private World world;
@@ -119,9 +121,12 @@ class UnreadableLogsTest {
         switch (damage) {
           case FIRST_HEADER -> LongStream.of(5);
           case MIDDLE -> LongStream.range(size / 4, size / 4 + 500);
-          case EVERY_BYTE -> LongStream.range(0, size);
+          case EVERY_BYTE, EVERY_BYTE_AND_THE_MARK -> LongStream.range(0, size);
         };
     places.forEach(at -> disk.corrupt(LOG, at));
+    if (damage == Damage.EVERY_BYTE_AND_THE_MARK) {
+      disk.corrupt("lanes/synced", 3);
+    }
     disk.lose("finals/");
   }
 

@@ -36,7 +36,13 @@ record SyncedMark(long segment, long offset) {
     }
     Reader in = new Reader(bytes);
     SyncedMark mark = new SyncedMark(in.int64(), in.int64());
-    return Arrays.equals(bytes, mark.toBytes()) ? mark : NONE;
+    if (Arrays.equals(bytes, mark.toBytes())) {
+      return mark;
+    }
+    // A mark is first written after a sync, so even a garbled one shows that the log is not empty.
+    return Arrays.equals(bytes, new byte[BYTES])
+        ? NONE
+        : new SyncedMark(Folder.first(disk.list(Folder.NAME)), 1);
   }
 
   /** For a journal that is about to go on from an earlier place. */
