@@ -58,7 +58,7 @@ public final class Main implements Callable<Integer> {
   @Option(
       names = "--nodes",
       paramLabel = "N",
-      description = "The cluster's size. By default each seed chooses one from 1 to 13.")
+      description = "The cluster's size. By default each seed chooses 1, or 3 to 13.")
   private int nodes;
 
   @Option(names = "--calm", description = "No faults: measure messages and time to final instead.")
@@ -115,6 +115,7 @@ public final class Main implements Callable<Integer> {
   public Integer call() throws InterruptedException, ExecutionException {
     long[] range = parseSeeds();
     require(nodes >= 0 && threads > 0, "--nodes and --threads must be 1 or more.");
+    require(nodes != 2, "A cluster has one node, or at least three.");
     require(calm || !restart, "--restart needs --calm: other runs draw their faults.");
     require(fault == null || calm && !restart, "--fault needs --calm, and excludes --restart.");
     require(calm || settings.isEmpty(), "--set needs --calm: other runs draw their settings.");

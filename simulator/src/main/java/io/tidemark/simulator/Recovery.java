@@ -64,6 +64,7 @@ final class Recovery {
     awaitAll("to show its logs whole", everyNode(), fleet::whenWhole);
     await("every lane to be whole, and in its place", () -> complaints(fleet::historyFaults));
     await("every archive to be whole, and in its place", () -> complaints(fleet::archiveFaults));
+    await("every node to say that it is whole", () -> complaints(this::missing));
     long end = world.now();
     awaitAll("to give all its finals", everyNode(), (node, done) -> readAll(node, end, done));
     await(
@@ -102,6 +103,12 @@ final class Recovery {
 
   void awaitReady() {
     await("every node to be ready", this::notReady);
+  }
+
+  private List<String> missing(int node) {
+    return world.machine(node).isUp()
+        ? fleet.status(node).copies().missing()
+        : List.of("it is down");
   }
 
   private List<String> notReady() {

@@ -7,7 +7,9 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.host.Size;
 import io.tidemark.simulator.fault.Dice;
 import io.tidemark.simulator.fault.Fault;
+import io.tidemark.simulator.fault.FaultSequence;
 import io.tidemark.time.Micros;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,7 @@ import java.util.stream.Stream;
  * One seed's cluster, load and kinds of fault. Each seed leaves most faults out, because a run with
  * all of them at once is down for too much of the time to reach any deep state.
  *
+ * @param sequence if there is one, the faults are brief and the run ends when it does
  * @param tolerable whether the faults come one at a time in one region, so that finals must go on
  * @param memoryBudget of each node's owner
  * @param batchGap the mean time between batches, over the whole cluster
@@ -25,6 +28,7 @@ import java.util.stream.Stream;
 record Scenario(
     Cluster cluster,
     List<Fault> faults,
+    FaultSequence sequence,
     boolean tolerable,
     long duration,
     long memoryBudget,
@@ -54,13 +58,28 @@ record Scenario(
           Fault.READ_ERRORS,
           Fault.WIPED_DISK);
 
+  /** Faults that harm no data, and so can go on beside a sequence. */
+  private static final List<Fault> DISTURBANCES =
+      List.of(
+          Fault.KILL,
+          Fault.CRASH,
+          Fault.CRASH_WHILE_WRITING,
+          Fault.PAUSE,
+          Fault.LINK_CUT,
+          Fault.ONE_WAY_CUT,
+          Fault.SLOW_NODE,
+          Fault.STORM,
+          Fault.CONNECTION_RESETS,
+          Fault.SLOW_DISK);
+
   /** With {@code nodes} of 0, the seed chooses the size too. */
   static Scenario draw(Dice dice, int nodes) {
-    int size = nodes > 0 ? nodes : dice.pick(1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6, 6, 7, 9, 13);
+    int size = nodes > 0 ? nodes : dice.pick(1, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6, 6, 7, 9, 13);
     if (size > LARGE) {
       return new Scenario(
           Cluster.standard(size, Settings.DEFAULTS),
           List.of(Fault.KILL, Fault.PAUSE, Fault.WIPED_DISK, Fault.NODE_CLOCK),
+          FaultSequence.NONE,
           true,
           3 * Micros.SECOND,
           AMPLE,
@@ -68,16 +87,47 @@ record Scenario(
           size,
           10 * Micros.MILLI);
     }
+    if (size >= 3 && dice.oneIn(4)) {
+      return withSequence(dice, nodes > 0 ? nodes : dice.pick(3, 4, 5, 6, 6, 7, 9, 9, 12));
+    }
     boolean tolerable = size >= 3 && dice.oneIn(4);
     return new Scenario(
-        spread(dice, Cluster.standard(size, settings(dice, tolerable))),
+        spread(dice, Cluster.standard(size, settings(dice, size, !tolerable, dice.pick(1, 1, 2, 5)))),
         tolerable ? dice.pick(List.of(WRONG_CLOCKS, OUTAGES)) : someFaults(dice),
+        FaultSequence.NONE,
         tolerable,
         (dice.oneIn(40) ? 70 : dice.between(6, size > 6 ? 12 : 20)) * Micros.SECOND,
         dice.oneIn(4) ? dice.roughly(1 << 10, 1 << 20) : AMPLE,
         dice.oneIn(3) ? AMPLE : dice.roughly(1 << 10, 1 << 16),
         (int) dice.roughly(2, 100),
         dice.roughly(25 * Micros.MILLI, 250 * Micros.MILLI));
+  }
+
+  /** Holders are swapped soon and the load is light, so that the many steps stay affordable. */
+  private static Scenario withSequence(Dice dice, int size) {
+    FaultSequence sequence =
+        dice.oneIn(2)
+            ? FaultSequence.SUCCESSIVE_DISK_LOSSES
+            : dice.pick(List.of(FaultSequence.ONE_DISK_GONE, FaultSequence.MOST_DISKS_GONE));
+    // The last copy of an entry must stay where it was found, when all the others are destroyed.
+    boolean lastCopies = sequence == FaultSequence.MOST_DISKS_GONE;
+    List<Fault> faults = new ArrayList<>();
+    if (!lastCopies && dice.oneIn(2)) {
+      faults.addAll(dice.shuffled(DISTURBANCES).subList(0, 3));
+    }
+    if (sequence == FaultSequence.SUCCESSIVE_DISK_LOSSES && dice.oneIn(4)) {
+      faults.add(dice.pick(List.of(Fault.ADD_NODES, Fault.REMOVE_NODES)));
+    }
+    return new Scenario(
+        spread(dice, Cluster.standard(size, settings(dice, size, !lastCopies, 1))),
+        faults,
+        sequence,
+        false,
+        Micros.SECOND * 60,
+        AMPLE,
+        dice.oneIn(2) ? AMPLE : dice.roughly(1 << 12, 1 << 16),
+        (int) dice.roughly(2, 100),
+        dice.roughly(100 * Micros.MILLI, 400 * Micros.MILLI));
   }
 
   /**
@@ -101,7 +151,7 @@ record Scenario(
         .toList();
   }
 
-  private static Settings settings(Dice dice, boolean tolerable) {
+  private static Settings settings(Dice dice, int size, boolean mayExpire, int awayAfterSeconds) {
     long horizon = dice.pick(1, 1, 2, 2, 4, 30) * Micros.SECOND;
     return new Settings(
         dice.pick(100, 250, 1_000, 1_000, 1_000, 2_000) * Micros.MILLI,
@@ -109,15 +159,15 @@ record Scenario(
         dice.pick(250, 500, 500) * Micros.MILLI,
         horizon,
         dice.oneIn(4) ? Math.min(horizon, dice.pick(200, 1_000, 2_000) * Micros.MILLI) : 0,
-        dice.oneIn(6) ? 5 : 3,
+        size >= 5 && dice.oneIn(4) ? 5 : 3,
         dice.oneIn(3),
         Settings.DEFAULTS.authorizationKind(),
         Settings.DEFAULTS.signalKind(),
-        !tolerable && dice.oneIn(3) ? dice.pick(1, 2, 3, 4, 5, 600, 7_776_000) * Micros.SECOND : 0,
+        mayExpire && dice.oneIn(3) ? dice.pick(1, 2, 3, 4, 5, 600, 7_776_000) * Micros.SECOND : 0,
         0,
         1,
         Settings.DEFAULTS.partitions(),
-        dice.pick(1_000, 1_000, 2_000, 5_000) * Micros.MILLI,
+        awayAfterSeconds * Micros.SECOND,
         Settings.DEFAULTS.copyBytesPerSecond(),
         dice.pick(0, 1, 3, 300) * Micros.SECOND,
         new ClockFaults(dice.pick(List.of("auto", "auto", "auto", "auto", "2", "off"))));

@@ -15,6 +15,7 @@ import io.tidemark.simulator.client.Producer;
 import io.tidemark.simulator.client.Subscriber;
 import io.tidemark.simulator.fault.BrokenLinks;
 import io.tidemark.simulator.fault.Dice;
+import io.tidemark.simulator.fault.FaultSequence;
 import io.tidemark.simulator.fault.Nemesis;
 import io.tidemark.simulator.fault.Schedule;
 import io.tidemark.simulator.log.SimulatedLog;
@@ -76,6 +77,11 @@ final class Trial {
     addRoamingSubscriber();
     if (scenario.tolerable()) {
       endureSingleFaults();
+    } else if (scenario.sequence() != FaultSequence.NONE) {
+      recovery.awaitReady();
+      world.runFor(dice.between(0, 2 * Micros.SECOND));
+      new Schedule(world, nemesis, dice.split()).occasionally(scenario.faults(), scenario.duration());
+      nemesis.run(scenario.sequence());
     } else {
       addRoamingSubscriber();
       new Schedule(world, nemesis, dice.split()).chaos(scenario.faults(), scenario.duration());

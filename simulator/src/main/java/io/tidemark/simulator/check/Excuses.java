@@ -2,9 +2,10 @@ package io.tidemark.simulator.check;
 
 import io.tidemark.query.Answer;
 import io.tidemark.time.Micros;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -18,11 +19,13 @@ public final class Excuses {
   }
 
   private final Map<Integer, Object> damage = new HashMap<>();
+  private final BitSet notYetWhole = new BitSet();
   private final BitSet corrupted = new BitSet();
   private final BitSet failedSyncs = new BitSet();
   private final Map<Integer, Long> liedUntil = new HashMap<>();
-  private final Set<Set<Integer>> brokenLinks = new HashSet<>();
   private final Map<Integer, Long> keptFrom = new HashMap<>();
+  private final List<Set<Integer>> brokenLinks = new ArrayList<>();
+  private boolean lossAccepted;
   private boolean membersMayChange;
   private Liars liars = Liars.NONE;
   private boolean mostLieNow;
@@ -38,6 +41,28 @@ public final class Excuses {
 
   public void damaged(int node) {
     damage.put(node, new Object());
+    notYetWhole.set(node);
+  }
+
+  /**
+   * Whether the node's disk is still the one that its lanes may lose. That ends when the nodes say
+   * that they are whole, since an operator has nothing else to go by. Flipped bytes, of which a node
+   * may not know yet, must also have been read and repaired.
+   */
+  public boolean countsAsLost(int node) {
+    return notYetWhole.get(node) || isCorrupt(node);
+  }
+
+  void saidWhole(int node) {
+    notYetWhole.clear(node);
+  }
+
+  boolean isLossAccepted() {
+    return lossAccepted;
+  }
+
+  public void acceptLoss() {
+    lossAccepted = true;
   }
 
   /** Whether its damage may be flipped bytes, which even an old backup can bring back. */
@@ -105,6 +130,10 @@ public final class Excuses {
 
   public void broke(int one, int other) {
     brokenLinks.add(Set.of(one, other));
+  }
+
+  public void mended(int one, int other) {
+    brokenLinks.remove(Set.of(one, other));
   }
 
   /** Whether most regions have a wrong clock now, or had one so lately that peers remember it. */

@@ -39,7 +39,9 @@ import org.slf4j.LoggerFactory;
 public final class Fleet {
   private static final Logger LOG = LoggerFactory.getLogger(Fleet.class);
   private static final long CLIENT_DELAY = Micros.MILLI;
-  private static final long LOOK_AGAIN = 250 * Micros.MILLI;
+
+  /** How often a node that has lost data is asked whether it has got it back. */
+  public static final long LOOK_AGAIN = 250 * Micros.MILLI;
 
   private final World world;
   private final Excuses excuses = new Excuses();
@@ -198,6 +200,29 @@ public final class Fleet {
     return nodes.get(node).status();
   }
 
+  /** Whether every member runs, and says that it is whole. */
+  public boolean isWhole() {
+    return IntStream.of(world.layout().members()).allMatch(this::saysWhole);
+  }
+
+  private boolean saysWhole(int node) {
+    Machine machine = world.machine(node);
+    return machine.isUp() && !machine.isPaused() && status(node).whole();
+  }
+
+  /**
+   * The guarantees let the next disk be lost once every node is whole. The simulation also takes
+   * this node's word alone, if it has shown all its logs.
+   */
+  private void noteWhetherWhole(Host host) {
+    int node = host.self();
+    if (world.machine(node).host() == host
+        && excuses.countsAsLost(node)
+        && (excuses.isDamaged(node) ? isWhole() : saysWhole(node))) {
+      excuses.saidWhole(node);
+    }
+  }
+
   /** Why the node is not ready; nothing if it is. */
   public List<String> notReady(int node) {
     return world.machine(node).isUp() ? nodes.get(node).status().notReady() : List.of("it is down");
@@ -322,6 +347,9 @@ public final class Fleet {
     ledger.watch(host, nodes.get(self).lanes());
     if (excuses.isDamaged(self)) {
       whenWhole(self, excuses.mending(self));
+    }
+    if (excuses.countsAsLost(self)) {
+      host.loop().every(LOOK_AGAIN, () -> noteWhetherWhole(host));
     }
     Node node = nodes.get(self);
     return new Program.Receiver() {

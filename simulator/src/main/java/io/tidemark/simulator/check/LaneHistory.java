@@ -22,7 +22,7 @@ final class LaneHistory {
   private final LongArrayList committedAt = new LongArrayList();
   private final List<int[]> committedBy = new ArrayList<>();
   private final List<Event> events = new ArrayList<>();
-  private final Map<Event, Long> savedAt = new HashMap<>();
+  private final Map<Event, Integer> entryNumbers = new HashMap<>();
   private final BitSet everHolders = new BitSet();
   private final Map<Integer, Lane> copies = new HashMap<>();
   private int[] holders = {};
@@ -49,7 +49,22 @@ final class LaneHistory {
 
   /** When a copy was first committed in this lane, or {@code NEVER}. */
   long savedAt(Event copy) {
-    return savedAt.getOrDefault(copy, Micros.NEVER);
+    int number = entryNumber(copy);
+    return number == 0 ? Micros.NEVER : committedAt.getLong(number - 1);
+  }
+
+  /** The first entry that has this copy, or 0. */
+  int entryNumber(Event copy) {
+    return entryNumbers.getOrDefault(copy, 0);
+  }
+
+  Entry entry(int number) {
+    return entries.get(number - 1);
+  }
+
+  /** The copy of each node's latest process that has opened the lane. */
+  Map<Integer, Lane> copies() {
+    return copies;
   }
 
   long frontier() {
@@ -128,7 +143,7 @@ final class LaneHistory {
             cursor.earliest() >= frontier, "lane %d saved %s behind %d", lane, event, frontier);
         reach = Math.max(reach, cursor.earliest());
         events.add(event);
-        savedAt.putIfAbsent(event, committedAt.getLong(entries.size() - 1));
+        entryNumbers.putIfAbsent(event, entries.size());
       }
     }
     Promise.FRONTIER_KEPT.require(

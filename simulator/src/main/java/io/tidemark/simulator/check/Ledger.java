@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -114,13 +115,50 @@ public final class Ledger {
    * Requires a receipt's bytes to be synced on enough nodes. It may be given after the holders have
    * changed, so former holders count here. Its entry is held to the voters that committed it.
    */
-  void requireSynced(int lane, byte[] bytes, Object what) {
-    requireSynced(
-        lane,
-        everHolders(lane),
-        leastCopies(),
-        List.of(disk -> disk.hasSyncedLately(bytes), disk -> disk.hasSynced(bytes)),
-        what);
+  void requireSynced(int lane, byte[] bytes, Event copy) {
+    if (!wasRemovedAfterCommit(lane, copy)) {
+      requireSynced(
+          lane,
+          everHolders(lane),
+          List.of(disk -> disk.hasSyncedLately(bytes), disk -> disk.hasSynced(bytes)),
+          copy);
+    }
+  }
+
+  /**
+   * A paused leader may give a receipt after {@code keep} has removed the entry from other disks.
+   * An entry of the history was found synced when it was first committed, and that has to do.
+   */
+  private boolean wasRemovedAfterCommit(int lane, Event copy) {
+    LaneHistory history = histories.get(lane);
+    int number = history.entryNumber(copy);
+    return number > 0 && history.copies().values().stream().anyMatch(held -> number <= removed(held));
+  }
+
+  /** Whether every committed entry of every lane is also on some other disk than these. */
+  public boolean survivesWithout(IntPredicate lost) {
+    return histories.stream()
+        .allMatch(
+            history ->
+                history.isReadToItsEnd()
+                    && IntStream.rangeClosed(1, history.size())
+                        .allMatch(number -> survivesWithout(lost, history, number)));
+  }
+
+  /** An entry that no survivor knows to be committed lasts only on the disk of a voter. */
+  private boolean survivesWithout(IntPredicate lost, LaneHistory history, int number) {
+    for (Map.Entry<Integer, Lane> held : history.copies().entrySet()) {
+      Lane copy = held.getValue();
+      if (!lost.test(held.getKey())
+          && world.machine(held.getKey()).isUp()
+          && number <= copy.committed()
+          && copy.has(number)) {
+        return true;
+      }
+    }
+    return IntStream.of(history.holders())
+        .filter(lost.negate())
+        .anyMatch(voter -> world.machine(voter).disk().hasSynced(history.entry(number).bytes()));
   }
 
   /**
@@ -128,12 +166,9 @@ public final class Ledger {
    * synced files.
    */
   private void requireSynced(int lane, long number, Entry entry) {
-    int[] voters = histories.get(lane).votersOf(number);
-    int holders = Math.min(voters.length, world.layout().settings().replicas());
     requireSynced(
         lane,
-        voters,
-        Math.max(leastCopies(), holders / 2 + 1),
+        histories.get(lane).votersOf(number),
         List.of(
             disk -> disk.hasSyncedLately(entry.bytes()),
             disk -> journal(disk).hasPackedLately(lane, number, entry),
@@ -146,17 +181,13 @@ public final class Ledger {
     return journals.computeIfAbsent(disk, SyncedJournal::new);
   }
 
-  /** A cluster that was founded with too few nodes gains its further copies only by and by. */
-  private int leastCopies() {
-    return world.layout().founding().replicas() / 2 + 1;
-  }
-
   /**
    * A disk counts if any of the searches finds it there. One holder usually has not synced it yet,
    * so each search is tried on all holders before the next, which costs more.
    */
   private void requireSynced(
-      int lane, int[] holders, int copies, List<Predicate<SimulatedDisk>> searches, Object what) {
+      int lane, int[] holders, List<Predicate<SimulatedDisk>> searches, Object what) {
+    int copies = world.layout().settings().replicas() / 2 + 1;
     boolean[] counted = new boolean[holders.length];
     int missing = copies;
     for (Predicate<SimulatedDisk> finds : searches) {
@@ -302,6 +333,8 @@ public final class Ledger {
     }
 
     void follow() {
+      Promise.FORCED_ONLY_ON_REQUEST.require(
+          lane.loss().count() == 0 || excuses.isLossAccepted(), "lane %d was forced", lane.id());
       noteHolders();
       history.committed(lane, world.now());
       if (!reading && after < lane.committed()) {

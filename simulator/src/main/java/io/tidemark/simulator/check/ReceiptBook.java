@@ -102,7 +102,7 @@ public final class ReceiptBook {
     Event event = copy.event;
     undecided.merge(copy.unstamped(), -1, Integer::sum);
     saved.add(new Copy(copy.lane, asSaved(event, stamp)));
-    ledger.requireSynced(copy.lane, body(event), event);
+    ledger.requireSynced(copy.lane, body(event), asSaved(event, stamp));
     Promise.FAIR_JUDGEMENT.require(
         isWellFormed(event)
             && stamp.uncertainty() <= settings.maxUncertainty()

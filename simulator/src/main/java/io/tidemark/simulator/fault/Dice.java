@@ -1,5 +1,6 @@
 package io.tidemark.simulator.fault;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -29,6 +30,13 @@ public record Dice(SplittableRandom random) {
 
   public <T> T pick(List<T> choices) {
     return choices.get(below(choices.size()));
+  }
+
+  /** A new list, which the caller may change. */
+  public <T> List<T> shuffled(List<T> items) {
+    List<T> shuffled = new ArrayList<>();
+    items.forEach(item -> shuffled.add(below(shuffled.size() + 1), item));
+    return shuffled;
   }
 
   public Dice split() {

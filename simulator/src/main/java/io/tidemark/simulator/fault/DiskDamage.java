@@ -7,15 +7,17 @@ import io.tidemark.simulator.check.Ledger;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Destroys synced data, within the stated limit: one disk of a lane, until it has caught up. */
+/** Destroys synced data, within the stated limit: one disk of a lane, until it is whole again. */
 final class DiskDamage {
   private static final Logger LOG = LoggerFactory.getLogger(DiskDamage.class);
 
@@ -25,7 +27,7 @@ final class DiskDamage {
   private final Ledger ledger;
   private final Power power;
   private final Dice dice;
-  private final Map<Integer, SimulatedDisk> backups = new HashMap<>();
+  private final Map<Integer, List<SimulatedDisk>> backups = new HashMap<>();
 
   DiskDamage(Fleet fleet, Power power, Dice dice) {
     this.fleet = fleet;
@@ -36,21 +38,40 @@ final class DiskDamage {
     this.dice = dice;
   }
 
-  void backUp(int node) {
-    backups.put(node, world.machine(node).disk().snapshot());
+  /** Every backup is kept for the whole run, whatever other disks are lost meanwhile. */
+  SimulatedDisk backUp(int node) {
+    SimulatedDisk backup = world.machine(node).disk().snapshot();
+    backupsOf(node).add(backup);
+    return backup;
+  }
+
+  /** The oldest is the empty disk that the node began with. */
+  private List<SimulatedDisk> backupsOf(int node) {
+    return backups.computeIfAbsent(node, unused -> new ArrayList<>(List.of(new SimulatedDisk(0))));
   }
 
   Runnable wipe(int node) {
     return damage(node, SimulatedDisk::wipe);
   }
 
+  /** Restores the node's latest backup, or one of any age. */
   Runnable rollBack(int node) {
-    return damage(node, disk -> disk.rollBackTo(backups.getOrDefault(node, new SimulatedDisk(0))));
+    List<SimulatedDisk> taken = backupsOf(node);
+    return restore(node, dice.oneIn(2) ? taken.get(taken.size() - 1) : dice.pick(taken));
   }
 
-  /** Whether the machine could be replaced by an empty one. Its process hangs, and lives on. */
+  Runnable restore(int node, SimulatedDisk backup) {
+    return damage(node, disk -> disk.rollBackTo(backup));
+  }
+
+  /**
+   * Whether the machine could be replaced by an empty one. Its process hangs, and lives on. One
+   * that hangs while it starts is not an old process: it would wake, and be the latest to start.
+   */
   boolean replace(int node) {
-    if (!mayDamage(node)) {
+    if (world.machine(node).isReplacedProcessAlive()
+        || !fleet.notReady(node).isEmpty()
+        || !mayDamage(node)) {
       return false;
     }
     excuses.damaged(node);
@@ -95,21 +116,13 @@ final class DiskDamage {
     return restart;
   }
 
-  /** A cluster that was founded with one node has a disk to lose once others have its data. */
-  private boolean hasGainedCopies(Layout layout) {
-    return IntStream.range(0, layout.cluster().size())
-            .allMatch(lane -> ledger.holders(lane).length > 1)
-        && IntStream.of(layout.members())
-            .allMatch(node -> world.machine(node).isUp() && fleet.status(node).whole());
-  }
-
-  private boolean mayDamage(int node) {
+  boolean mayDamage(int node) {
     Layout layout = world.layout();
-    return (layout.founding().replicas() > 1 || hasGainedCopies(layout))
+    return layout.settings().replicas() > 1
         && IntStream.range(0, layout.cluster().size())
             .mapToObj(ledger::everHolders)
             .filter(holders -> Arrays.stream(holders).anyMatch(holder -> holder == node))
             .flatMapToInt(Arrays::stream)
-            .noneMatch(holder -> holder != node && excuses.isDamaged(holder));
+            .noneMatch(holder -> holder != node && excuses.countsAsLost(holder));
   }
 }

@@ -31,20 +31,23 @@ final class DiskTrouble {
     this.dice = dice;
   }
 
-  /** The time of a hang is counted in the process's own timers, so a pause does not count. */
+  /** The time of a hang is counted in the process's own timers, so a pause does not count. The count starts again after any break, however short. */
   Runnable hang(Machine machine) {
     SimulatedDisk.Hang how = dice.pick(List.of(SimulatedDisk.Hang.values()));
     LOG.info("It hangs {}", how);
     machine.disk().hang(how);
     Host process = machine.host();
     long[] hungMicros = {0};
+    long[] hang = {machine.disk().hangs()};
     Cancellable watch =
         process
             .loop()
             .every(
                 WATCH_MICROS,
                 () -> {
-                  hungMicros[0] = machine.disk().isHung() ? hungMicros[0] + WATCH_MICROS : 0;
+                  boolean sameHang = machine.disk().isHung() && machine.disk().hangs() == hang[0];
+                  hungMicros[0] = sameHang ? hungMicros[0] + WATCH_MICROS : 0;
+                  hang[0] = machine.disk().hangs();
                   if (hungMicros[0] > LONG_HANG_MICROS) {
                     requireGivenUp(machine.node());
                   }

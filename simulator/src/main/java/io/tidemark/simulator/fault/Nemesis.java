@@ -27,6 +27,7 @@ public final class Nemesis {
   private final List<Runnable> cures = new ArrayList<>();
   private final Operators operators;
   private int strikes;
+  private boolean healed;
 
   public Nemesis(Fleet fleet, Dice dice) {
     this.fleet = fleet;
@@ -40,6 +41,9 @@ public final class Nemesis {
   }
 
   public void strike(Fault fault, int node, long lasting) {
+    if (healed) {
+      return;
+    }
     LOG.info("{} strikes node {} for {} ms", fault, node, lasting / Micros.MILLI);
     strikes++;
     Runnable undo = inflict(fault, world.machine(node));
@@ -60,12 +64,26 @@ public final class Nemesis {
             });
   }
 
-  /** Takes the copy of a disk that {@link Fault#OLD_DISK} will put back. */
+  /** Takes a copy of a disk that {@link Fault#OLD_DISK} may put back. */
   public void backUp(int node) {
     damage.backUp(node);
   }
 
+  /** Runs the world until the sequence is over. */
+  public void run(FaultSequence sequence) {
+    LOG.info("{} begins", sequence);
+    strikes++;
+    switch (sequence) {
+      case SUCCESSIVE_DISK_LOSSES -> new SuccessiveDiskLosses(fleet, power, damage, dice).run();
+      case ONE_DISK_GONE -> new GoneDisks(fleet, power, damage, dice, this::heal).loseOne();
+      case MOST_DISKS_GONE -> new GoneDisks(fleet, power, damage, dice, this::heal).loseMajority();
+      case NONE -> {}
+    }
+  }
+
+  /** Ends all faults, and calls off those that are still to come. */
   public void heal() {
+    healed = true;
     while (!cures.isEmpty()) {
       cures.remove(0).run();
     }
@@ -134,23 +152,13 @@ public final class Nemesis {
       case DAYS_PASS -> apply(lies::letDaysPass, () -> {});
       case FAST_STAND_IN -> standInFast(machine);
       case CHANGING_PARTNERS -> new ChangingPartners(world, damage, dice).start(node);
-      case PLANNED_RESTART -> restartAsPlanned(node);
-      case PLANNED_REGION_RESTART -> restartAsPlanned(region);
+      case PLANNED_RESTART -> power.terminate(fleet, node);
+      case PLANNED_REGION_RESTART -> power.terminate(fleet, region);
       case REPLACED_MACHINE -> new ReplacedMachine(fleet, damage, dice).start(node);
       case LOST_OWNERS -> new LostOwners(fleet, power, damage, dice).start();
       case SHORT_KEEP -> new LostOwners(fleet, power, damage, dice).keepLess(node);
       case LOST_ARCHIVES -> new LostOwners(fleet, power, damage, dice).deleteArchives(node);
       case ATTRITION -> new Attrition(fleet, power, damage, dice).start(node);
-    };
-  }
-
-  /** SIGTERM. A process that has not ended when the fault does is killed, as systemd would. */
-  private Runnable restartAsPlanned(int... nodes) {
-    List<Runnable> kills = new ArrayList<>();
-    Runnable restart = power.stop(machine -> kills.add(fleet.shutDown(machine)), nodes);
-    return () -> {
-      kills.forEach(Runnable::run);
-      restart.run();
     };
   }
 

@@ -41,7 +41,7 @@ public final class Operators {
     world.onNewLayout(this::follow);
   }
 
-  /** Adds up to three nodes. Returns what makes the operators give up asking. */
+  /** Adds up to three nodes, unless the cluster has only one. Returns what makes the operators give up asking. */
   Runnable add() {
     int count = Math.min(dice.pick(1, 1, 2, 3), MOST_JOINERS - joiners);
     int regions = world.layout().cluster().regions().names().size();
@@ -49,7 +49,7 @@ public final class Operators {
         IntStream.range(0, count)
             .mapToObj(i -> new Change.Joiner("new-" + joiners++, dice.below(regions), Map.of()))
             .toList();
-    return count == 0 ? () -> {} : insist(new Change.Join(nodes));
+    return count == 0 || fleet.size() == 1 ? () -> {} : insist(new Change.Join(nodes));
   }
 
   Runnable remove(int node) {

@@ -1,10 +1,12 @@
 package io.tidemark.simulator.fault;
 
+import io.tidemark.simulator.check.Fleet;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -31,6 +33,16 @@ final class Power {
         keptDown.mergeInt(node, -1, Integer::sum);
         startIfFree(world.machine(node));
       }
+    };
+  }
+
+  /** SIGTERM. A process that has not ended when it is to start again is killed, as by systemd. */
+  Runnable terminate(Fleet fleet, int... nodes) {
+    List<Runnable> kills = new ArrayList<>();
+    Runnable restart = stop(machine -> kills.add(fleet.shutDown(machine)), nodes);
+    return () -> {
+      kills.forEach(Runnable::run);
+      restart.run();
     };
   }
 

@@ -37,11 +37,7 @@ final class ReplacedMachine {
   Runnable start(int node) {
     Machine machine = world.machine(node);
     int far = dice.pick(fleet.ledger().holders(node));
-    // A process that hangs while it starts is not an old one: it wakes, and is the latest to start.
-    if (far == node
-        || machine.isReplacedProcessAlive()
-        || !fleet.notReady(node).isEmpty()
-        || !damage.replace(node)) {
+    if (far == node || !damage.replace(node)) {
       LOG.info("Spared");
       return () -> {};
     }

@@ -52,6 +52,18 @@ public final class Schedule {
     };
   }
 
+  /** Brief faults on any node, far enough apart for the cluster to become whole in between. */
+  public void occasionally(List<Fault> faults, long duration) {
+    long at = 0;
+    while (!faults.isEmpty() && at < duration) {
+      at += dice.between(Micros.SECOND, 8 * Micros.SECOND);
+      Fault fault = dice.pick(faults);
+      int node = dice.below(world.machines().size());
+      long lasting = dice.roughly(10 * Micros.MILLI, 2 * Micros.SECOND);
+      world.loop().schedule(at, () -> nemesis.strike(fault, node, lasting));
+    }
+  }
+
   /** One fault at a time in one region, each after the last has been got over. */
   public void singly(List<Fault> faults, int region, long duration) {
     long at = dice.between(0, Micros.SECOND);

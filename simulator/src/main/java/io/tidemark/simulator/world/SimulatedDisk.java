@@ -61,6 +61,7 @@ public final class SimulatedDisk implements Disk {
   private long calls;
   private long namesListed;
   private Hang hang;
+  private long hangs;
   private final List<Runnable> hungJobs = new ArrayList<>();
 
   /** An empty disk that belongs to no machine. */
@@ -184,7 +185,13 @@ public final class SimulatedDisk implements Disk {
   }
 
   public void hang(Hang how) {
+    hangs += isHung() ? 0 : 1;
     hang = how;
+  }
+
+  /** How many times the disk has gone from answering to hanging. */
+  public long hangs() {
+    return hangs;
   }
 
   public boolean isHung() {

@@ -1,0 +1,207 @@
+package io.tidemark.simulator.fault;
+
+import io.tidemark.simulator.check.Fleet;
+import io.tidemark.simulator.check.Promise;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Disks are lost for good, and an operator truthfully says so with {@code --gone}. Often one holder
+ * was cut off beforehand, and is told too while it still believes in an old configuration. Once the
+ * other faults are over, finals must resume without those disks.
+ */
+final class GoneDisks {
+  private static final Logger LOG = LoggerFactory.getLogger(GoneDisks.class);
+  private static final long TELL_AGAIN_MICROS = 500 * Micros.MILLI;
+  private static final long RESUME_LIMIT_MICROS = 30 * Micros.SECOND;
+
+  private final Fleet fleet;
+  private final World world;
+  private final Power power;
+  private final DiskDamage damage;
+  private final Dice dice;
+  private final LaneFaults lane;
+  private final Runnable endOtherFaults;
+  private final Set<Integer> gone = new TreeSet<>();
+  private final List<Runnable> emptyStarts = new ArrayList<>();
+
+  GoneDisks(Fleet fleet, Power power, DiskDamage damage, Dice dice, Runnable endOtherFaults) {
+    this.fleet = fleet;
+    this.world = fleet.world();
+    this.power = power;
+    this.damage = damage;
+    this.dice = dice;
+    this.endOtherFaults = endOtherFaults;
+    lane = new LaneFaults(fleet, power, dice);
+  }
+
+  /** One disk, for which the operator accepts no loss. The whole cluster may lose power as well. */
+  void loseOne() {
+    if (loseFirst(leaveOneHolderBehind())) {
+      if (dice.oneIn(4)) {
+        LOG.info("The power of all nodes is cut");
+        power.stop(Machine::crash, world.layout().members()).run();
+      }
+      tellForAWhile(false);
+      endOtherFaults.run();
+      lane.bringAllBack();
+      tellUntilFinalsResume(false);
+    }
+    finish();
+  }
+
+  /**
+   * Up to a majority of the disks that held the lane at one time, at once or one after another. The
+   * operator accepts the loss in the end. A disk is destroyed only if the others still have all
+   * that was committed, so a forced lane has no excuse for losing any of it.
+   */
+  void loseMajority() {
+    List<Integer> oldVoters = leaveOneHolderBehind();
+    if (loseFirst(oldVoters)) {
+      boolean atOnce = dice.oneIn(2);
+      for (int i = world.layout().settings().replicas() / 2; i > 0; i--) {
+        if (!atOnce) {
+          lane.awaitSwap();
+          world.runFor(dice.between(0, 2 * Micros.SECOND));
+        }
+        loseAnother(lane.pickPresent(notGone(oldVoters)));
+      }
+      tellForAWhile(false);
+      tellForAWhile(true);
+      lane.bringAllBack();
+      // Running nodes need most regions to check their clocks, and a forced lane needs its voters.
+      int left = world.layout().members().length - gone.size();
+      if (left < world.layout().settings().replicas() || left <= gone.size() || dice.oneIn(3)) {
+        startEmpty();
+        world.runFor(2 * Micros.SECOND);
+      }
+      tellUntilFinalsResume(true);
+    }
+    finish();
+  }
+
+  /** Mostly cuts a holder off while the lane moves on. Returns the voters that it last knew of. */
+  private List<Integer> leaveOneHolderBehind() {
+    if (dice.oneIn(4)) {
+      return lane.voters();
+    }
+    if (!dice.oneIn(3)) {
+      lane.takeAway(dice.pick(lane.voters()), lane.anyAbsence());
+      lane.awaitMomentInSwap();
+    }
+    List<Integer> oldVoters = lane.voters();
+    lane.takeAway(lane.pickPresent(oldVoters), LaneFaults.Absence.CUT);
+    lane.awaitSwap();
+    if (dice.oneIn(2)) {
+      lane.takeAway(lane.pickPresent(oldVoters), lane.anyAbsence());
+      lane.awaitSwap();
+    }
+    return oldVoters;
+  }
+
+  private List<Integer> notGone(List<Integer> nodes) {
+    return nodes.stream().filter(node -> !gone.contains(node)).toList();
+  }
+
+  private boolean loseFirst(List<Integer> oldVoters) {
+    int node = lane.pickPresent(oldVoters);
+    if (!damage.mayDamage(node)) {
+      return false;
+    }
+    destroy(node, power.stop(Machine::crash, node));
+    return true;
+  }
+
+  private void loseAnother(int node) {
+    Runnable start = power.stop(Machine::crash, node);
+    // What it had sent is still on its way to the other disks.
+    world.runFor(500 * Micros.MILLI);
+    if (fleet.ledger().survivesWithout(other -> other == node || gone.contains(other))) {
+      destroy(node, start);
+    } else {
+      LOG.info("Node {} is spared, since it has the last copy of some entries", node);
+      start.run();
+    }
+  }
+
+  private void destroy(int node, Runnable start) {
+    LOG.info("The disk of node {} is lost for good", node);
+    fleet.excuses().damaged(node);
+    world.machine(node).disk().wipe();
+    gone.add(node);
+    emptyStarts.add(start);
+  }
+
+  private void tellForAWhile(boolean acceptLoss) {
+    world.runFor(dice.roughly(10 * Micros.MILLI, 2 * Micros.SECOND));
+    Cancellable telling = keepTelling(acceptLoss);
+    world.runFor(dice.between(Micros.SECOND, 3 * Micros.SECOND));
+    telling.cancel();
+  }
+
+  private void tellUntilFinalsResume(boolean acceptLoss) {
+    long since = world.now();
+    Cancellable telling = keepTelling(acceptLoss);
+    lane.await(() -> nodesWithFinalsBefore(since).isEmpty(), RESUME_LIMIT_MICROS);
+    telling.cancel();
+    Promise.RECOVERY.require(
+        nodesWithFinalsBefore(since).isEmpty(),
+        "waited 30 s for finals to resume without the disks of %s: %s",
+        gone,
+        nodesWithFinalsBefore(since));
+  }
+
+  private List<Integer> nodesWithFinalsBefore(long time) {
+    return notGone(IntStream.of(world.layout().members()).boxed().toList()).stream()
+        .filter(node -> !world.machine(node).isUp() || fleet.status(node).frontier() < time)
+        .toList();
+  }
+
+  /** A call that has waited at a paused node is dropped once the operator has stopped telling. */
+  private Cancellable keepTelling(boolean acceptLoss) {
+    LOG.info("An operator declares {} gone, and accepts a loss: {}", gone, acceptLoss);
+    if (acceptLoss) {
+      fleet.excuses().acceptLoss();
+    }
+    Set<Integer> named = Set.copyOf(gone);
+    boolean[] stopped = {false};
+    Runnable tell =
+        () -> {
+          for (int node : world.layout().members()) {
+            fleet.call(
+                node,
+                service -> {
+                  if (!stopped[0]) {
+                    service.declareGone(named, acceptLoss);
+                  }
+                });
+          }
+        };
+    tell.run();
+    Cancellable again = world.loop().every(TELL_AGAIN_MICROS, tell);
+    return () -> {
+      stopped[0] = true;
+      again.cancel();
+    };
+  }
+
+  private void startEmpty() {
+    LOG.info("Nodes {} run with empty disks", gone);
+    emptyStarts.forEach(Runnable::run);
+    emptyStarts.clear();
+  }
+
+  private void finish() {
+    lane.bringAllBack();
+    startEmpty();
+  }
+}
