@@ -187,7 +187,7 @@ public final class Ledger {
    */
   private void requireSynced(
       int lane, int[] holders, List<Predicate<SimulatedDisk>> searches, Object what) {
-    int copies = world.layout().settings().replicas() / 2 + 1;
+    int copies = world.layout().founding().replicas() / 2 + 1;
     boolean[] counted = new boolean[holders.length];
     int missing = copies;
     for (Predicate<SimulatedDisk> finds : searches) {
@@ -291,23 +291,29 @@ public final class Ledger {
           for (Entry entry : entries) {
             if (history.read(host.self(), ++number, entry)) {
               requireSynced(lane.id(), number, entry);
-              requireTimely(lane.id(), entry);
+              requireTimely(lane, entry);
             }
           }
           reached.accept(number);
         });
   }
 
-  private void requireTimely(int lane, Entry entry) {
+  /**
+   * A forced lane resumes beyond any frontier that it may have lost: two of the widest stamps past
+   * its forcer's clock, which may itself be one ahead.
+   */
+  private void requireTimely(Lane lane, Entry entry) {
     if (entry.frontier() == Micros.NEVER
-        && world.layout().state(lane).compareTo(MemberState.LEAVING) >= 0) {
+        && world.layout().state(lane.id()).compareTo(MemberState.LEAVING) >= 0) {
       return;
     }
     long ahead = entry.frontier() - world.now();
+    boolean resumes = lane.loss().count() > 0 && entry.frontier() <= lane.loss().resumeAt();
+    long margin = resumes ? 3 * world.layout().settings().maxUncertainty() : 0;
     Promise.NOT_EARLY.require(
-        ahead <= clockErrorMicros(),
+        ahead - margin <= clockErrorMicros(),
         "the frontier of lane %d is %d us ahead of true time",
-        lane,
+        lane.id(),
         ahead);
   }
 

@@ -118,7 +118,7 @@ final class DiskDamage {
 
   boolean mayDamage(int node) {
     Layout layout = world.layout();
-    return layout.settings().replicas() > 1
+    return layout.cluster().size() > 1
         && IntStream.range(0, layout.cluster().size())
             .mapToObj(ledger::everHolders)
             .filter(holders -> Arrays.stream(holders).anyMatch(holder -> holder == node))
