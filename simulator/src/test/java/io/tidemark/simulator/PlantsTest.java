@@ -141,8 +141,10 @@ class PlantsTest {
   }
 
   private static boolean hasAnyFault(long seed, List<String> needs) {
-    List<Fault> faults = Scenario.draw(new Dice(new SplittableRandom(seed)), 0).faults();
-    return needs.isEmpty() || faults.stream().map(Fault::name).anyMatch(needs::contains);
+    Scenario scenario = Scenario.draw(new Dice(new SplittableRandom(seed)), 0);
+    return needs.isEmpty()
+        || needs.contains(scenario.sequence().name())
+        || scenario.faults().stream().map(Fault::name).anyMatch(needs::contains);
   }
 
   /** Runs among the patched classes. */
