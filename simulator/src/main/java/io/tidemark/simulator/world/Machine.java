@@ -18,10 +18,8 @@ public final class Machine {
 
   /**
    * What it knows of the cluster with an empty disk: the founders, or the members when it joined.
-   * The only founder of a cluster also knows of the nodes that were added while it was the only
-   * active one, since a real node's cluster file must list those.
    */
-  Layout firstLayout;
+  final Layout firstLayout;
 
   private final int node;
   private SimulatedDisk disk;

@@ -2,7 +2,6 @@ package io.tidemark.simulator.world;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
-import io.tidemark.cluster.MemberState;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
@@ -84,11 +83,6 @@ public final class World {
   void adopted(int node, Layout newer) {
     adoptionListener.accept(node, newer);
     if (newer.version() > layout.version()) {
-      if (layout.founding().size() == 1
-          && layout.nodes(MemberState.ACTIVE).length == 1
-          && newer.cluster().size() > layout.cluster().size()) {
-        machines.get(0).firstLayout = newer;
-      }
       layout = newer;
       network.grow(layout.cluster());
       while (machines.size() < layout.cluster().size()) {

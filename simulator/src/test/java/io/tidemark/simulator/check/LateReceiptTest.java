@@ -1,0 +1,55 @@
+package io.tidemark.simulator.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a receipt is held to when it is given long after its entry was committed. */
+class LateReceiptTest {
+  private static final String ID = "an-id-that-is-easy-to-find";
+  private static final byte[] BYTES = ID.getBytes(UTF_8);
+
+  private final World world =
+      new World(1, Cluster.standard(3, Settings.of(Map.of("horizon", "1s", "keep", "1s"))));
+  private final Fleet fleet = new Fleet(world);
+  private Event saved;
+
+  @BeforeEach
+  void saveAnEvent() {
+    fleet.boot(1 << 10);
+    world.runFor(3 * Micros.SECOND);
+    fleet.submit(0, List.of(Event.signal(ID, "key")), receipts -> {});
+    world.runFor(500 * Micros.MILLI);
+    saved = fleet.ledger().events(0).get(0);
+  }
+
+  @Test
+  void onceKeepHasRemovedAnEntryOnlyTheEventsThatItHadPass() {
+    world.runFor(30 * Micros.SECOND);
+    assertThat(world.machines()).noneMatch(machine -> machine.disk().hasSynced(BYTES));
+
+    assertThatCode(() -> fleet.ledger().requireSynced(0, BYTES, saved)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> fleet.ledger().requireSynced(1, BYTES, saved))
+        .hasMessageStartingWith("SAVED_IS_SYNCED");
+  }
+
+  @Test
+  void untilThenItsBytesMustStillBeOnMostDisks() {
+    world.machine(1).disk().wipe();
+    world.machine(2).disk().wipe();
+
+    assertThatThrownBy(() -> fleet.ledger().requireSynced(0, BYTES, saved))
+        .hasMessageStartingWith("SAVED_IS_SYNCED");
+  }
+}
