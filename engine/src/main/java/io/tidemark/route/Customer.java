@@ -49,10 +49,11 @@ final class Customer implements Outlet.Filler, Merge.Drain {
    *
    * @param before the lanes' positions at the start of the round
    * @param newest the highest frontier in it
+   * @param rereading see {@link Merge#isRereading}
    */
-  void offer(Round round, long[] before, long newest) {
+  void offer(Round round, long[] before, long newest, boolean rereading) {
     boolean withinLimit = newest < outlet.credit().limit();
-    if (own != null && withinLimit && outlet.hasCredit() && hasReached(before)) {
+    if (own != null && withinLimit && outlet.hasCredit() && !rereading && hasReached(before)) {
       own.flush();
       own.close();
       own = null;
@@ -84,7 +85,7 @@ final class Customer implements Outlet.Filler, Merge.Drain {
   private boolean hasReached(long[] shared) {
     long[] positions = own.positions();
     return IntStream.range(0, shared.length)
-        .allMatch(i -> shared[i] != Follow.NOWHERE && positions[i] >= shared[i]);
+        .allMatch(i -> shared[i] != Follow.NOWHERE && Tap.covers(positions[i], shared[i]));
   }
 
   Follow request() {

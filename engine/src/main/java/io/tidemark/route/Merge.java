@@ -130,6 +130,19 @@ final class Merge {
     return positions;
   }
 
+  /**
+   * Whether a lane is being read again after an accepted loss, from an entry that was taken before.
+   * Its frontier is then ahead of its position, and holds only for owners that had the first reading.
+   */
+  boolean isRereading() {
+    for (Source source : sources) {
+      if (source.rereading) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   boolean isPositioned() {
     return sources.stream().allMatch(source -> source.position != Follow.NOWHERE);
   }
@@ -255,6 +268,7 @@ final class Merge {
     private long frontier = Micros.BEGINNING;
     private long completeAsOf = Micros.BEGINNING;
     private boolean current;
+    private boolean rereading;
     private long rest;
 
     /** The lane's holders, as one that is up to date last gave them; and when that was. */
@@ -330,6 +344,8 @@ final class Merge {
         }
       }
       boolean stepped = FrontierSteps.passes(host.layout(), frontier, mark.frontier());
+      rereading |= Tap.losses(mark.position()) > Tap.losses(position);
+      rereading &= mark.frontier() < frontier;
       position = mark.position();
       frontier = Math.max(frontier, mark.frontier());
       completeAsOf = Math.max(completeAsOf, mark.completeAsOf());

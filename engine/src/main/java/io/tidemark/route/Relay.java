@@ -110,11 +110,12 @@ final class Relay implements Merge.Drain {
   @Override
   public void take(Round round) {
     long newest = shared.newest();
+    boolean rereading = shared.isRereading();
     for (Customer customer : customers) {
       if (customer.isWaiting()) {
         place(customer);
       }
-      customer.offer(round, flushed, newest);
+      customer.offer(round, flushed, newest, rereading);
     }
     flushed = shared.positions();
     time(round);

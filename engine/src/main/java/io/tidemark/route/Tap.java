@@ -66,6 +66,15 @@ final class Tap implements Outlet.Filler {
     return streamPosition >> NUMBER_BITS;
   }
 
+  /** Whether one stream position covers another, even if a loss lies between the two. */
+  static boolean covers(long streamPosition, long other) {
+    return losses(streamPosition) >= losses(other) && number(streamPosition) >= number(other);
+  }
+
+  private static long number(long streamPosition) {
+    return streamPosition & (1L << NUMBER_BITS) - 1;
+  }
+
   /** Sends all that is committed and allowed. */
   void pump() {
     // A copy that is still catching up would take its own short log for the present.
@@ -105,7 +114,7 @@ final class Tap implements Outlet.Filler {
     losses = lane.loss().count();
     long missedLosses = losses - losses(request.after());
     boolean byTime = request.after() == Follow.NOWHERE || missedLosses > 1;
-    long after = request.after() & (1L << NUMBER_BITS) - 1;
+    long after = number(request.after());
     after = missedLosses == 1 ? Math.min(after, lane.loss().keptEntries()) : after;
     Lane.Start start =
         byTime

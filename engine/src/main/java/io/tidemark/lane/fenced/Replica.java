@@ -179,7 +179,7 @@ final class Replica {
    * acknowledgement to go there and back. As for the leader, only an entry of this term counts.
    */
   void commitWithLeader() {
-    long number = Math.min(leaderSynced, saved.matched());
+    long number = Math.min(leaderSynced, Math.min(matched, saved.matched()));
     if (saved.term() == log.term()
         && number > log.committed()
         && log.termAt(number) == log.term()) {

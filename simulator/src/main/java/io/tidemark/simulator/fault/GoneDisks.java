@@ -160,9 +160,10 @@ final class GoneDisks {
         nodesWithFinalsBefore(since));
   }
 
-  private List<Integer> nodesWithFinalsBefore(long time) {
+  private List<String> nodesWithFinalsBefore(long time) {
     return notGone(IntStream.of(world.layout().members()).boxed().toList()).stream()
         .filter(node -> !world.machine(node).isUp() || fleet.status(node).frontier() < time)
+        .map(node -> node + ": " + fleet.notReady(node))
         .toList();
   }
 
