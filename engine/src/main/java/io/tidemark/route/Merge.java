@@ -324,8 +324,7 @@ final class Merge {
         skippedReach = Math.max(skippedReach, first.reach());
       }
       // Two holders that were asked for a time may start at different entries.
-      return first.position() <= position
-          || Tap.losses(first.position()) > Tap.losses(position)
+      return Tap.continues(first.position(), position)
           || first.removedBefore() != Micros.BEGINNING;
     }
 

@@ -66,6 +66,16 @@ final class Tap implements Outlet.Filler {
     return streamPosition >> NUMBER_BITS;
   }
 
+  /** Whether a stream that starts at one position skips nothing for a relay that is at the other. */
+  static boolean continues(long start, long position) {
+    return switch (Long.signum(losses(start) - losses(position) - 1)) {
+      case -1 -> start <= position;
+      case 0 -> number(start) <= number(position);
+      // No holder knows any more what the earlier losses kept, so the stream starts by time.
+      default -> true;
+    };
+  }
+
   /** Whether one stream position covers another, even if a loss lies between the two. */
   static boolean covers(long streamPosition, long other) {
     return losses(streamPosition) >= losses(other) && number(streamPosition) >= number(other);

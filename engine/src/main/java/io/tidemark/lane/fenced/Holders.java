@@ -252,6 +252,10 @@ final class Holders {
         adrift.put(node, report);
       }
     }
+    // A forced lane's first leader needs every voter, so the best log of a mere quorum may not do.
+    if (configuration().isForced() && !hasHeardAll(adrift::containsKey)) {
+      return -1;
+    }
     Position best = adrift.values().stream().map(Report::end).reduce(Position.START, Position::max);
     adrift.values().removeIf(report -> !report.backs(best));
     return !configuration().isQuorum(adrift::containsKey)

@@ -208,6 +208,14 @@ public final class Ledger {
         IntList.of(holders));
   }
 
+  /** Where the lane's frontier resumes after its latest accepted loss, if it has had one. */
+  long resumesAt(int lane) {
+    return histories.get(lane).copies().values().stream()
+        .mapToLong(copy -> copy.loss().resumeAt())
+        .max()
+        .orElse(Micros.BEGINNING);
+  }
+
   public List<Event> events(int lane) {
     return histories.get(lane).events();
   }
