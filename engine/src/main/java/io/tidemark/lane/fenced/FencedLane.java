@@ -529,6 +529,9 @@ final class FencedLane implements Lane {
   }
 
   private void onForeignConfiguration(Configuration before, Configuration now) {
+    if (before.exists() && !before.voters().containsAll(now.voters())) {
+      forcedChange.noteNewVoters();
+    }
     if (now.generation() > before.generation()) {
       admission.forgetFormerVoters();
       forcedChange.lapse();

@@ -44,6 +44,7 @@ final class ForcedChange {
   private final Replica replica;
   private final MembershipPolls polls;
   private Optional<Acceptance> acceptance = Optional.empty();
+  private long votersChangedAtMicros = Micros.BEGINNING;
 
   ForcedChange(Host host, Holders holders, Replica replica, MembershipPolls polls) {
     this.host = host;
@@ -65,12 +66,22 @@ final class ForcedChange {
     if (acceptLoss) {
       accept(Set.copyOf(nodes));
     }
-    for (int node : holders.isVoter() ? configuration().voters() : List.<Integer>of()) {
+    boolean knowsWhoRuns =
+        holders.isVoter() && host.loop().now() - votersChangedAtMicros >= RUNNING_MICROS;
+    for (int node : knowsWhoRuns ? configuration().voters() : List.<Integer>of()) {
       if (nodes.contains(node) && !isRunning(node)) {
         LaneMembership membership = replica.membership();
         holders.adopt(membership.with(node, membership.incarnationOf(node).gone()));
       }
     }
+  }
+
+  /**
+   * A named node may have come back empty and been made a voter. Until it has had time to report,
+   * its silence here says nothing, and the operator's word must not silence its new process.
+   */
+  void noteNewVoters() {
+    votersChangedAtMicros = host.loop().now();
   }
 
   void lapse() {
