@@ -116,10 +116,10 @@
 | A leader that was itself slow dropped the healthy holder that it had heard least lately. The lane then needed the slow node for every commit | the simulation, seed 111307 at 3c4a22c, where holders are dropped after 300 ms and not 30 s | a holder's silence counts only beyond a quorum's silence and delay; `ShrinkingTest` |
 | History was copied at one file for each round trip, so with small journal segments an emptied node gained only about 35 entries a second in each lane | the simulation, seed 120174 at 3c4a22c | a request fetches a full reply, which is then split into files; `BackfillTest` |
 | The simulation itself waited for the former holders of a lane to catch up, though its node had been removed while joining, and nobody runs such a lane | the simulation, seed 113791 at 3c4a22c | it does not wait for a lane that has neither holders nor events |
-| The simulation breaks two links for good among five nodes, and may then remove a node. In seed 119618 at 3c4a22c, both links led from one node, which restarted and reached only two of the four regions that were left. It rightly refused events, since it could not check its clock. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among four nodes, and need a starting node to reach most regions directly | the simulation | open, in the simulation: `BrokenLinks` does not count removals, so such a seed reports `RECOVERY` |
+| The simulation breaks two links for good among five nodes, and may then remove a node. In seed 119618 at 3c4a22c, both links led from one node, which restarted and reached only two of the four regions that were left. It rightly refused events, since it could not check its clock. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among four nodes, and need a starting node to reach most regions directly | the simulation | `BrokenLinks` mends a link when removals leave more broken than the guarantees cover; `FaultLimitsTest` |
 | A few simulation seeds, whose journal segments are tiny, ran for many minutes: the checker copied a whole disk and read its whole journal for each committed entry that had already been packed | thousands of seeds | `SyncedJournal` reads only the newest segments, while the older ones are unchanged since it last read them; `SyncedJournalTest` |
 | Once removals had left only three active nodes, no fourth node passed their lane messages on, though a leaving node was still running. With two broken links at one holder, no lane started again after restarts, so finals and the removal waited for good | the simulation, seed 201593 at 05105ea | a leaving node passes them on; `ChangingMembersTest` |
-| With that fix, seed 201593 at 05105ea ends its removal and still reports `RECOVERY`: three nodes are left, both broken links end at one of them, and it can neither check its clock nor hear from the other holders. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among three nodes | the simulation | open, in the simulation: as for seed 119618, `BrokenLinks` does not count removals |
+| With that fix, seed 201593 at 05105ea ends its removal and still reports `RECOVERY`: three nodes are left, both broken links end at one of them, and it can neither check its clock nor hear from the other holders. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among three nodes | the simulation | `BrokenLinks` mends a link when removals leave more broken than the guarantees cover; `FaultLimitsTest` |
 | Owners whose links to another owner were broken computed their archives' gaps from the lanes, range by range, and were not whole within 30 s | the simulation, seeds 216507 and 220368 at 05105ea | both pass at that commit with only "Copy stored finals through another node when a link is broken" added |
 | All three owners of some keys lost their archives, had to replay about 70 s of the lanes, and were not ready within 30 s. The replay never stopped, but ran at only 1 to 2 times real time, because the seed cuts each read of a lane from 1 MiB to 72 bytes and a stream's credit to 25 kB. `ReplayPace` did not hold it back: the seed also fails without any pacing, and passes with reads of the usual size | the simulation, seed 205982 at 05105ea | open: a holder has one read under way for each stream, and the simulation's 30 s take no account of tiny reads. No answer was found wrong before the run stopped |
 | `ReplayPace` saves up the allowance that a replay does not use, also while the replay is not paced at all. In one replay the limit was 650 s ahead of the frontier, so the rest of it was not paced. That can only make a replay faster than intended | tracing seed 205982 at 05105ea | on busy lanes the limit stays within 3 s of the frontier; `ReplayPaceTest` |
@@ -128,14 +128,14 @@
 | A holder that had been cut off copied the entries that it had missed at about 50 a second, and was not whole 30 s after the network had healed | the simulation, seed 217119 at 05105ea | the same as for an emptied node: a request for history fetches a full reply. With that change alone, the seed passes under the same faults |
 | **Safety.** In a cluster of two nodes, node 1 hung and was replaced. Once it was whole, node 0 was replaced too, and so forgot that. Node 1's old process woke, admitted the empty node 0, and the two committed a second entry 23 in a lane that had reached 31. The faults were within what the guarantees then promised. Scripted runs of the lanes alone, 5 seeds each, split a lane every time with two nodes (empty disk or backup), and with three nodes if the third had been dropped at the replacement, even after its return. They never did with three holders throughout, or with the old process ended first. The model had never been run with two holders, two lost disks and a replaced process; it finds the split in 476 states | the simulation, seed 301092 at 4a21367 (`LOGS_AGREE`) | [a lane never has fewer than three voters](never-shrink-a-quorum.md), and clusters of two are refused; `AbsentHolderTest` |
 | **Safety.** The split of seed 301092 again, with a wiped disk. In a cluster of two nodes, node 0 hung and was replaced, and the new process caught up. Node 1 then lost its disk. The old process woke and admitted it, and the two went on from the old log, which lacked the committed entries 196 to 201. The check was right: their entry 202 was not on the new machine's disk | the simulation, seed 306305 at 4a21367 (`SAVED_IS_SYNCED`) | the same |
-| A leader was paused for 11 s just after its entry 1869 had been synced on two holders and committed by the follower. With `keep=1s`, the other holders had rightly removed that entry when the leader woke and gave its receipt. The check looks for an event's bytes at the time of the receipt, and found them on only one disk. The receipt was true, and nothing was lost | the simulation, seed 304312 at 4a21367 (`SAVED_IS_SYNCED`) | open, in the simulation: `Ledger.requireSynced` makes no allowance for `keep`. For an entry that `keep` has removed, it should require instead that this copy was in an entry that was found synced when it was first committed |
+| A leader was paused for 11 s just after its entry 1869 had been synced on two holders and committed by the follower. With `keep=1s`, the other holders had rightly removed that entry when the leader woke and gave its receipt. The check looks for an event's bytes at the time of the receipt, and found them on only one disk. The receipt was true, and nothing was lost | the simulation, seed 304312 at 4a21367 (`SAVED_IS_SYNCED`) | once `keep` has removed an entry, a receipt must be for a copy in it, which was found synced when it was first committed; `LateReceiptTest` |
 | A process hung after it had claimed an incarnation in a lane where it was to stand in, and its machine was replaced. It woke, heard of its replacement from one holder, and at once claimed a higher number in that lane. It was then told in another lane that it had been replaced, and the replacement was told so in the first, so both exited | the simulation, seed 310057 at 4a21367 (`NO_HALTS`) | a claim that was overtaken is given up, and every holder must answer again before the next; `UnfinishedClaimTest`. A process that has started also asks its own lane first (`ReplacementCheck`). Two that start at the same time can still stop each other, which loses nothing |
 | During a replay, an owner read a stored copy of an id that lay more than two horizons before the new copy, and so could not matter. That read did not hold the frontier back far enough, and `keep` deleted the file first. The owner took that for damage, and computed the partition again. No answer was wrong | the simulation, seed 319084 at 4a21367 (`DAMAGE_IS_REAL`) | such a copy is not read; `OnceTest` |
 | The only active node of a cluster started while its clock was an hour behind. Its three peers were running, but were still joining and so had no say about the time. It believed its clock without waiting for them, took the clock's return for a jump, and waited for `clock accept`. Finals and the joins waited with it | the simulation, seed 307582 at 4a21367 (`RECOVERY`) | a cluster of one can no longer grow, so a joining node always has at least three peers with a say. The simulation's `ClockWatch` no longer counts joining nodes |
-| Two links into one node were broken for good among six nodes, and three other nodes were then removed. That node heard neither of the two that were left, so its finals waited. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among three nodes | the simulation, seed 319345 at 4a21367 (`RECOVERY`) | open, in the simulation: as for seed 119618, `BrokenLinks` does not count removals |
-| Two links of one node were broken for good among six nodes, two other nodes were removed, and the node restarted. With its own, it reached two of the four regions that were left, so it could not check its clock and refused events. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among four nodes, and need a starting node to reach most regions directly | the simulation, seed 300155 at 4a21367 (`RECOVERY`) | open, in the simulation: the same cause as seed 119618 |
+| Two links into one node were broken for good among six nodes, and three other nodes were then removed. That node heard neither of the two that were left, so its finals waited. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among three nodes | the simulation, seed 319345 at 4a21367 (`RECOVERY`) | `BrokenLinks` mends a link when removals leave more broken than the guarantees cover; `FaultLimitsTest` |
+| Two links of one node were broken for good among six nodes, two other nodes were removed, and the node restarted. With its own, it reached two of the four regions that were left, so it could not check its clock and refused events. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among four nodes, and need a starting node to reach most regions directly | the simulation, seed 300155 at 4a21367 (`RECOVERY`) | `BrokenLinks` mends a link when removals leave more broken than the guarantees cover; `FaultLimitsTest` |
 | A stand-in had copied 35 entries of a joining node's lane, and that node was removed before it became active. The stand-in kept the file: it deletes copies once the lane's usual holders have everything, and such a lane has none. This only wastes a little disk space | the simulation, seed 318235 at 4a21367 (`RECOVERY`) | the files of a lane that has no holders in the layout are deleted, and not fetched again; `BackfillTest` |
-| The simulation reported a node that was ready, or led a lane, after its disk had hung for 9 s. The disk had in fact hung for 8 s, during which the node stepped aside, then worked for 16 ms, and had then hung for only 1 s more. The node has 5 s to notice | the simulation, seed 316806 at 4a21367 (`HUNG_DISK_STEPS_ASIDE`) | open, in the simulation: `DiskTrouble` looks at the disk every 100 ms, missed the break, and added the two hangs up. It should count from the start of the present hang |
+| The simulation reported a node that was ready, or led a lane, after its disk had hung for 9 s. The disk had in fact hung for 8 s, during which the node stepped aside, then worked for 16 ms, and had then hung for only 1 s more. The node has 5 s to notice | the simulation, seed 316806 at 4a21367 (`HUNG_DISK_STEPS_ASIDE`) | `DiskTrouble` counts from the start of the present hang; `FaultLimitsTest` |
 | **Safety.** A node that was restored from a backup revived an old configuration, with a former holder that had been emptied in the meantime. So did a replaced process, in a lane that had three holders throughout | an outside review of dee1ede | [a node is whole only once it has learnt every lane again](never-shrink-a-quorum.md); `OldConfigurationTest` |
 | **Safety.** A true `--gone` made a node that was cut off force its stale configuration on a healthy lane | the same | only `--accept-loss` forces, after every other member has answered; `ForcedChangeTest` |
 | A leader made an emptied node a voter on a report from when that node last was one, so one more lost disk stranded the lane | the same | only reports count that answer the present pipe; `OldConfigurationTest` |
@@ -161,3 +161,8 @@
 | A forced lane's frontier resumed a second ahead of true time, so with all lanes forced, windows were final before they had ended. No value was wrong | `check/`, promise 9 | the forcer waits that second instead |
 | One damaged log in a cluster's first second kept a lane from ever being founded | the simulation | that takes most of its holders' logs, or a damaged directory |
 | With noise in every file, a node took its whole log for one torn write, and overwrote it | `check/`, promise 85 | even a garbled mark shows that something was synced; `UnreadableLogsTest` |
+| **Safety.** After an accepted loss, an owner that was catching up rejoined its relay's shared feed too soon and missed saved events, also from long before the loss. Stream positions hold the count of losses above the entry number, and were compared as plain numbers | the simulation: `RIGHT_ANSWERS` in 8 of the first 355 seeds that destroy most of a lane's disks, with the next row | counts and numbers are compared apart, and no owner rejoins while the relay reads a lane again; the plant `feed-rejoined-across-a-loss` |
+| **Safety.** A relay that had asked two holders to start at the present took the later start for a continuation of the earlier, if a loss was accepted in between, and skipped the entries between the two | the same | such a stream is opened again, by position; `StreamPositionsTest` |
+| A forced lane never got a leader: two voters with short logs were a quorum and chose one of themselves again and again, while its first leader needs the third voter too | the simulation: `RECOVERY` in 4 of 710 such seeds | in a forced lane, the successor is chosen among all voters; the plant `forced-lane-elects-for-ever` |
+| A node halted when a forced change made it drop entries whose sync it had already noted, and it then tried to commit one of them | the simulation: `NO_HALTS` in 1 of 355 such seeds | it commits only what it still has |
+| A repeated `--gone` silenced the new process of a named node that had come back empty, since a forced change had just made it a voter and it had not yet reported | the simulation: `NO_HALTS` in 2 of 710 such seeds | no voter is marked in the first second after another has joined |

@@ -4,13 +4,13 @@
 Real processes give a few of them a minute, and never the same one twice.
 
 **Choice.** The production `Node` runs on a `Host` whose loops, network, disk and clock come from one
-seeded thread (`simulator.world`). A seed draws a cluster of 1 to 13 nodes, its settings, and a few
-of the 26 kinds of `Fault`. `Trial` runs load under those faults, heals them, requires recovery, and
+seeded thread (`simulator.world`). A seed draws a cluster of one node or of 3 to 13, with 3 or 5 replicas, its settings, and a few
+kinds of `Fault`. `Trial` runs load under those faults, heals them, requires recovery, and
 then holds every receipt and answer against the logs. `check.Promise` lists what is checked.
 
 - **A few faults to a seed, most of them on one lane's holders.** With all faults at once the cluster
-  is simply down. A quarter of the seeds get only faults that must be tolerated, one at a time; there
-  each window must be final within 2 s. In a third of the others, one or two links are never mended.
+  is simply down. A fifth of the seeds get only faults that must be tolerated, one at a time; there
+  each window must be final within 2 s. In a third of the seeds with overlapping faults, one or two links stay broken.
 - **Answers are judged at the end**, against all the logs, by a brute-force oracle. So a final that a
   later event would have changed is wrong, whenever it was given.
 - **"Synced" is checked without the journal's reader:** at each receipt and commit, the bytes must be
@@ -29,7 +29,7 @@ about 18 simulated seconds, 13 faults, 700 saved copies and 1,100 checked answer
 
 ## Does it find bugs?
 
-Twenty plants are patches in `simulator/src/test/resources/plants`. `PlantsTest` compiles each into
+The plants are patches in `simulator/src/test/resources/plants`. `PlantsTest` compiles each into
 a class loader of its own, and requires a seed that fails with the plant and passes without it. A patch
 that no longer applies fails the test. Seeds that failed, of the first 40, when the plants were written:
 
@@ -52,6 +52,42 @@ the honest clocks widened to the limit as well, it is 9 of 1,000. Ten more each 
 [changing holders and silencing replaced processes](changing-holders.md); seven of them are caught by a written story instead of a seed. Two let
 a follower commit too soon.
 
+## Sequences of disk losses
+
+**Problem.** An outside review split lanes with faults that no seed could draw. A backup never outlived another disk's loss,
+a replaced process woke within 4 s, and no seed declared a disk gone. Each of those splits takes five to ten steps in order.
+
+**Options.** More kinds of overlapping fault would leave the order to luck: the one split that seeds had found came twice in
+60,000. Replaying the review's stories would find only those. So about a quarter of the seeds now run a `FaultSequence`, whose steps
+wait for the cluster to react, and which draws the nodes, the kinds of absence and loss, and the moments:
+
+| sequence | what it does |
+|---|---|
+| `SUCCESSIVE_DISK_LOSSES` | Holders go away, and the voters are backed up in mid-change. One may hang and be replaced. They are emptied or restored in turn, each once every node is `whole`. The last starts beside only the old voters and the hung process, or loses its disk during a swap |
+| `ONE_DISK_GONE` | A holder is cut off while the lane moves on. A disk is destroyed, and every node is told `--gone`, the one that is cut off too. Finals must resume without that disk |
+| `MOST_DISKS_GONE` | The same with a majority of the disks, and `--accept-loss`. A disk is destroyed only if the others still have every committed entry, so all the usual checks apply. Only the frontier may run ahead, by its stated margin |
+
+In every seed, a lost disk now counts as lost until its node says that it is `whole`, and any earlier backup may be restored.
+
+On the engine of dee1ede, before the fixes (seeds as they were drawn then):
+
+| bug | seeds that found it | among them |
+|---|---|---|
+| a replaced process and two holders | 28 of 272 with successive losses | 48, 139 |
+| a backup revives an old configuration | 8 of 272 | 117, 474 |
+| a replaced process, three holders and an emptied former holder | 15 of 272 | 290, 375 |
+| an emptied node becomes a voter on an old report | 2 of 272, and a third stall that was not traced | 406, 1165 |
+| a true `--gone` makes a stale node force a healthy lane | 6 of 595 with one disk gone | 1979, 3833 |
+
+The failures were sorted by the faults that they had and the promise that broke, and not each traced. For that run, entries of
+lanes with fewer than three voters were looked for on all disks, as that engine counted learners. Each fix now has a plant.
+On the new protocol, `MOST_DISKS_GONE` found [five more bugs](bugs.md), two of them wrong finals.
+
+The sequences cost little. On a busy machine a seed without one took 0.57 CPU seconds, and seeds with the three took 0.86, 0.53 and 0.66.
+
+**Wrong guess.** An emptied node was at first started again at once, and only 2 of 327 seeds found the second and third bugs.
+Its former peers were still writing to it, and so reminded it. It now mostly stays down for 1 to 3 s.
+
 ## Scale
 
 `./tidemark simulate --seeds 1 --nodes N --calm`: no faults, the six regions' distances, clocks within
@@ -66,7 +102,8 @@ took 336 CPU seconds and 6 GB.
 ## What it does not show
 
 - Sockets, TLS, HTTP, real threads and their races, or overload. Credit runs out only where it is drawn tiny.
-- More than one damaged disk of a lane at a time. Only written stories declare a disk gone, or accept a loss.
+- An accepted loss in which committed entries really are lost. Only written stories have that, since every check here rests on one history.
+- The removal of a node that was declared gone, or the command that declares it. Seeds tell each node directly, and then start the lost ones empty.
 - Recovery after a cluster was started with clocks that are far ahead. Its frontiers are then in the future, and
   only the answers' rightness is checked.
 - Days of running. Days [are skipped](clock-jumps.md#faults-that-last-for-days), with nothing running.

@@ -132,7 +132,8 @@ final class Merge {
 
   /**
    * Whether a lane is being read again after an accepted loss, from an entry that was taken before.
-   * Its frontier is then ahead of its position, and holds only for owners that had the first reading.
+   * Its frontier is then ahead of its position, and holds only for owners that had the first
+   * reading.
    */
   boolean isRereading() {
     for (Source source : sources) {
@@ -324,8 +325,7 @@ final class Merge {
         skippedReach = Math.max(skippedReach, first.reach());
       }
       // Two holders that were asked for a time may start at different entries.
-      return Tap.continues(first.position(), position)
-          || first.removedBefore() != Micros.BEGINNING;
+      return Tap.continues(first.position(), position) || first.removedBefore() != Micros.BEGINNING;
     }
 
     @Override

@@ -66,7 +66,9 @@ final class Tap implements Outlet.Filler {
     return streamPosition >> NUMBER_BITS;
   }
 
-  /** Whether a stream that starts at one position skips nothing for a relay that is at the other. */
+  /**
+   * Whether a stream that starts at one position skips nothing for a relay that is at the other.
+   */
   static boolean continues(long start, long position) {
     return switch (Long.signum(losses(start) - losses(position) - 1)) {
       case -1 -> start <= position;

@@ -92,7 +92,8 @@ record Scenario(
     }
     boolean tolerable = size >= 3 && dice.oneIn(4);
     return new Scenario(
-        spread(dice, Cluster.standard(size, settings(dice, size, !tolerable, dice.pick(1, 1, 2, 5)))),
+        spread(
+            dice, Cluster.standard(size, settings(dice, size, !tolerable, dice.pick(1, 1, 2, 5)))),
         tolerable ? dice.pick(List.of(WRONG_CLOCKS, OUTAGES)) : someFaults(dice),
         FaultSequence.NONE,
         tolerable,

@@ -80,7 +80,8 @@ final class Trial {
     } else if (scenario.sequence() != FaultSequence.NONE) {
       recovery.awaitReady();
       world.runFor(dice.between(0, 2 * Micros.SECOND));
-      new Schedule(world, nemesis, dice.split()).occasionally(scenario.faults(), scenario.duration());
+      new Schedule(world, nemesis, dice.split())
+          .occasionally(scenario.faults(), scenario.duration());
       nemesis.run(scenario.sequence());
     } else {
       addRoamingSubscriber();

@@ -46,8 +46,8 @@ public final class Excuses {
 
   /**
    * Whether the node's disk is still the one that its lanes may lose. That ends when the nodes say
-   * that they are whole, since an operator has nothing else to go by. Flipped bytes, of which a node
-   * may not know yet, must also have been read and repaired.
+   * that they are whole, since an operator has nothing else to go by. Flipped bytes, of which a
+   * node may not know yet, must also have been read and repaired.
    */
   public boolean countsAsLost(int node) {
     return notYetWhole.get(node) || isCorrupt(node);

@@ -132,7 +132,8 @@ public final class Ledger {
   private boolean wasRemovedAfterCommit(int lane, Event copy) {
     LaneHistory history = histories.get(lane);
     int number = history.entryNumber(copy);
-    return number > 0 && history.copies().values().stream().anyMatch(held -> number <= removed(held));
+    return number > 0
+        && history.copies().values().stream().anyMatch(held -> number <= removed(held));
   }
 
   /** Whether every committed entry of every lane is also on some other disk than these. */

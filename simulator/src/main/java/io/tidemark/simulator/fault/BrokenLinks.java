@@ -58,7 +58,9 @@ public final class BrokenLinks {
     LOG.info("The link from {} to {} breaks, {}", from, to, bothWays ? "both ways" : "one way");
     fleet.excuses().broke(from, to);
     Cancellable cut =
-        world.network().drop((a, b, message) -> a == from && b == to || bothWays && a == to && b == from);
+        world
+            .network()
+            .drop((a, b, message) -> a == from && b == to || bothWays && a == to && b == from);
     broken.add(new Link(from, to, cut));
     mendExcess(world.layout());
   }

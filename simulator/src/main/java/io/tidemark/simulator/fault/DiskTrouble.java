@@ -31,7 +31,10 @@ final class DiskTrouble {
     this.dice = dice;
   }
 
-  /** The time of a hang is counted in the process's own timers, so a pause does not count. The count starts again after any break, however short. */
+  /**
+   * The time of a hang is counted in the process's own timers, so a pause does not count. The count
+   * starts again after any break, however short.
+   */
   Runnable hang(Machine machine) {
     SimulatedDisk.Hang how = dice.pick(List.of(SimulatedDisk.Hang.values()));
     LOG.info("It hangs {}", how);

@@ -64,7 +64,8 @@ final class LaneFaults {
   /** Whether this is a message of the lane protocol about this lane. */
   boolean isSubjectOf(byte[] message) {
     byte[] start = Topic.LANE.message(8).varint(lane).toBytes();
-    return Arrays.equals(message, 0, Math.min(start.length, message.length), start, 0, start.length);
+    return Arrays.equals(
+        message, 0, Math.min(start.length, message.length), start, 0, start.length);
   }
 
   Absence anyAbsence() {

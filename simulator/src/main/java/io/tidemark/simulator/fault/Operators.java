@@ -41,7 +41,10 @@ public final class Operators {
     world.onNewLayout(this::follow);
   }
 
-  /** Adds up to three nodes, unless the cluster has only one. Returns what makes the operators give up asking. */
+  /**
+   * Adds up to three nodes, unless the cluster has only one. Returns what makes the operators give
+   * up asking.
+   */
   Runnable add() {
     int count = Math.min(dice.pick(1, 1, 2, 3), MOST_JOINERS - joiners);
     int regions = world.layout().cluster().regions().names().size();

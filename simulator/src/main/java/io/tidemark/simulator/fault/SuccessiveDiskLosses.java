@@ -69,7 +69,9 @@ final class SuccessiveDiskLosses {
       List<Integer> victims = inOrderOfLoss(oldVoters);
       int last = victims.remove(victims.size() - 1);
       if (loseInTurn(victims)) {
-        if (replaced.isEmpty() && oldVoters.stream().filter(lane.voters()::contains).count() > 1 && !dice.oneIn(4)) {
+        if (replaced.isEmpty()
+            && oldVoters.stream().filter(lane.voters()::contains).count() > 1
+            && !dice.oneIn(4)) {
           loseDuringSwap(firstAbsent, how);
         } else {
           loseAmong(oldVoters, last);
