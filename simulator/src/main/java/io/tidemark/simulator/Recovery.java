@@ -92,8 +92,10 @@ final class Recovery {
   private List<String> unsettled(int node, long frontier) {
     if (world.layout().state(node) != MemberState.ACTIVE) {
       return List.of("it is " + world.layout().state(node));
-    } else if (!world.machine(node).isUp() || fleet.status(node).frontier() < frontier) {
-      return List.of("it is down, or its finals wait");
+    } else if (!world.machine(node).isUp()) {
+      return List.of("it is down");
+    } else if (fleet.status(node).frontier() < frontier) {
+      return List.of("its finals wait for " + fleet.status(node).heldBackBy() + fleet.notReady(node));
     }
     // A removal waits for the other nodes, so what they lack is the likely cause.
     return world.layout().nodes(MemberState.LEAVING).length == 0
