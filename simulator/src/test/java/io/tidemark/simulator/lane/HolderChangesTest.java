@@ -193,6 +193,24 @@ class HolderChangesTest {
   }
 
   @Test
+  void aSwapDoesNotEndUntilMostOfTheNextHoldersHaveTheEarlierEntries() {
+    fail(usual[2]);
+    world.network().drop((from, to, message) -> to == usual[1] && LaneRig.isAppend(message));
+    world.network().slow(usual[2], 100 * MILLI);
+    rig.away.clear();
+    world.machine(usual[2]).start();
+    assertThat(world.runUntil(() -> rig.lane(0, 0).holders().length == 4, 10 * SECOND)).isTrue();
+
+    // The last entries were on their way to it, so only the leader and the stand-in have them.
+    world.network().drop((from, to, message) -> to == usual[2] && LaneRig.isAppend(message));
+    world.runFor(2 * SECOND);
+
+    assertThat(rig.lane(0, 0).holders()).hasSize(4);
+    world.network().heal();
+    rig.assertRecovers();
+  }
+
+  @Test
   void aClosedLaneStillChangesItsHolders() {
     rig.closing.add(0);
     world.runFor(SECOND);
