@@ -166,3 +166,4 @@
 | A forced lane never got a leader: two voters with short logs were a quorum and chose one of themselves again and again, while its first leader needs the third voter too | the simulation: `RECOVERY` in 4 of 710 such seeds | in a forced lane, the successor is chosen among all voters; the plant `forced-lane-elects-for-ever` |
 | A node halted when a forced change made it drop entries whose sync it had already noted, and it then tried to commit one of them | the simulation: `NO_HALTS` in 1 of 355 such seeds | it commits only what it still has |
 | A repeated `--gone` silenced the new process of a named node that had come back empty, since a forced change had just made it a voter and it had not yet reported | the simulation: `NO_HALTS` in 2 of 710 such seeds | no voter is marked in the first second after another has joined |
+| One node's log was corrupted before some lane had been founded, in a cluster's first seconds. The node set its data aside, and that lane was then never founded, so no window became final. Nothing had been saved in it | the simulation, 2 of 4,000 seeds (`RECOVERY`) | open: `Discovery.foundIfNew` founds no lane while any node that it asks has set data aside, so that unreadable logs never pass for a new lane. It can't yet tell a lane that never ran from one whose logs are all unreadable or gone |
