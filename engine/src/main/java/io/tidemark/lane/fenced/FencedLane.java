@@ -715,7 +715,17 @@ final class FencedLane implements Lane {
   }
 
   private boolean takesPart() {
-    return holders.isVoter() || leads() || clock.now() < invitedUntil;
+    return holders.isVoter() || leads() || clock.now() < invitedUntil || mustClaimUninvited();
+  }
+
+  /**
+   * Nobody invites a leaving node back to its own lane. It must be admitted there all the same, or
+   * it could not claim above a fence in the lanes in which it still votes, and those would wait.
+   */
+  private boolean mustClaimUninvited() {
+    return id == host.self()
+        && !admission.admitted()
+        && host.layout().state(id) == MemberState.LEAVING;
   }
 
   private Report report() {
