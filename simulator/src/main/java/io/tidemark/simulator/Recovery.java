@@ -95,7 +95,8 @@ final class Recovery {
     } else if (!world.machine(node).isUp()) {
       return List.of("it is down");
     } else if (fleet.status(node).frontier() < frontier) {
-      return List.of("its finals wait for " + fleet.status(node).heldBackBy() + fleet.notReady(node));
+      return List.of(
+          "its finals wait for " + fleet.status(node).heldBackBy() + fleet.notReady(node));
     }
     // A removal waits for the other nodes, so what they lack is the likely cause.
     return world.layout().nodes(MemberState.LEAVING).length == 0
