@@ -80,8 +80,12 @@ On the engine of dee1ede, before the fixes (seeds as they were drawn then):
 | a true `--gone` makes a stale node force a healthy lane | 6 of 595 with one disk gone | 1979, 3833 |
 
 The failures were sorted by the faults that they had and the promise that broke, and not each traced. For that run, entries of
-lanes with fewer than three voters were looked for on all disks, as that engine counted learners. Each fix now has a plant.
+lanes with fewer than three voters were looked for on all disks, as that engine counted learners. Each fix now has a plant;
+that for the old report must also take out the fence that a start puts on its earlier process, which voids the report too.
 On the new protocol, `MOST_DISKS_GONE` found [five more bugs](bugs.md), two of them wrong finals.
+
+Of 4,000 new seeds after those fixes, none broke a promise of safety, and four stalled: three because early damage kept a lane from being founded,
+and one on a leaving node. Both causes have been fixed since.
 
 The sequences cost little. On a busy machine a seed without one took 0.57 CPU seconds, and seeds with the three took 0.86, 0.53 and 0.66.
 
