@@ -65,7 +65,7 @@ wait for the cluster to react, and which draws the nodes, the kinds of absence a
 |---|---|
 | `SUCCESSIVE_DISK_LOSSES` | Holders go away, and the voters are backed up in mid-change. One may hang and be replaced. They are emptied or restored in turn, each once every node is `whole`. The last starts beside only the old voters and the hung process, or loses its disk during a swap |
 | `ONE_DISK_GONE` | A holder is cut off while the lane moves on. A disk is destroyed, and every node is told `--gone`, the one that is cut off too. Finals must resume without that disk |
-| `MOST_DISKS_GONE` | The same with a majority of the disks, and `--accept-loss`. A disk is destroyed only if the others still have every committed entry, so all the usual checks apply. Only the frontier may run ahead, by its stated margin |
+| `MOST_DISKS_GONE` | The same with a majority of the disks, and `--accept-loss`. A disk is destroyed only if the others still have every committed entry, so all the usual checks apply |
 
 In every seed, a lost disk now counts as lost until its node says that it is `whole`, and any earlier backup may be restored.
 

@@ -209,14 +209,6 @@ public final class Ledger {
         IntList.of(holders));
   }
 
-  /** Where the lane's frontier resumes after its latest accepted loss, if it has had one. */
-  long resumesAt(int lane) {
-    return histories.get(lane).copies().values().stream()
-        .mapToLong(copy -> copy.loss().resumeAt())
-        .max()
-        .orElse(Micros.BEGINNING);
-  }
-
   public List<Event> events(int lane) {
     return histories.get(lane).events();
   }
@@ -307,20 +299,14 @@ public final class Ledger {
         });
   }
 
-  /**
-   * A forced lane resumes beyond any frontier that it may have lost: two of the widest stamps past
-   * its forcer's clock, which may itself be one ahead.
-   */
   private void requireTimely(Lane lane, Entry entry) {
     if (entry.frontier() == Micros.NEVER
         && world.layout().state(lane.id()).compareTo(MemberState.LEAVING) >= 0) {
       return;
     }
     long ahead = entry.frontier() - world.now();
-    boolean resumes = lane.loss().count() > 0 && entry.frontier() <= lane.loss().resumeAt();
-    long margin = resumes ? 3 * world.layout().settings().maxUncertainty() : 0;
     Promise.NOT_EARLY.require(
-        ahead - margin <= clockErrorMicros(),
+        ahead <= clockErrorMicros(),
         "the frontier of lane %d is %d us ahead of true time",
         lane.id(),
         ahead);

@@ -167,8 +167,7 @@ public final class ReceiptBook {
       case PAST_HORIZON -> world.now() - Math.min(earliest, sent) > horizon;
       case FRONTIER_PASSED ->
           event.stamp() != null
-              && (earliest < Math.max(world.now(), ledger.resumesAt(copy.lane))
-                  || excuses.liars() != Excuses.Liars.NONE);
+              && (earliest < world.now() || excuses.liars() != Excuses.Liars.NONE);
       case IN_THE_FUTURE -> earliest > arrival || sent - Math.min(earliest, arrival) > horizon;
       case CLOCK_UNTRUSTED, OVERLOADED, DISK_FULL, UNAVAILABLE -> true;
     };
