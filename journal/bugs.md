@@ -168,3 +168,4 @@
 | A repeated `--gone` silenced the new process of a named node that had come back empty, since a forced change had just made it a voter and it had not yet reported | the simulation: `NO_HALTS` in 2 of 710 such seeds | no voter is marked in the first second after another has joined |
 | A leaving node that had left its own lane restarted, and fenced its earlier process in three lanes in which it still voted. To claim above a fence it must be admitted to its own lane, to which nobody invited it any more, so those lanes waited for it for ever | the simulation: `RECOVERY` in 1 of 4,000 seeds | a leaving node claims in its own lane uninvited |
 | One log was corrupted in a cluster's first seconds, before some lane had been founded. Its node set the data aside, and the lane was then never founded, so no window became final | the simulation: `RECOVERY` in 3 of 4,000 seeds | one damaged log no longer keeps a lane from being founded |
+| **Safety, with two disks lost at once.** A blank voter stopped staying out when it heard that a gone voter ran again, before that one had said that it was blank too. It then elected a stale holder | the simulation, seeds 1011078 and 1015767 | it first hears from that voter; `ForcedChangeTest` |

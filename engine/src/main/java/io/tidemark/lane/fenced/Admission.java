@@ -113,10 +113,14 @@ final class Admission {
         && (claim == Claim.AS_VOTER && holders.isVoter()
             || holders.configuration().isForced()
             || guard.mayLearn(holders.own()))) {
-      holders.otherVoters().stream().filter(peer -> peer.current() != null).forEach(witnesses::add);
+      takeWitnesses();
       phase = Phase.CATCHING_UP;
     }
-    if (phase == Phase.CATCHING_UP || phase == Phase.STRANDED) {
+    // A voter that was gone may have come back, with its disk or without. Only its report tells.
+    if (phase == Phase.STRANDED && hasHeard(peer -> peer.current() != null)) {
+      takeWitnesses();
+      phase = progress();
+    } else if (phase == Phase.CATCHING_UP) {
       phase = progress();
     }
   }
@@ -165,6 +169,11 @@ final class Admission {
       floor = holders.isGone(peer.node) ? floor : floor.max(peer.firstEnd());
     }
     return floor;
+  }
+
+  private void takeWitnesses() {
+    witnesses.clear();
+    holders.otherVoters().stream().filter(peer -> peer.current() != null).forEach(witnesses::add);
   }
 
   /** A voter hears from all the others, since its own lost vote could have made any quorum. */

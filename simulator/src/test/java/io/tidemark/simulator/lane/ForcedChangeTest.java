@@ -147,6 +147,29 @@ class ForcedChangeTest {
     world.runFor(2 * SECOND);
   }
 
+  /** Node 1 learns from node 0 that node 2 runs again, long before node 2 says that it is blank. */
+  @Test
+  void twoEmptiedHoldersStayOutThoughOneOfThemWasDeclaredGone() {
+    start(3);
+    world.machine(2).crash();
+    world.machine(2).disk().wipe();
+    world.runFor(2 * SECOND);
+    assertThat(rig.lanes(0).declareGone(Set.of(2), false)).isEmpty();
+    world.runFor(SECOND);
+    world.machine(1).crash();
+    world.machine(1).disk().wipe();
+    world.machine(1).start();
+    world.runFor(3 * SECOND);
+
+    world
+        .network()
+        .drop(
+            (from, to, message) ->
+                to == 1 && LaneRig.isReport(message) && LaneRig.senderOf(message) == 2);
+    world.machine(2).start();
+    assertThat(rig.confirmsWithin(0, 5 * SECOND)).isFalse();
+  }
+
   private void acceptLossOf(Set<Integer> nodes) {
     world.machines().stream()
         .filter(Machine::isUp)
