@@ -16,7 +16,7 @@ from web import MS, SECOND, now
 CALLS = [("POST", "/v1/events", [], "send"), ("DELETE", "/v1/holds/h", None, "hold"), ("GET", "/v1/status", None, "read"),
          ("GET", "/metrics", None, "read"), ("GET", "/v1/windows/4000000000000000/keys/k", None, "read"),
          ("POST", "/v1/faults/clock", {"reset": True}, "administer"), ("POST", "/v1/clock/accept", None, "administer"),
-         ("GET", "/v1/members", None, "read"), ("POST", "/v1/members/gone", {"nodes": ["london-0"], "dry_run": True}, "administer")]
+         ("GET", "/v1/members", None, "read"), ("POST", "/v1/members/gone", {"nodes": ["london-0"], "dry_run": True, "repeated": True}, "administer")]
 CHANGES = {'grace = "0"': 'grace = "200ms"', 'keep = "0"': 'keep = "1h"', 'memory_mb = "0"': 'memory_mb = "64"', 'pace = "1"': 'pace = "2"'}
 
 
