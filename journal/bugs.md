@@ -169,3 +169,4 @@
 | A leaving node that had left its own lane restarted, and fenced its earlier process in three lanes in which it still voted. To claim above a fence it must be admitted to its own lane, to which nobody invited it any more, so those lanes waited for it for ever | the simulation: `RECOVERY` in 1 of 4,000 seeds | a leaving node claims in its own lane uninvited |
 | One log was corrupted in a cluster's first seconds, before some lane had been founded. Its node set the data aside, and the lane was then never founded, so no window became final | the simulation: `RECOVERY` in 3 of 4,000 seeds | one damaged log no longer keeps a lane from being founded |
 | **Safety, with two disks lost at once.** A blank voter stopped staying out when it heard that a gone voter ran again, before that one had said that it was blank too. It then elected a stale holder | the simulation, seeds 1011078 and 1015767 | it first hears from that voter; `ForcedChangeTest` |
+| `DigestCheck` raised false alarms after a feed had skipped events that a lane had removed. The owner still took the digests of the skipped windows from memory, where they are 0, both while they were a gap and after it was filled. The finals were right. It was hidden while such windows counted as removed | the simulation: `NO_ALARMS` in seeds 1015859 and 1019947 | a digest is taken from memory only from the ledger's present first exact window on, not the one that it had at its start |

@@ -31,14 +31,13 @@ final class WindowAnswers {
   private final Ledger ledger;
   private final int self;
 
-  /** Earlier windows were final at the start, so their digests must come from the archive. */
-  private final long computedFrom;
+  private final long finalBeforeAtStart;
 
   WindowAnswers(Desk desk, Ledger ledger, int self) {
     this.desk = desk;
     this.ledger = ledger;
     this.self = self;
-    this.computedFrom = Math.max(ledger.finalBefore(), ledger.exactFrom());
+    this.finalBeforeAtStart = ledger.finalBefore();
   }
 
   void finals(Question question, Query.Finals query) {
@@ -112,11 +111,10 @@ final class WindowAnswers {
     long from =
         ledger.reach.roundUp(Math.max(Micros.BEGINNING, Math.min(query.from(), Micros.NEVER)));
     long until = Math.max(from, Math.min(query.until(), ledger.finalBefore()));
-    long inMemoryFrom = Math.max(computedFrom, ledger.expiredBefore());
     if (desk.lacks(question, from)) {
       return;
     }
-    if (from < until && from < inMemoryFrom) {
+    if (from < until && from < digestsInMemoryFrom()) {
       long stored = Math.min(until, storedWithoutGap(from));
       desk.answerBy(question, archive -> digestOfStored(archive, from, stored));
     } else {
@@ -124,6 +122,14 @@ final class WindowAnswers {
           ledger.windows.subMap(from, until).values().stream().mapToLong(Window::digest).sum();
       question.answer(new Answer.Digest(until, sum));
     }
+  }
+
+  /**
+   * The ledger has a digest only for a window that it has computed itself and has not yet
+   * forgotten. Its first exact window moves on whenever a feed skips events.
+   */
+  private long digestsInMemoryFrom() {
+    return Math.max(finalBeforeAtStart, Math.max(ledger.exactFrom(), ledger.expiredBefore()));
   }
 
   private Answer digestOfStored(Archive archive, long from, long until) throws DamagedException {

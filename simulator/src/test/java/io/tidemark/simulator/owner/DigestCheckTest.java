@@ -107,6 +107,35 @@ class DigestCheckTest {
     assertThat(run(20)).isEqualTo(1);
   }
 
+  @Test
+  void windowsThatFilledAGapAreComparedAsTheyWereFilled() {
+    for (int differences = 0; differences < 2; differences++) {
+      feed(SAME, differences == 0 ? SAME : with(authorization("x", 42, 71_000, 71_000)));
+      settle(0, 100);
+      owners[1].removedBefore = Stories.ms(10_000);
+      settle(1, 100);
+      assertThat(owners[1].owner.missingHistory()).isNotEmpty();
+      owners[1].removedBefore = Micros.BEGINNING;
+      owners[1].fillGaps(Stories.ms(100_000));
+      startAt(100);
+
+      assertThat(run(10)).isEqualTo(differences);
+    }
+  }
+
+  @Test
+  void aComparisonStopsAtAGapThatOpenedWhileTheOwnerRan() {
+    feed(SAME, SAME);
+    settle(0, 50);
+    settle(1, 20);
+    owners[1].removedBefore = Stories.ms(30_000);
+    settle(1, 50);
+    assertThat(owners[1].owner.missingHistory()).isNotEmpty();
+    startAt(40);
+
+    assertThat(run(10)).isZero();
+  }
+
   private static List<Event> with(Event extra) {
     List<Event> events = new ArrayList<>(SAME);
     events.add(extra);
