@@ -134,6 +134,10 @@ public final class Liveness {
     return List.copyOf(gone);
   }
 
+  public boolean isGone(int node) {
+    return gone.contains(node);
+  }
+
   /** These nodes are not counted when this node asks whether it hears most of the cluster. */
   void leaveOut(Set<Integer> declaredGone) {
     gone = declaredGone;

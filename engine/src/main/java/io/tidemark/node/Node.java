@@ -102,11 +102,13 @@ public final class Node implements Service {
     lanes =
         new FencedLanes(PacedHost.of(host), store, clock::passed, gossip.liveness()::isAvailable);
     store.takeHints(progress::storedBefore, gossip.liveness()::isAway);
+    store.takeGoneNodes(gossip.liveness()::isGone);
     store.takeLostEntries(this::lostEntries);
     routes = new Routes(PacedHost.of(host), clock, lanes, progress, gossip.liveness(), changes);
 
     ingest = new Ingest(host, clock, lanes, routes::ownersStrained);
     owner = Owner.open(host, clock, routes, gossip.liveness(), progress, store.copyThrottle());
+    owner.takeLaneStarts(store::laneStarts);
     owner.takeLostEntries(lostHistory::entries);
     Queries.Local lookUps = new LookUps(host, clock, owner::ask, owner::feeds);
     queries =

@@ -11,7 +11,10 @@ enum ArchiveMessage {
   STANDING,
   /** Asks for the windows of some gaps. It and its answer name their {@link Route} next. */
   FETCH,
-  EXCERPT;
+  EXCERPT,
+  /** The question of a {@link RemovalSurvey}. It and its answer name their {@link Route} next. */
+  SURVEY,
+  OLDEST_HISTORY;
 
   /** The two ends of a message that another node may pass on, to go round a broken link. */
   record Route(int sender, int receiver) {

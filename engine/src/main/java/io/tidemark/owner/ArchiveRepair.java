@@ -12,6 +12,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Network;
 import io.tidemark.host.Size;
 import io.tidemark.host.Worker;
+import io.tidemark.lane.LaneStart;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.owner.ArchiveMessage.Route;
 import io.tidemark.owner.archive.Archive;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -62,6 +64,7 @@ final class ArchiveRepair {
   private Recomputation recomputation;
   private int openReads;
   private Supplier<List<MissingEntries>> lost = List::of;
+  private Supplier<List<LaneStart>> laneStarts = List::of;
 
   ArchiveRepair(
       Host host,
@@ -141,6 +144,15 @@ final class ArchiveRepair {
     this.lost = lost;
   }
 
+  void takeLaneStarts(Supplier<List<LaneStart>> laneStarts) {
+    this.laneStarts = laneStarts;
+  }
+
+  /** Any of these may have history, however long it has been silent. */
+  IntStream membersWithDisks() {
+    return IntStream.of(host.layout().members()).filter(node -> !liveness.isGone(node));
+  }
+
   /** Those of the windows that depend on no lost entry. */
   Gaps computable(Gaps windows) {
     Gaps left = windows;
@@ -195,7 +207,7 @@ final class ArchiveRepair {
 
   /** By the clock, this node's {@code keep} has passed all before this time. */
   long keptFrom() {
-    return settings.keep() == 0 ? Micros.BEGINNING : clock.passed() - settings.keep();
+    return settings.keptFrom(clock.passed());
   }
 
   Recomputation recomputation() {
@@ -246,9 +258,39 @@ final class ArchiveRepair {
       }
     } else if (type == ArchiveMessage.FETCH) {
       onFetch(hop, route, partition, in);
-    } else {
+    } else if (type == ArchiveMessage.EXCERPT) {
       onExcerpt(hop, partition, in);
+    } else if (type == ArchiveMessage.SURVEY) {
+      onSurvey(hop, route, partition, RemovalSurvey.Question.read(in));
+    } else if (backfills.containsKey(partition)) {
+      backfills.get(partition).take(route.sender(), RemovalSurvey.OldestHistory.read(in));
     }
+  }
+
+  /** A node that can't read its archive just now says nothing, since it may have the windows. */
+  private void onSurvey(int hop, Route route, int partition, RemovalSurvey.Question question) {
+    if (openReads >= MOST_OPEN_READS) {
+      return;
+    }
+    openReads++;
+    ArchiveFolder folder = ArchiveFolder.finals(partition);
+    reader.submit(
+        () -> {
+          try (Archive archive = new Archive(host.disk(), settings, folder, host.tableHash())) {
+            return OptionalLong.of(archive.firstSealed(question.oldest(), question.gapFrom()));
+          } catch (IOException | DiskUnavailableException unreadable) {
+            return OptionalLong.empty();
+          }
+        },
+        first -> {
+          openReads--;
+          if (first.isPresent()) {
+            var answer =
+                new RemovalSurvey.OldestHistory(question.id(), first.getAsLong(), laneStarts.get());
+            Writer out = route.back().writeTo(ArchiveMessage.OLDEST_HISTORY.about(partition));
+            host.network().send(hop, answer.writeTo(out));
+          }
+        });
   }
 
   /** The answer goes back by the way that the request came. */

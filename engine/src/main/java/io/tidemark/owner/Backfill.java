@@ -14,6 +14,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fills the gaps in one shard's archive. It stays with a source for as long as that has something,
@@ -21,6 +23,7 @@ import java.util.Set;
  * case a link is broken, and the way that answers first is kept. Used on the node's loop.
  */
 final class Backfill {
+  private static final Logger LOG = LoggerFactory.getLogger(Backfill.class);
   private static final long ANSWER_MICROS = 5 * Micros.SECOND;
   private static final long DETOUR_AFTER_MICROS = 2 * Micros.SECOND;
   private static final long BETWEEN_ROUNDS_MICROS = 500 * Micros.MILLI;
@@ -32,6 +35,8 @@ final class Backfill {
    * What a reader has asked for and all after it go first, until nobody has asked for this long.
    */
   private static final long DEMAND_MICROS = 30 * Micros.SECOND;
+
+  private static final long SURVEY_PERIOD_MICROS = 2 * Micros.SECOND;
 
   private static final int MOST_RANGES = 64;
 
@@ -70,6 +75,12 @@ final class Backfill {
 
   /** The end of what the last recomputation could not fill. Later gaps have their turn first. */
   private long recomputedBefore = Micros.BEGINNING;
+
+  /** Null while none is open. */
+  private RemovalSurvey survey;
+
+  private long surveyDueAt = Micros.BEGINNING;
+  private int surveyRounds;
 
   private long demanded;
   private long demandedAt = Micros.BEGINNING;
@@ -161,6 +172,7 @@ final class Backfill {
   private void next() {
     if (wanted().isEmpty()) {
       state = State.IDLE;
+      survey = null;
       madeProgress();
       repair.finishRecomputing(shard.partition());
     } else {
@@ -181,6 +193,10 @@ final class Backfill {
     if (sources.isEmpty()) {
       fruitless.clear();
       nobodyHasIt = now - fruitlessSince >= settings.paced(RECOMPUTE_AFTER_MICROS);
+      if (nobodyHasIt && now >= surveyDueAt) {
+        surveyDueAt = now + settings.paced(SURVEY_PERIOD_MICROS);
+        surveyMembers();
+      }
       state = State.IDLE;
       dueAt = now + settings.paced(BETWEEN_ROUNDS_MICROS);
       return;
@@ -219,6 +235,49 @@ final class Backfill {
         Math.min(repair.recomputation().lacksEventsBefore(shard.partition()), repair.keptFrom());
     if (fillable().firstFrom(shard.report().oldest()) < expiredBefore) {
       shard.tell(one -> one.removeBefore(expiredBefore));
+    }
+  }
+
+  /** Asks the members that have not answered yet, and from the second time also by a detour. */
+  private void surveyMembers() {
+    long oldest = shard.report().oldest();
+    long gapFrom = fillable().firstFrom(oldest);
+    if (gapFrom == Micros.NEVER) {
+      return;
+    }
+    if (survey == null || survey.question.gapFrom() != gapFrom) {
+      survey = new RemovalSurvey(new RemovalSurvey.Question(host.random().nextLong(), oldest, gapFrom));
+      surveyRounds = 0;
+    }
+    for (int member : survey.silentAmong(repair.membersWithDisks())) {
+      Writer out = ArchiveMessage.SURVEY.about(shard.partition());
+      new ArchiveMessage.Route(host.self(), member).writeTo(out);
+      byte[] message = survey.question.writeTo(out).toBytes();
+      host.network().send(member, message, 0);
+      List<Integer> ways = surveyRounds == 0 ? List.of() : repair.detours(shard.partition(), member);
+      if (!ways.isEmpty()) {
+        host.network().send(ways.get(surveyRounds % ways.size()), message, 0);
+      }
+    }
+    surveyRounds++;
+  }
+
+  /** Windows that every member has removed count as removed here too, whatever {@code keep} is. */
+  void take(int member, RemovalSurvey.OldestHistory answer) {
+    if (survey == null) {
+      return;
+    }
+    survey.take(member, answer);
+    if (survey.silentAmong(repair.membersWithDisks()).length == 0) {
+      long removedBefore = survey.removedBefore(reach, repair.keptFrom());
+      survey = null;
+      if (removedBefore > shard.report().oldest()) {
+        LOG.warn(
+            "No member has the windows of partition {} before {}, or their events, since a shorter keep has removed them. They count as removed.",
+            shard.partition(),
+            removedBefore);
+        shard.tell(one -> one.removeBefore(removedBefore));
+      }
     }
   }
 

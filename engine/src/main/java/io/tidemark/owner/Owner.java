@@ -8,6 +8,7 @@ import io.tidemark.gossip.Liveness;
 import io.tidemark.gossip.Progress;
 import io.tidemark.host.CopyThrottle;
 import io.tidemark.host.Host;
+import io.tidemark.lane.LaneStart;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.owner.answers.Desk;
 import io.tidemark.owner.archive.ArchiveFolder;
@@ -175,7 +176,7 @@ public final class Owner {
     ArchiveMessage type = in.oneOf(ArchiveMessage.values());
     int partition = in.below(host.layout().partitions());
     switch (type) {
-      case FETCH, EXCERPT -> repair.receive(from, type, partition, in);
+      case FETCH, EXCERPT, SURVEY, OLDEST_HISTORY -> repair.receive(from, type, partition, in);
       case ANNOUNCE, STANDING -> {
         others.hear(partition, from, OtherOwners.Standing.read(in));
         if (type == ArchiveMessage.ANNOUNCE && groupOf(partition) != null) {
@@ -226,6 +227,11 @@ public final class Owner {
               }
             });
     return missing;
+  }
+
+  /** Tells the owner how to find where this node's copies of lanes begin, which others ask. */
+  public void takeLaneStarts(Supplier<List<LaneStart>> laneStarts) {
+    repair.takeLaneStarts(laneStarts);
   }
 
   /**

@@ -33,6 +33,10 @@ final class Merge {
 
   private static final long FAR_BEHIND = Micros.SECOND;
   private static final long SEARCH_AFTER_MICROS = 1_500 * Micros.MILLI;
+
+  /** How long the other holders get to offer entries that one holder has removed. */
+  private static final long OTHER_HOLDERS_MICROS = Micros.SECOND;
+
   private static final byte[] EMPTY = {};
 
   /** Where the rounds go. */
@@ -277,6 +281,12 @@ final class Merge {
 
     private long holdersAt;
 
+    /** Since when only holders that have removed the next entries are heard; or {@code NEVER}. */
+    private long onlyTrimmedSince = Micros.NEVER;
+
+    /** The earliest position at which any of those would go on. */
+    private long leastTrimmed;
+
     Source(int lane, long position) {
       this.lane = lane;
       this.position = position;
@@ -320,6 +330,11 @@ final class Merge {
 
     @Override
     public boolean starts(Mark first) {
+      if (first.removedBefore() != Micros.BEGINNING
+          && first.position() > position
+          && mayGetMoreElsewhere(first.position())) {
+        return false;
+      }
       if (position == Follow.NOWHERE) {
         position = first.position();
         skippedReach = Math.max(skippedReach, first.reach());
@@ -328,9 +343,28 @@ final class Merge {
       return Tap.continues(first.position(), position) || first.removedBefore() != Micros.BEGINNING;
     }
 
+    /**
+     * Each holder has its own {@code keep}. So all are asked, and removed entries are skipped only
+     * after a while, as few as possible. Should that holder fail, any will do after another while.
+     */
+    private boolean mayGetMoreElsewhere(long offered) {
+      long now = host.loop().now();
+      if (onlyTrimmedSince == Micros.NEVER) {
+        onlyTrimmedSince = now;
+        leastTrimmed = offered;
+        host.loop().execute(follower::serversChanged);
+      }
+      leastTrimmed = Math.min(leastTrimmed, offered);
+      long patience = host.layout().settings().paced(OTHER_HOLDERS_MICROS);
+      return now - onlyTrimmedSince < (offered == leastTrimmed ? patience : 2 * patience);
+    }
+
     @Override
     public void take(Mark mark, Sections events) {
       noteHolders(mark);
+      if (!mark.stale()) {
+        onlyTrimmedSince = Micros.NEVER;
+      }
       if (mark.position() < position) {
         return;
       }

@@ -174,6 +174,11 @@ public record Settings(
     return windowOf(to) > from;
   }
 
+  /** At the time {@code now}, {@code keep} has passed all before this. */
+  public long keptFrom(long now) {
+    return keep == 0 ? Micros.BEGINNING : Math.max(Micros.BEGINNING, now - keep);
+  }
+
   public String nameOf(Kind kind) {
     return kind == Kind.SIGNAL ? signalKind : authorizationKind;
   }

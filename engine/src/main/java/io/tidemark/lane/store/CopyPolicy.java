@@ -12,6 +12,7 @@ final class CopyPolicy {
   private final Host host;
   private LongSupplier storedBefore = () -> Micros.BEGINNING;
   private IntPredicate isAway = node -> false;
+  private IntPredicate isGone = node -> false;
   private long expiredBefore = Micros.BEGINNING;
 
   CopyPolicy(Host host) {
@@ -21,6 +22,15 @@ final class CopyPolicy {
   void takeHints(LongSupplier storedBefore, IntPredicate isAway) {
     this.storedBefore = storedBefore;
     this.isAway = isAway;
+  }
+
+  void takeGoneNodes(IntPredicate isGone) {
+    this.isGone = isGone;
+  }
+
+  /** Any of these may have entries, however long it has been silent. */
+  int[] membersWithDisks() {
+    return IntStream.of(host.layout().members()).filter(isGone.negate()).toArray();
   }
 
   void expire(long time) {

@@ -38,7 +38,7 @@ record Header(
     TRUNCATE,
     /** The lane goes on after the committed entry {@code number}, and has a gap up to there. */
     SKIP,
-    /** Entries up to {@code number} have expired. */
+    /** Entries up to {@code number} have expired. Later ones that had been removed are a gap. */
     REMOVE,
     /** In {@code term}, this node voted for node {@code number}. */
     VOTE,
@@ -99,6 +99,12 @@ record Header(
     out.int64(frontier).int64(reach).int64(committed);
     out.int32(intoBatch).int32(length).int32(bodyChecksum);
     return out.int32(seal(out.array(), start));
+  }
+
+  /** The record of a gap that ends with this record's entry. It is in no file. */
+  Header asSkipIn(long segment) {
+    return new Header(
+        segment, 0, Type.SKIP, lane, number, term, frontier, reach, committed, 0, 0, 0);
   }
 
   boolean describes(byte[] body) {

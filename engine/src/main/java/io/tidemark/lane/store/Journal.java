@@ -6,6 +6,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Size;
 import io.tidemark.host.Worker;
 import io.tidemark.lane.Entry;
+import io.tidemark.lane.LaneStart;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
@@ -123,9 +124,32 @@ public final class Journal implements LaneStore {
     for (int lane : List.copyOf(copies.keySet())) {
       dropWhatCannotBeRepaired(lane);
     }
+    undoRemovalsByShorterKeep();
     noteFreeBytes(host.disk().freeBytes());
     host.loop().every(TEND_PERIOD, this::tend);
     scrub.beginPass();
+  }
+
+  /** No clock has been checked yet, so the newest frontier stands for the present. */
+  private void undoRemovalsByShorterKeep() {
+    long newest =
+        logs.values().stream()
+            .mapToLong(log -> log.frontierAt(log.last()))
+            .filter(frontier -> frontier < Micros.NEVER)
+            .max()
+            .orElse(Micros.BEGINNING);
+    logs.values()
+        .forEach(log -> log.undoRemovalUnlessBefore(host.layout().settings().keptFrom(newest)));
+  }
+
+  @Override
+  public List<LaneStart> laneStarts() {
+    return IntStream.of(lanes()).mapToObj(lane -> copies.get(lane).start(lane)).toList();
+  }
+
+  @Override
+  public void takeGoneNodes(IntPredicate isGone) {
+    policy.takeGoneNodes(isGone);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.tidemark.host.Worker;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.MissingEntries;
+import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -301,6 +302,16 @@ final class JournalLog implements LaneLog {
       truncateAfter(committed());
     }
     removeUpTo(copy.lastBoundaryBefore(time));
+  }
+
+  /**
+   * Makes a gap of the removed entries, unless all are before {@code time}. Their times are no
+   * longer known, so the gap starts with the lane, and {@code keep} then cuts it to size.
+   */
+  void undoRemovalUnlessBefore(long time) {
+    if (removed() > 0 && !copy.removed().isBefore(time)) {
+      record(Header.Type.REMOVE, 0, 0, Micros.BEGINNING, Micros.BEGINNING, Appender.NO_BODY);
+    }
   }
 
   /** Gives up a committed entry, which may be in a gap, and all before it. */

@@ -101,7 +101,8 @@ final class LaneBackfill {
   Inventory inventory() {
     return new Inventory(
         host.layout().version(),
-        copy.removed(),
+        log.removed(),
+        copy.index.furthestRemoval(),
         log.committed(),
         copy.entries().removeAll(damagedRanges()));
   }
@@ -282,14 +283,14 @@ final class LaneBackfill {
   }
 
   /**
-   * For a gap that no known node has anything of. If another node says that {@code keep} removed
+   * For a gap that no known node has anything of. If some node says that {@code keep} once removed
    * it, that is believed when it would be removed here too, or when every member has answered that
    * it lacks it. The holders are not enough, since a former holder may have the only copy.
    */
   private boolean acceptRemoval(Range gap) {
-    Boundary removed = sources.firstRemovalAfter(gap.after()).orElse(null);
+    Boundary removed = sources.firstRemovalAfter(gap.after(), copy.index.furthestRemoval()).orElse(null);
     if (removed != null
-        && (shared.policy().hasExpired(removed) || sources.haveAnswered(host.layout().members()))) {
+        && (shared.policy().hasExpired(removed) || sources.haveAnswered(shared.policy().membersWithDisks()))) {
       Boundary own = copy.boundaryFrom(gap.upTo());
       log.removeUpTo(own.number() < removed.number() ? own : removed);
       return true;

@@ -2,7 +2,9 @@ package io.tidemark.lane.store;
 
 import io.tidemark.host.Disk;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.LaneStart;
 import io.tidemark.lane.MissingEntries;
+import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
@@ -110,6 +112,14 @@ final class LaneCopy {
 
   Boundary removed() {
     return Boundary.of(index.floor(index.removed()));
+  }
+
+  LaneStart start(int lane) {
+    long lacking = entries().absentUpTo(0);
+    return new LaneStart(
+        lane,
+        lacking == Long.MAX_VALUE ? Micros.NEVER : boundaryFrom(lacking).reach(),
+        index.furthestRemoval().reach());
   }
 
   /**

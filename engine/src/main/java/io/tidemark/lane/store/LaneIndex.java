@@ -9,6 +9,7 @@ import java.util.function.Predicate;
  * What a lane's records add up to. It lists every recent entry, but of older ones only the first
  * and last of each run: an unlisted entry has the term and segment of the listed one before it.
  * Where the lane skipped ahead, the record that says so is listed in place of the gap's last entry.
+ * A removal that ends before an earlier one takes that back, and leaves a gap between the two.
  */
 final class LaneIndex {
   private static final Header ORIGIN =
@@ -18,6 +19,7 @@ final class LaneIndex {
   private final Ranges skipped = new Ranges();
   private final SavedState state = new SavedState();
   private Header base = ORIGIN;
+  private Header furthestRemoval = ORIGIN;
   private long skippedTo;
   private boolean written;
   private int thinned;
@@ -46,6 +48,11 @@ final class LaneIndex {
         commit(last);
       }
       case REMOVE -> {
+        if (record.number() < removed()) {
+          turnRemovalIntoGap();
+        } else if (record.number() >= furthestRemoval.number()) {
+          furthestRemoval = record;
+        }
         drop(0, countUpTo(record.number()));
         skipped.remove(0, record.number());
         base = record;
@@ -59,6 +66,18 @@ final class LaneIndex {
       case MARK, END -> {}
     }
     commit(record.committed());
+  }
+
+  /**
+   * The gap's record counts as older than all that is listed. So no segment that a replay needs to
+   * find the gap again is deleted before {@code keep} has passed the gap.
+   */
+  private void turnRemovalIntoGap() {
+    long segment = Math.min(base.segment(), listed.isEmpty() ? Long.MAX_VALUE : at(1).segment());
+    listed.add(0, base.asSkipIn(segment));
+    thinned = 0;
+    skipped.add(0, removed());
+    skippedTo = Math.max(skippedTo, removed());
   }
 
   void commit(long number) {
@@ -138,6 +157,11 @@ final class LaneIndex {
 
   long removed() {
     return base.number();
+  }
+
+  /** The last entry that was ever removed here, even if it has been wanted back since. */
+  Boundary furthestRemoval() {
+    return Boundary.of(furthestRemoval);
   }
 
   /** The journal has every entry after this one. */

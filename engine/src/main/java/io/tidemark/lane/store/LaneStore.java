@@ -1,6 +1,7 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.host.CopyThrottle;
+import io.tidemark.lane.LaneStart;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.wire.Reader;
 import java.util.List;
@@ -58,6 +59,12 @@ public interface LaneStore {
    * Whether the disk has finished no write for several seconds, because it hangs or has no room.
    */
   boolean isStalled();
+
+  /** Where each copy on this disk begins, whether or not this node still holds the lane. */
+  List<LaneStart> laneStarts();
+
+  /** Tells the store how to find the nodes whose disks an operator has declared gone. */
+  void takeGoneNodes(IntPredicate isGone);
 
   /** As {@link Lanes#removeBefore}. */
   void removeBefore(long time);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The other nodes that have entries of one lane, and the ways to them. Nobody records who has held
@@ -100,10 +101,14 @@ final class Sources {
     return best;
   }
 
-  /** Of the nodes on which {@code keep} has gone beyond that entry, where it has gone least far. */
-  Optional<Boundary> firstRemovalAfter(long number) {
-    return byNode.values().stream()
-        .map(source -> source.inventory().removed())
+  /**
+   * Of the nodes on which {@code keep} has ever gone beyond that entry, where it has gone least far.
+   * {@code own} is how far it has gone on this one.
+   */
+  Optional<Boundary> firstRemovalAfter(long number, Boundary own) {
+    return Stream.concat(
+            Stream.of(own),
+            byNode.values().stream().map(source -> source.inventory().furthestRemoval()))
         .filter(removed -> removed.number() > number)
         .min(Comparator.comparingLong(Boundary::number));
   }

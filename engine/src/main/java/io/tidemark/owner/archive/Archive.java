@@ -87,6 +87,30 @@ public final class Archive implements Closeable {
     return seal;
   }
 
+  /** The windows between two times that have no seal to serve them from. */
+  public Gaps unsealed(long from, long until) throws DamagedException {
+    Gaps holes = Gaps.NONE;
+    for (long next = from; next < until; ) {
+      Seal seal = nextExact(next);
+      holes = holes.with(next, seal == null ? until : Math.min(until, seal.exactStart()));
+      next = seal == null ? until : seal.until();
+    }
+    return holes;
+  }
+
+  /**
+   * The first window from {@code from} on that has a seal, or {@code NEVER}. Empty windows before
+   * {@code emptyFrom} are left out.
+   */
+  public long firstSealed(long from, long emptyFrom) throws DamagedException {
+    for (Seal seal = nextExact(from); seal != null; seal = nextExact(seal.until())) {
+      if (!seal.isIdle() || seal.until() > emptyFrom) {
+        return Math.max(seal.isIdle() ? emptyFrom : from, seal.exactStart());
+      }
+    }
+    return Micros.NEVER;
+  }
+
   /** The seal to serve a window from, or else the first window after it that has one, or null. */
   Seal nextExact(long window) throws DamagedException {
     return next(window, Seal::exactStart);

@@ -45,7 +45,7 @@ public final class Ledger {
   /** The pages of earlier windows are known only to the archive. */
   long expiredBefore = Micros.BEGINNING;
 
-  /** Earlier windows were removed by this node's own {@code keep}. */
+  /** Earlier windows were removed by this node's present {@code keep}, or on every member. */
   long oldest = Micros.BEGINNING;
 
   /**

@@ -3,6 +3,7 @@ package io.tidemark.owner.ledger;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.ArchiveWriter;
 import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.Gaps;
 import io.tidemark.owner.archive.Marks;
 import io.tidemark.owner.archive.Page;
 import io.tidemark.owner.archive.PageView;
@@ -60,11 +61,28 @@ public final class Recovery {
         // one of those says that `keep` has passed it.
         long listedFrom = last == null ? Micros.BEGINNING : last.oldest() - ledger.reach.margin();
         ledger.gaps = archive.gaps().within(listedFrom, until).with(until, ledger.exactFrom);
-
+        undoRemovalByShorterKeep(ledger, archive, Math.max(until, neededFrom));
         return ledger;
       } catch (DamagedException e) {
         LOG.warn("{} It will be computed again from the lanes.", e.getMessage());
         cut = e.window();
+      }
+    }
+  }
+
+  /**
+   * Removed windows that the present {@code keep} has not passed are served again if their files
+   * are still there, and are otherwise a gap. No clock may have been checked yet, so the archive's
+   * own end stands for the present.
+   */
+  private void undoRemovalByShorterKeep(Ledger ledger, Archive archive, long presentMicros)
+      throws DamagedException {
+    long keptFrom = station.settings.keptFrom(presentMicros);
+    long removedBefore = ledger.oldest;
+    if (keptFrom < removedBefore) {
+      ledger.oldest = Math.max(Micros.BEGINNING, station.settings.windowOf(keptFrom));
+      for (Gaps.Range hole : archive.unsealed(ledger.neededFrom(), removedBefore).ranges()) {
+        ledger.gaps = ledger.gaps.with(hole.from(), hole.until());
       }
     }
   }

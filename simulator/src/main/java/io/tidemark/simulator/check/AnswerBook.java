@@ -47,7 +47,7 @@ public final class AnswerBook {
   }
 
   public void heard(int owner, Query query, long askedAt, Answer answer) {
-    if (ledger.excuses().removedByOwnKeep(owner, answer)) {
+    if (ledger.excuses().removedByOwnKeep(owner, askedAt, answer)) {
       return;
     }
     note(List.of(query, "from node", owner), () -> judge(query, answer));

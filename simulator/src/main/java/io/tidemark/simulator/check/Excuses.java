@@ -23,9 +23,9 @@ public final class Excuses {
   private final BitSet corrupted = new BitSet();
   private final BitSet failedSyncs = new BitSet();
   private final Map<Integer, Long> liedUntil = new HashMap<>();
-  private final Map<Integer, Long> keptFrom = new HashMap<>();
   private final List<Set<Integer>> brokenLinks = new ArrayList<>();
   private boolean lossAccepted;
+  private final Map<Integer, ShortKeep> shortKeeps = new HashMap<>();
   private boolean membersMayChange;
   private Liars liars = Liars.NONE;
   private boolean mostLieNow;
@@ -94,16 +94,32 @@ public final class Excuses {
     return () -> damage.remove(node, soFar);
   }
 
+  /** How far one process has removed finals, and when its node's next process started. */
+  private record ShortKeep(long keptFrom, long endedAt) {}
+
   void keepsOnlyFrom(int node, long time) {
-    keptFrom.merge(node, time, Math::max);
+    shortKeeps.merge(
+        node,
+        new ShortKeep(time, Micros.NEVER),
+        (old, next) -> new ShortKeep(Math.max(old.keptFrom, time), Micros.NEVER));
+  }
+
+  /** A new process has the cluster's {@code keep} again. */
+  void starts(int node, long now) {
+    shortKeeps.computeIfPresent(
+        node, (unused, old) -> new ShortKeep(old.keptFrom, Math.min(old.endedAt, now)));
   }
 
   /**
-   * Whether the answer tells of a removal by a shorter {@code keep} that this very node has had.
+   * Whether the answer tells of a removal by a shorter {@code keep} that this very node had when it
+   * was asked.
    */
-  public boolean removedByOwnKeep(int node, Answer answer) {
+  public boolean removedByOwnKeep(int node, long askedAt, Answer answer) {
+    ShortKeep keep = shortKeeps.get(node);
     return answer instanceof Answer.Removed removed
-        && removed.oldestWindow() <= keptFrom.getOrDefault(node, Micros.BEGINNING - 1);
+        && keep != null
+        && askedAt <= keep.endedAt
+        && removed.oldestWindow() <= keep.keptFrom;
   }
 
   /** Whether the node's own clock has ever left its bound. */

@@ -342,6 +342,7 @@ public final class Fleet {
     opening = true;
     nodes.remove(self);
     clockWatch.starting(self);
+    excuses.starts(self, world.now());
     nodes.put(self, Node.open(host, segmentBytes));
     opening = false;
     ledger.watch(host, nodes.get(self).lanes());

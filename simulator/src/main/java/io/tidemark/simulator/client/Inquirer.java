@@ -64,11 +64,12 @@ public final class Inquirer {
 
   /** An owner may decline only while it replaces corrupt finals, and must then answer. */
   private void search(int owner, Query.FindEvent query, Runnable done) {
+    long askedAt = fleet.world().now();
     ask(
         owner,
         query,
         answer -> {
-          if (fleet.excuses().removedByOwnKeep(owner, answer)) {
+          if (fleet.excuses().removedByOwnKeep(owner, askedAt, answer)) {
             done.run();
           } else if (!(answer instanceof Answer.Unavailable || answer instanceof Answer.Missing)) {
             fleet.answers().searched(query, answer);

@@ -63,7 +63,8 @@ final class LostOwners {
 
   /**
    * For a while, the node removes finals as it would with the shortest {@code keep}. Then another
-   * node may lose its archives, and must not take that removal for its own.
+   * node may lose its archives, and must not take that removal for its own. At last the node is
+   * restarted with the cluster's {@code keep}, and must get its finals back.
    */
   Runnable keepLess(int node) {
     Cancellable removing = world.loop().every(Micros.SECOND / 4, () -> fleet.removeOldFinals(node));
@@ -72,6 +73,7 @@ final class LostOwners {
       if (dice.oneIn(2)) {
         deleteArchives(dice.pick(world.layout().members())).run();
       }
+      world.loop().schedule(dice.below(3) * Micros.SECOND, () -> power.stop(Machine::kill, node).run());
     };
   }
 

@@ -1,0 +1,36 @@
+package io.tidemark.lane;
+
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+
+/**
+ * Where one disk's copy of a lane begins. Both times are the reach of an entry, which is the highest
+ * {@code earliest} of the events up to it.
+ *
+ * @param lacksUpToMicros that of the entries before the first that the copy has; {@code NEVER} if
+ *     it has none
+ * @param removedUpToMicros that of the entries which {@code keep} has ever removed from the copy
+ */
+public record LaneStart(int lane, long lacksUpToMicros, long removedUpToMicros) {
+  public static LaneStart read(Reader in) {
+    var start = new LaneStart(in.natural(), in.int64(), in.int64());
+    if (!Micros.isTime(start.lacksUpToMicros) || !Micros.isTime(start.removedUpToMicros)) {
+      throw new MalformedException("The start of a lane's copy is out of range.");
+    }
+    return start;
+  }
+
+  public Writer writeTo(Writer out) {
+    return out.varint(lane).int64(lacksUpToMicros).int64(removedUpToMicros);
+  }
+
+  /** The start of this copy and another of the same lane, taken together. */
+  public LaneStart and(LaneStart other) {
+    return new LaneStart(
+        lane,
+        Math.min(lacksUpToMicros, other.lacksUpToMicros),
+        Math.max(removedUpToMicros, other.removedUpToMicros));
+  }
+}

@@ -1,0 +1,186 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.host.Host;
+import io.tidemark.node.Node;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.Program;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whole nodes whose disks were trimmed by a short {@code keep}, and that start with a longer one. */
+@Tag("slow")
+class RaisedKeepTest {
+  private static final String KEY = "m";
+  private static final long OLD_WINDOW = World.EPOCH + 10 * SECOND;
+  private static final long SEGMENT_BYTES = 32 << 10;
+
+  private final Node[] nodes = new Node[3];
+  private World world;
+  private long oldCount;
+  private int sent;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "1h"})
+  void aNodeGetsBackTheFinalsAndEntriesThatOnlyItHasRemoved(String keep) {
+    trimThenStartWith(keep, 0);
+    requireAllWholeWithTheOldWindow();
+
+    world.machine(0).crash();
+    world.machine(0).start();
+    world.runFor(SECOND);
+    requireAllWholeWithTheOldWindow();
+    for (int lane = 0; lane < nodes.length; lane++) {
+      assertThat(nodes[0].lanes().get(lane).has(1)).as("lane %d's first entry", lane).isTrue();
+    }
+  }
+
+  @Test
+  void whatEveryNodeHasRemovedStaysRemovedAlsoOnAnEmptiedNode() {
+    trimThenStartWith("0", 0, 1, 2);
+    requireAllWholeWithoutTheOldWindow();
+
+    restartWithout(1, "");
+    requireAllWholeWithoutTheOldWindow();
+  }
+
+  @Test
+  void nothingIsGivenUpWhileTheOnlyNodeThatHasItIsSilent() {
+    trimThenStartWith("0", 0, 1);
+    world.machine(2).kill();
+    world.runFor(40 * SECOND);
+    assertThat(askForOldWindow(0)).isInstanceOf(Answer.Missing.class);
+    assertThat(nodes[0].owner().missingHistory()).isNotEmpty();
+
+    world.machine(2).start();
+    requireAllWholeWithTheOldWindow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aRecomputationReadsTheOnlyHolderThatHasNotRemovedTheEvents(int keeper) {
+    trimThenStartWith("0");
+    requireAllWholeWithTheOldWindow();
+    int[] others = IntStream.range(0, 3).filter(node -> node != keeper).toArray();
+    for (int node : others) {
+      nodes[node].lanes().removeBefore(OLD_WINDOW + 100 * SECOND);
+      nodes[node].owner().removeBefore(OLD_WINDOW + 100 * SECOND);
+    }
+    send(15 * SECOND);
+    assertThat(nodes[others[0]].lanes().get(0).has(1)).isFalse();
+
+    restartWithout(keeper, "finals/");
+    requireWhole(keeper);
+    assertThat(countOfOldWindow(keeper)).isEqualTo(oldCount);
+  }
+
+  private void trimThenStartWith(String keep, int... trimmed) {
+    world = worldWith("0");
+    world.boot(this::open);
+    world.runFor(3 * SECOND);
+    send(150 * SECOND);
+    oldCount = countOfOldWindow(0);
+    assertThat(oldCount).isPositive();
+
+    World untrimmed = world;
+    if (trimmed.length > 0) {
+      startWith("10s", untrimmed, untrimmed);
+      send(20 * SECOND);
+      assertThat(askForOldWindow(0)).isInstanceOf(Answer.Removed.class);
+      assertThat(nodes[0].lanes().get(0).has(1)).isFalse();
+    }
+    startWith(keep, untrimmed, world, trimmed);
+  }
+
+  /** The {@code chosen} nodes take their disks from {@code later}, and the rest from before. */
+  private void startWith(String keep, World earlier, World later, int... chosen) {
+    world = worldWith(keep);
+    world.runFor(later.now() - world.now());
+    for (Machine machine : world.machines()) {
+      boolean isChosen = IntStream.of(chosen).anyMatch(node -> node == machine.node());
+      machine.disk().rollBackTo((isChosen ? later : earlier).machine(machine.node()).disk());
+    }
+    world.boot(this::open);
+    world.runFor(Micros.MILLI);
+  }
+
+  private static World worldWith(String keep) {
+    return new World(1, Cluster.standard(3, Settings.of(Map.of("horizon", "1s", "keep", keep))));
+  }
+
+  private Program.Receiver open(Host host) throws IOException {
+    nodes[host.self()] = Node.open(host, SEGMENT_BYTES);
+    return nodes[host.self()]::receive;
+  }
+
+  private void restartWithout(int node, String prefix) {
+    world.machine(node).crash();
+    world.machine(node).disk().lose(prefix);
+    world.machine(node).start();
+  }
+
+  private void requireAllWholeWithTheOldWindow() {
+    for (int node = 0; node < nodes.length; node++) {
+      requireWhole(node);
+      assertThat(countOfOldWindow(node)).as("on node %d", node).isEqualTo(oldCount);
+    }
+  }
+
+  private void requireAllWholeWithoutTheOldWindow() {
+    for (int node = 0; node < nodes.length; node++) {
+      requireWhole(node);
+      assertThat(askForOldWindow(node)).as("on node %d", node).isInstanceOf(Answer.Removed.class);
+    }
+  }
+
+  private void requireWhole(int node) {
+    world.runFor(SECOND);
+    for (int second = 0; second < 60 && !missing(node).isEmpty(); second++) {
+      world.runFor(SECOND);
+    }
+    assertThat(missing(node)).as("on node %d", node).isEmpty();
+  }
+
+  private List<String> missing(int node) {
+    return nodes[node].status().copies().missing();
+  }
+
+  private long countOfOldWindow(int node) {
+    Answer answer = askForOldWindow(node);
+    assertThat(answer).as("on node %d", node).isInstanceOf(Answer.OneResult.class);
+    return ((Answer.OneResult) answer).result().totals().count();
+  }
+
+  private Answer askForOldWindow(int node) {
+    List<Answer> answers = new ArrayList<>();
+    Query query = new Query.KeyResult(world.layout().partitionOf(KEY), KEY, OLD_WINDOW);
+    nodes[node].owner().ask(query, "", 0, answers::add);
+    assertThat(world.runUntil(() -> !answers.isEmpty(), SECOND)).isTrue();
+    return answers.get(0);
+  }
+
+  private void send(long micros) {
+    for (long end = world.now() + micros; world.now() < end; world.runFor(100 * Micros.MILLI)) {
+      EventWriter events = new EventWriter(64);
+      events.add(Event.authorization("event-" + sent++, KEY, 100));
+      nodes[sent % nodes.length].submit(events.array(), 0, events.size(), receipts -> {});
+    }
+  }
+}
