@@ -330,11 +330,6 @@ final class Merge {
 
     @Override
     public boolean starts(Mark first) {
-      if (first.removedBefore() != Micros.BEGINNING
-          && first.position() > position
-          && mayGetMoreElsewhere(first.position())) {
-        return false;
-      }
       if (position == Follow.NOWHERE) {
         position = first.position();
         skippedReach = Math.max(skippedReach, first.reach());
@@ -347,7 +342,12 @@ final class Merge {
      * Each holder has its own {@code keep}. So all are asked, and removed entries are skipped only
      * after a while, as few as possible. Should that holder fail, any will do after another while.
      */
-    private boolean mayGetMoreElsewhere(long offered) {
+    @Override
+    public boolean declines(Mark first) {
+      long offered = first.position();
+      if (first.removedBefore() == Micros.BEGINNING || offered <= position) {
+        return false;
+      }
       long now = host.loop().now();
       if (onlyTrimmedSince == Micros.NEVER) {
         onlyTrimmedSince = now;

@@ -102,7 +102,7 @@ class RaisedKeepTest {
     World untrimmed = world;
     if (trimmed.length > 0) {
       startWith("10s", untrimmed, untrimmed);
-      send(20 * SECOND);
+      send(6 * SECOND);
       assertThat(askForOldWindow(0)).isInstanceOf(Answer.Removed.class);
       assertThat(nodes[0].lanes().get(0).has(1)).isFalse();
     }

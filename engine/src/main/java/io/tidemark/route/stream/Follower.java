@@ -45,6 +45,11 @@ public final class Follower {
     /** Looks at a stream's first mark, and says whether the stream joins on without a gap. */
     boolean starts(Mark first);
 
+    /** Whether another server may have more to give. This one is then asked again later. */
+    default boolean declines(Mark first) {
+      return false;
+    }
+
     void take(Mark mark, Sections events);
 
     boolean hasRoom();

@@ -34,6 +34,7 @@ final class Inlet {
   private int opening;
   private long expected;
   private boolean gone;
+  private boolean declined;
   private boolean closing;
   private long receivedBytes;
   private Credit credit;
@@ -69,7 +70,12 @@ final class Inlet {
     long number = in.varint();
     long sentAt = in.varint() * Micros.MILLI;
     Mark newer = Mark.read(in, host.layout().cluster().size());
-    if (number < expected) {
+    if (number < expected || declined) {
+      return;
+    }
+    if (number == 0 && listener.declines(newer)) {
+      declined = true;
+      gone = true;
       return;
     }
     if (number > expected
