@@ -170,3 +170,6 @@
 | One log was corrupted in a cluster's first seconds, before some lane had been founded. Its node set the data aside, and the lane was then never founded, so no window became final | the simulation: `RECOVERY` in 3 of 4,000 seeds | one damaged log no longer keeps a lane from being founded |
 | **Safety, with two disks lost at once.** A blank voter stopped staying out when it heard that a gone voter ran again, before that one had said that it was blank too. It then elected a stale holder | the simulation, seeds 1011078 and 1015767 | it first hears from that voter; `ForcedChangeTest` |
 | `DigestCheck` raised false alarms after a feed had skipped events that a lane had removed. The owner still took the digests of the skipped windows from memory, where they are 0, both while they were a gap and after it was filled. The finals were right. It was hidden while such windows counted as removed | the simulation: `NO_ALARMS` in seeds 1015859 and 1019947 | a digest is taken from memory only from the ledger's present first exact window on, not the one that it had at its start |
+| A node that had run with a short `keep` and was started without one said `whole`, and gave 410 for good for what it had removed | the outside check's trial `keep` | a start turns such removals into gaps; `RaisedKeepTest` |
+| After `keep` was raised on all nodes, an emptied node never became whole. A recomputation that read a trimmed holder gave 503, though another holder had the events | known limits | all members are asked before windows are given up, and all holders before entries are skipped; `RaisedKeepTest` |
+| A holder that had missed entries which all others had removed gave up all its older entries too, whatever its own `keep` | a first version of `RaisedKeepTest` | only the start of a copy is given up on the others' word; `BackfillTest` |

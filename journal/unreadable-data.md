@@ -34,5 +34,7 @@ A node took the word of two others: the archive that it copied from, and the hol
 | Believe the others once all have removed it | One wrong `keep` on the only owner that is up would still spread |
 | Call it removed once a recomputation has found the events gone, and the node's own `keep` has passed it by the clock | Chosen |
 
-The price is that a node which is added after `keep` was raised looks for windows that nobody has, until it is
-[started once with the former `keep`](../docs/history.md#limits).
+That left a node which had run with a short `keep` without those windows for good, and a node that was added after `keep` was raised
+looking for windows that nobody has. So a start now takes back any removal that the present `keep` does not justify, and the start of
+history is [given up](../docs/history.md#what-counts-as-removed) once every member has answered that it has neither the windows nor
+their events. Recording that as lost history was not chosen, since lost windows give 503 and need an operator's word.

@@ -6,8 +6,8 @@ import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 
 /**
- * Where one disk's copy of a lane begins. Both times are the reach of an entry, which is the highest
- * {@code earliest} of the events up to it.
+ * Where one disk's copy of a lane begins. Both times are the reach of an entry, which is the
+ * highest {@code earliest} of the events up to it.
  *
  * @param lacksUpToMicros that of the entries before the first that the copy has; {@code NEVER} if
  *     it has none

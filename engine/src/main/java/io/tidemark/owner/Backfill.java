@@ -246,7 +246,8 @@ final class Backfill {
       return;
     }
     if (survey == null || survey.question.gapFrom() != gapFrom) {
-      survey = new RemovalSurvey(new RemovalSurvey.Question(host.random().nextLong(), oldest, gapFrom));
+      survey =
+          new RemovalSurvey(new RemovalSurvey.Question(host.random().nextLong(), oldest, gapFrom));
       surveyRounds = 0;
     }
     for (int member : survey.silentAmong(repair.membersWithDisks())) {
@@ -254,7 +255,8 @@ final class Backfill {
       new ArchiveMessage.Route(host.self(), member).writeTo(out);
       byte[] message = survey.question.writeTo(out).toBytes();
       host.network().send(member, message, 0);
-      List<Integer> ways = surveyRounds == 0 ? List.of() : repair.detours(shard.partition(), member);
+      List<Integer> ways =
+          surveyRounds == 0 ? List.of() : repair.detours(shard.partition(), member);
       if (!ways.isEmpty()) {
         host.network().send(ways.get(surveyRounds % ways.size()), message, 0);
       }

@@ -25,7 +25,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Whole nodes whose disks were trimmed by a short {@code keep}, and that start with a longer one. */
+/**
+ * Whole nodes whose disks were trimmed by a short {@code keep}, and that start with a longer one.
+ */
 @Tag("slow")
 class RaisedKeepTest {
   private static final String KEY = "m";

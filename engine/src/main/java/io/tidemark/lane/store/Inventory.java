@@ -13,7 +13,8 @@ import io.tidemark.wire.Writer;
  * @param furthestRemoval the last that it has ever removed there, perhaps when it was shorter
  * @param entries all that it can give, which leaves out those that it knows to be damaged
  */
-record Inventory(int layoutVersion, long removed, Boundary furthestRemoval, long committed, Ranges entries) {
+record Inventory(
+    int layoutVersion, long removed, Boundary furthestRemoval, long committed, Ranges entries) {
   /** That of a node which has never held the lane. */
   static Inventory empty(int layoutVersion) {
     return new Inventory(

@@ -285,12 +285,17 @@ final class LaneBackfill {
   /**
    * For a gap that no known node has anything of. If some node says that {@code keep} once removed
    * it, that is believed when it would be removed here too, or when every member has answered that
-   * it lacks it. The holders are not enough, since a former holder may have the only copy.
+   * it lacks it. The holders are not enough, since a former holder may have the only copy. A
+   * removal takes all earlier entries too, so the others' word is taken only for the start of this
+   * copy.
    */
   private boolean acceptRemoval(Range gap) {
-    Boundary removed = sources.firstRemovalAfter(gap.after(), copy.index.furthestRemoval()).orElse(null);
+    Boundary removed =
+        sources.firstRemovalAfter(gap.after(), copy.index.furthestRemoval()).orElse(null);
     if (removed != null
-        && (shared.policy().hasExpired(removed) || sources.haveAnswered(shared.policy().membersWithDisks()))) {
+        && (shared.policy().hasExpired(removed)
+            || gap.after() == log.removed()
+                && sources.haveAnswered(shared.policy().membersWithDisks()))) {
       Boundary own = copy.boundaryFrom(gap.upTo());
       log.removeUpTo(own.number() < removed.number() ? own : removed);
       return true;

@@ -102,8 +102,8 @@ final class Sources {
   }
 
   /**
-   * Of the nodes on which {@code keep} has ever gone beyond that entry, where it has gone least far.
-   * {@code own} is how far it has gone on this one.
+   * Of the nodes on which {@code keep} has ever gone beyond that entry, where it has gone least
+   * far. {@code own} is how far it has gone on this one.
    */
   Optional<Boundary> firstRemovalAfter(long number, Boundary own) {
     return Stream.concat(

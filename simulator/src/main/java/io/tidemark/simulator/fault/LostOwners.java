@@ -73,7 +73,9 @@ final class LostOwners {
       if (dice.oneIn(2)) {
         deleteArchives(dice.pick(world.layout().members())).run();
       }
-      world.loop().schedule(dice.below(3) * Micros.SECOND, () -> power.stop(Machine::kill, node).run());
+      world
+          .loop()
+          .schedule(dice.below(3) * Micros.SECOND, () -> power.stop(Machine::kill, node).run());
     };
   }
 

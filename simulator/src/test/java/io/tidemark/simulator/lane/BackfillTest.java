@@ -39,7 +39,9 @@ class BackfillTest {
   private final World world =
       new World(
           1,
-          Cluster.standard(NODES, Settings.of(Map.of("copy_mb_per_s", "1", "copy_delay", "20s"))));
+          Cluster.standard(
+              NODES,
+              Settings.of(Map.of("copy_mb_per_s", "1", "copy_delay", "20s", "keep", "100s"))));
   private final Journal[] journals = new Journal[NODES];
   private final int[] holders = world.layout().holders(0);
   private final int first = holders[0];
@@ -218,6 +220,19 @@ class BackfillTest {
     world.runFor(10 * SECOND);
     assertThat(log(third).removed()).isEqualTo(log(second).removed()).isPositive();
     assertWhole(third);
+  }
+
+  @Test
+  void olderEntriesAreNotGivenUpForAGapThatTheOthersHaveRemoved() {
+    replicate(100, first, second, third);
+    replicate(LAST, first, second);
+    journals[first].removeBefore(400 * SECOND);
+    journals[second].removeBefore(400 * SECOND);
+    skip(third, first);
+
+    world.runFor(30 * SECOND);
+    assertThat(log(third).has(1)).isTrue();
+    assertThat(missing(third)).isNotEmpty();
   }
 
   @Test

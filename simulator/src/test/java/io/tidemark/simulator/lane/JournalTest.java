@@ -45,6 +45,9 @@ class JournalTest {
 
   private static final String SECOND_IDLE = "lanes/0000000002.idle";
 
+  /** With a longer one, a start wants back what these tests have removed. */
+  private static final Settings SHORT_KEEP = Settings.of(Map.of("keep", "1us"));
+
   private final Journal[] journals = new Journal[3];
   private World world = boot(1, Settings.DEFAULTS, 3);
 
@@ -325,6 +328,7 @@ class JournalTest {
 
   @Test
   void keepFreesWholeSegmentsAndRemembersWhereTheyEnded() throws IOException {
+    world = boot(1, SHORT_KEEP, 3);
     log().vote(7, 2);
     fill(300);
     journals[0].removeBefore(200);
@@ -409,7 +413,7 @@ class JournalTest {
   @Test
   void aPowerCutLeavesSomeStateSinceTheLastSyncAndNoDamage() {
     for (long seed = 0; seed < SEEDS; seed++) {
-      world = boot(seed, Settings.DEFAULTS, 3);
+      world = boot(seed, SHORT_KEEP, 3);
       assertThatCode(this::changeAndCutPower).as("seed %d", seed).doesNotThrowAnyException();
     }
   }

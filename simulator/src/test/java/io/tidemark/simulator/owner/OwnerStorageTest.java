@@ -155,7 +155,7 @@ class OwnerStorageTest {
 
   @Test
   void aRepairDoesNotMissWhatKeepHasRemoved() throws IOException {
-    OwnerRig rig = new OwnerRig(steady(600, 4));
+    OwnerRig rig = new OwnerRig(1, Settings.of(Map.of("keep", "6m")), 64 << 20, steady(600, 4));
     rig.settle(ms(580_000));
     rig.owner.removeBefore(ms(240_000));
     rig.settle(ms(601_000));
@@ -347,7 +347,7 @@ class OwnerStorageTest {
   void keepFreesTheDiskButNotWhatARepeatCheckNeeds() {
     List<Event> events = steady(300, 4);
     events.add(authorization("a1000", 1, 305_000, 305_000));
-    OwnerRig rig = new OwnerRig(events);
+    OwnerRig rig = new OwnerRig(1, Settings.of(Map.of("keep", "10s")), 64 << 20, events);
     rig.settle(ms(285_000));
     long before = rig.machine.disk().usedBytes();
 
