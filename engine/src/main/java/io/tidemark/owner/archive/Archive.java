@@ -88,10 +88,10 @@ public final class Archive implements Closeable {
   }
 
   /** The windows between two times that have no seal to serve them from. */
-  public Gaps unsealed(long from, long until) throws DamagedException {
+  public Gaps unsealed(long from, long until) throws IOException {
     Gaps holes = Gaps.NONE;
     for (long next = from; next < until; ) {
-      Seal seal = nextExact(next);
+      Seal seal = nextLasting(next);
       holes = holes.with(next, seal == null ? until : Math.min(until, seal.exactStart()));
       next = seal == null ? until : seal.until();
     }
@@ -102,13 +102,28 @@ public final class Archive implements Closeable {
    * The first window from {@code from} on that has a seal, or {@code NEVER}. Empty windows before
    * {@code emptyFrom} are left out.
    */
-  public long firstSealed(long from, long emptyFrom) throws DamagedException {
-    for (Seal seal = nextExact(from); seal != null; seal = nextExact(seal.until())) {
+  public long firstSealed(long from, long emptyFrom) throws IOException {
+    for (Seal seal = nextLasting(from); seal != null; seal = nextLasting(seal.until())) {
       if (!seal.isIdle() || seal.until() > emptyFrom) {
         return Math.max(seal.isIdle() ? emptyFrom : from, seal.exactStart());
       }
     }
     return Micros.NEVER;
+  }
+
+  /**
+   * As {@link #nextExact}, but without an idle seal whose index {@code keep} has deleted. It is
+   * lost as soon as its slot is used again.
+   */
+  private Seal nextLasting(long window) throws IOException {
+    Seal seal = nextExact(window);
+    while (seal != null
+        && idleSeals().contains(seal)
+        && !segments.seals(segments.holding(seal.until() - 1)).contains(seal)
+        && seal.until() < last().until()) {
+      seal = nextExact(seal.until());
+    }
+    return seal;
   }
 
   /** The seal to serve a window from, or else the first window after it that has one, or null. */

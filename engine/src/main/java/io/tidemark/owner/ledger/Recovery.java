@@ -76,7 +76,7 @@ public final class Recovery {
    * own end stands for the present.
    */
   private void undoRemovalByShorterKeep(Ledger ledger, Archive archive, long presentMicros)
-      throws DamagedException {
+      throws IOException {
     long keptFrom = station.settings.keptFrom(presentMicros);
     long removedBefore = ledger.oldest;
     if (keptFrom < removedBefore) {
