@@ -5,6 +5,8 @@
 holders was broken, which we met [on 100 machines](real-machines.md), and for as long as one holder was
 down. 13 of the first 14 stories in `BrokenLinksTest` failed.
 
+The way round is still in use, but a lane no longer does without an absent holder after 30 s: [never-shrink-a-quorum.md](never-shrink-a-quorum.md) says what has changed since, and why.
+
 ## A way round
 
 We had meant the third holder to pass on what it knows of the others. But what it knows may be from before

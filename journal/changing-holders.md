@@ -5,6 +5,8 @@
 beside one holder and confirm other entries, so that two nodes gave different finals.
 [docs/lane-protocol.md](../docs/lane-protocol.md) has the protocol that came of both.
 
+A lane no longer drops a holder, or runs with two: [never-shrink-a-quorum.md](never-shrink-a-quorum.md) says what has changed since, and why.
+
 ## Where the configuration lives
 
 The options were compared on paper. Only the last was built.

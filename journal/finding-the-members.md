@@ -21,6 +21,8 @@ We built the second. There was nothing to measure: the first can't meet the case
 
 ## A founder whose disk does not know that the cluster has grown
 
+We have since taken the first option below as well: [a cluster of one node can't grow](never-shrink-a-quorum.md). Of the three rules, only the first is left.
+
 A review found that a cluster which was founded with one node, and then grew, gave wrong answers after one lost disk. The founder came back empty,
 heard no peer, fell back to the founders in its file, and founded its lane again. It gave receipts alone, and a final that had counted an event now counted none.
 The simulation had never damaged a disk in such a cluster. The cause is that a starting node asks the other voters whether its disk is old, and here it knew of none.

@@ -30,7 +30,7 @@ it is synced. A fault with a later batch behind it is damage; so is one before t
 | a committed entry, or a whole closed segment | fetched from another holder, checked against the known header, written in place |
 | a header, or a summary | each is mended from the other |
 | an entry that may not be committed | dropped at the start, with all after it: perhaps nobody else has it |
-| a header that has no second copy yet | the rest is set aside as `*.damaged`, and the disk counts as an old one; with `replicas = 1` the node refuses to start |
+| a header that has no second copy yet | the rest is set aside as `*.damaged`, and the disk counts as an old one; in a cluster of one, the node refuses to start |
 | both copies of a header, found while running | the node stops; its next start does as in the row above |
 
 ## Zeros ahead

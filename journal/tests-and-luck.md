@@ -44,8 +44,9 @@ asked whether it was as strict as before. Where an excuse was wider than its rea
 **One excuse hid a bug.** The simulation never damaged a disk in a cluster that was founded with one node, even after
 it had grown. So we tried it. The founder came back with an empty or an old disk, and took itself for the whole cluster,
 in 3 of 3 stories. On real processes it gave receipts alone, and a final sum of 7 became a final sum of 0.
-Such a founder now waits for a peer, within [stated limits](../docs/guarantees.md#nodes), and the simulation damages those
+We made such a founder wait for a peer, and the simulation damage those
 clusters too once they are whole. We tried the fix on real processes with an empty disk and with an old one, and on 300 seeds of one founder.
+(A cluster of one node can [no longer grow](never-shrink-a-quorum.md) at all.)
 
 **Made stricter.**
 
@@ -92,3 +93,59 @@ since a receipt may follow a change of holders. Its entry gets the stricter chec
 | A simulated sole founder with an empty disk knows the first additions | A real one has them in its cluster file, and waits for a peer. The simulation does not run that waiting; `MembersTest` and the outside check do |
 | No wait for the lane of a node that was removed while joining | Only if the layout gives it no holders and it has saved no event |
 | `SyncedJournal` reads only the newest segments | It leaves out only those that it has read before and that have not changed since, and still compares the entry's bytes |
+
+## A review of the tests that changed when quorums stopped shrinking
+
+**Problem.** [Never shrinking a quorum](never-shrink-a-quorum.md) withdrew lanes of two, clusters of two, `replicas` 1 and 2, and growth from one
+node. Their tests had to change, and some checks of the simulation and the model were changed after they had failed. Someone who
+wrote none of that read each change since dee1ede to an existing test, excuse, plant, search or clause.
+
+**Made strict again.**
+
+| Check | What it allowed | What it requires now |
+|---|---|---|
+| The model, for a replaced process | After a counterexample, it never received any message that named a rival. But the code halts only a process that has been admitted, and never for a fence. Any other merges the message, gives up its claim, and goes on answering | Only a message that halts the real process is left out. [The searches](../docs/lane-protocol.md#what-the-model-checks) reach up to three times as many states, and none has found a violation |
+| `model/run` | Two searches were gone: three terms with a replaced process, and a swap with two terms and two entries | Both are back, and hold |
+| `MembersTest`, for emptied founders | They had to wait, but none had to go on afterwards | One emptied founder of three waits, and once its peers are back it gives the old final and saves an event |
+| A settled look-up, under `SHORT_KEEP` | If the owner that was asked had removed the event under its own `keep`, nobody had to find it | The other owners are asked in turn |
+| `HolderChangesTest`, with two nodes emptied during a swap | The lane had only to confirm a new entry | It must also have every entry that it confirmed before. We first required that of all lanes, which failed, and was wrong: two lost disks may strand the others |
+
+**Withdrawn, and now a test of the refusal or of the stall.**
+
+| Was | Is |
+|---|---|
+| `ShrinkingTest` | `AbsentHolderTest`. The holder keeps its seat for 60 s. A second restart, with any disk, confirms nothing until the first node is back, and then loses nothing |
+| Promise 29 without a spare | 79 requires the same of real processes, and 78 that no lane is ever seen with too few voters. With a spare, 29 has its old limit of 15 s |
+| Two nodes, and other `replicas`, in `FencedLanesTest`, `LayoutTest`, `RoutesTest`, the seeds, and clauses 36 and 40 | The sizes that are allowed. `LocalCommandsTest` and clause 89 require the refusal, its reason, and that nothing is written |
+| Growth from one node, in `ChangingMembersTest`, `MembersTest` and clause 76 | The refusal, with the members unchanged. The stories of an empty or old founder now grow from three nodes to five |
+| `HolderChangesTest` waited for two holders and then three | It waits for the joint configuration. With one voter away and another emptied, it requires the stall as well as the recovery |
+
+**Sound as they are.**
+
+| Change | Why it is no weaker |
+|---|---|
+| `OwnerStorageTest`, for windows that may hold a repeat | With `keep = 0` they are now missing, not removed, up to the same window. They must then be computed from a whole lane, which is new |
+| The excuse for `SHORT_KEEP` | The fault is new. Only the node that had it is excused, and only up to the time that it removed |
+| `Ledger`, for a receipt after `keep` has removed its entry | Only if `keep` is set, and that very copy is in an entry that was found synced when it was first committed. All other entries now need a majority of `replicas`, however few the voters |
+| `BrokenLinks` mends a link after removals | Only down to the number that the guarantees cover, and the link's excuse ends with it |
+| `DiskTrouble` | Two hangs with a short break between them were counted as one. The limit for one hang is the same |
+| When the next disk may be lost | As soon as the nodes say `whole`, which is all that an operator can know, and from a backup of any age. A run must now also end with every node whole |
+| `LostDisksTest`, clause 47 | The contract changed: a healthy node is refused, and `--gone` exits with 0 when a node stays a member. The refusal must now name the lane and a time |
+| `OpenApiTest` | Its nodes are healthy, so only a repeated `--gone` gives the answer whose shape it checks. `LostDisksTest` requires the 409 of every node |
+| Promise 27 | Its sums moved to 77, where they are exact, and a forgery of one event or one cent must be caught |
+| Promise 64 | A 410 is excused only from the one node of 86, and only while it runs with its short `keep` |
+| Settled look-ups wait 5 s, not 60 s | Stricter: any answer but the event is still a failure |
+| `holder-dropped-too-soon` | It takes out the same rule, and has a story with a swap in place of a drop |
+| Plants with a new `first` seed | Seeds are drawn differently now. Each plant must still be found |
+| In the model, a gone mark comes only with its configuration | The code sends both in one membership, and merges them in one step |
+| In the model, a node that is told `--gone` must be whole again | The guarantees ask for one moment at which all nodes are whole, and such a node is not while the gone node has a seat |
+
+**Weaker, for a reason.**
+
+- `ClockWatch` excuses 99 of 300 seeds, against 87. It no longer asks the code under test, so it must allow every start as long as the guarantees do.
+- `incarnations-not-passed-on` must now also switch the directory off, which passes incarnations on too. So it no longer shows that the
+  first rule is needed by itself. The model's `WITHOUT_PASSING_ON` does.
+- In the model, a removed node never comes back. If it may, an emptied one joins a restored leader and a holder that has heard of
+  neither the swap nor the removal. The model calls that holder whole. A real one must be whole in a layout in which the node is leaving, or be
+  away, before the node is removed (`MemberSteps`), and a holder that hears no leader is not whole. That is an argument, and no search: the model has no members.
+- The long trials of `check/` are dealt out to two or three clusters, so fewer faults pile up on one.

@@ -330,11 +330,15 @@ inline fenceEarlierProcess(p) {
 
 #define isRival(incarnation, p) (incarnation != own(p) && numberOf(incarnation) >= numberOf(own(p)))
 
-/* A replaced process would stop on such a message from q. It can do more harm if that never arrives. */
+/*
+ * A replaced process that has been admitted halts on such a message from q, before it merges it. It
+ * can do more harm if that never arrives. A fence, or a rival with its own number, halts no process.
+ */
+#define halts(incarnation, p) (admitted(p) && supersedes(incarnation, own(p)) && markOf(incarnation) != FENCED)
 #ifdef WITHOUT_INCARNATIONS
 #define wouldStop(p, q) false
 #else
-#define wouldStop(p, q) (isReplaced(p) && takesPart(p) && isRival(P[q].disk.known[P[p].node], p))
+#define wouldStop(p, q) (isReplaced(p) && halts(P[q].disk.known[P[p].node], p))
 #endif
 
 /* Process p is told of an incarnation of its own node. */
@@ -345,6 +349,13 @@ inline learnOwnIncarnation(p, incarnation) {
      P[p].exposed = !passesHomePoll(p)
   :: takesPart(p) && !isReplaced(p) && isRival(incarnation, p) ->
      P[p].disk.known[P[p].node] = incarnation; claim(p)
+#ifndef WITHOUT_INCARNATIONS
+  :: takesPart(p) && isReplaced(p) && isRival(incarnation, p) ->
+     /* It gives up its claim, and goes on answering hellos. */
+     P[p].disk.known[P[p].node] = (isTie(incarnation, own(p)) -> marked(incarnation, FENCED) : incarnation);
+     stopLeading(p); P[p].role = RELEARNING; P[p].heard = 0; P[p].floor = 0; P[p].asLearner = false;
+     P[p].exposed = !passesHomePoll(p)
+#endif
   :: else
   fi
 }

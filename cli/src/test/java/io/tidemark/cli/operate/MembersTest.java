@@ -107,10 +107,10 @@ class MembersTest {
     assertThat(listed()).hasSize(3);
   }
 
-  @Test
-  void foundersWithEmptyDisksWaitForTheNodesThatWereAdded() throws Exception {
-    int founders = 3;
-    succeed("up", "--dir", dir, "--nodes", founders, "--detach");
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void foundersWithEmptyDisksWaitForTheNodesThatWereAdded(int emptied) throws Exception {
+    succeed("up", "--dir", dir, "--nodes", 3, "--detach");
     succeed("members", "add", "--dir", dir, "--count", 2);
     LocalCluster local = LocalCluster.open(dir);
     Calls calls = new Calls(null, null);
@@ -122,15 +122,23 @@ class MembersTest {
 
     List<Process> started = new ArrayList<>();
     try {
-      for (int node = 0; node < founders; node++) {
+      for (int node = 0; node < emptied; node++) {
         Folders.delete(local.dataFolder(node));
         started.add(run(dir.resolve(ClusterFile.NAME), local.cluster().name(node)));
       }
-      for (int node = 0; node < founders; node++) {
+      for (int node = 0; node < emptied; node++) {
         awaitOutput(local.cluster().name(node), "It waits for a peer");
       }
       Thread.sleep(5_000);
       assertThatThrownBy(() -> calls.send(founder, "b", 1)).isInstanceOf(IOException.class);
+      // Several lost disks of one lane are for an operator to resolve, so only one founder goes on.
+      if (emptied == 1) {
+        for (int node = 1; node < 5; node++) {
+          started.add(run(dir.resolve(ClusterFile.NAME), local.cluster().name(node)));
+        }
+        calls.awaitFinalSum(founder, result, 7);
+        calls.save(founder, "c", 1);
+      }
     } finally {
       started.forEach(process -> process.destroyForcibly().onExit().join());
     }

@@ -13,6 +13,7 @@ import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Puts every kind of query to any owner, through any node, about windows open and closed. */
 public final class Inquirer {
@@ -59,23 +60,34 @@ public final class Inquirer {
   /** Looks for a saved event whose neighbourhood is final on every owner. It must be found. */
   public void findSettled(Event event, Runnable done) {
     Query.FindEvent query = find(event, event.stamp().earliest());
-    search(dice.pick(fleet.world().layout().owners(query.partition())), query, done);
+    search(fleet.world().layout().owners(query.partition()), query, done);
+  }
+
+  /** An owner that has had a shorter {@code keep} may have removed it. Another is then asked. */
+  private void search(int[] owners, Query.FindEvent query, Runnable done) {
+    if (owners.length == 0) {
+      done.run();
+      return;
+    }
+    int owner = dice.pick(owners);
+    int[] others = IntStream.of(owners).filter(other -> other != owner).toArray();
+    search(owner, query, done, () -> search(others, query, done));
   }
 
   /** An owner may decline only while it replaces corrupt finals, and must then answer. */
-  private void search(int owner, Query.FindEvent query, Runnable done) {
+  private void search(int owner, Query.FindEvent query, Runnable done, Runnable removed) {
     long askedAt = fleet.world().now();
     ask(
         owner,
         query,
         answer -> {
           if (fleet.excuses().removedByOwnKeep(owner, askedAt, answer)) {
-            done.run();
+            removed.run();
           } else if (!(answer instanceof Answer.Unavailable || answer instanceof Answer.Missing)) {
             fleet.answers().searched(query, answer);
             done.run();
           } else if (fleet.excuses().wasCorrupted(owner)) {
-            fleet.world().loop().schedule(Micros.SECOND, () -> search(owner, query, done));
+            fleet.world().loop().schedule(Micros.SECOND, () -> search(owner, query, done, removed));
           }
         });
   }

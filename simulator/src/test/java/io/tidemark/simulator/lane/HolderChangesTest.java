@@ -163,6 +163,8 @@ class HolderChangesTest {
     world.machine(usual[1]).start();
     rig.away.clear();
     assertThat(rig.confirmsWithin(0, 3 * SECOND)).isTrue();
+    // Other lanes may have both emptied nodes as holders, and are then rightly stranded.
+    rig.assertComplete(0);
   }
 
   /** If the leader and the new holder were a quorum at once, the third would never hear of it. */

@@ -170,7 +170,7 @@ final class LaneRig {
     }
   }
 
-  private void assertComplete(int lane) {
+  void assertComplete(int lane) {
     Set<Long> expected = new HashSet<>(confirmed.get(lane));
     long beyond = lane(lane, lane).committed() + 10;
     BooleanSupplier spread =
