@@ -173,3 +173,5 @@
 | A node that had run with a short `keep` and was started without one said `whole`, and gave 410 for good for what it had removed | the outside check's trial `keep` | a start turns such removals into gaps; `RaisedKeepTest` |
 | After `keep` was raised on all nodes, an emptied node never became whole. A recomputation that read a trimmed holder gave 503, though another holder had the events | known limits | all members are asked before windows are given up, and all holders before entries are skipped; `RaisedKeepTest` |
 | A holder that had missed entries which all others had removed gave up all its older entries too, whatever its own `keep` | a first version of `RaisedKeepTest` | only the start of a copy is given up on the others' word; `BackfillTest` |
+| After days of outage, a node that had run with a short `keep` went on giving 410 for windows that its present `keep` had passed by the clock, but not in running time | the simulation: `KEPT_LONG_ENOUGH` in seed 2018918 | a start takes back what either rule does not justify; `RaisedKeepTest` |
+| One scrape read its counters at different moments, so `bench` reported more bytes across regions than in all | `RealRunTest`, on a busy machine | the counters are read in one pass |

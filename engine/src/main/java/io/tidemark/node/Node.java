@@ -107,7 +107,16 @@ public final class Node implements Service {
     routes = new Routes(PacedHost.of(host), clock, lanes, progress, gossip.liveness(), changes);
 
     ingest = new Ingest(host, clock, lanes, routes::ownersStrained);
-    owner = Owner.open(host, clock, routes, gossip.liveness(), progress, store.copyThrottle());
+    retention = new Retention(host, clock, progress, this::removeBefore);
+    owner =
+        Owner.open(
+            host,
+            clock,
+            routes,
+            gossip.liveness(),
+            progress,
+            store.copyThrottle(),
+            retention::mayHaveAgedBeforeMicros);
     owner.takeLaneStarts(store::laneStarts);
     owner.takeLostEntries(lostHistory::entries);
     Queries.Local lookUps = new LookUps(host, clock, owner::ask, owner::feeds);
@@ -119,8 +128,6 @@ public final class Node implements Service {
         new MemberSteps(
             host, gossip.liveness(), lanes, lostHistory, () -> notWhole().isEmpty(), this::propose);
     survey = new Survey(host, this::sighting);
-
-    retention = new Retention(host, clock, progress, this::removeBefore);
   }
 
   /** Takes a message from another node, or from this one. */

@@ -35,6 +35,9 @@ final class Retention {
   private static final long FIRST_SAVE_MICROS = 2 * Micros.SECOND;
   private static final long LONGEST_UNSAVED_MICROS = 600 * Micros.SECOND;
 
+  /** At most this part of {@code keep} passes between two saves. */
+  private static final int SAVES_PER_KEEP = 32;
+
   private final Host host;
   private final Clock clock;
   private final Progress progress;
@@ -45,6 +48,7 @@ final class Retention {
   private long upMicros;
   private long saveAtUpMicros = FIRST_SAVE_MICROS;
   private boolean saving;
+  private volatile long mayHaveAgedBeforeMicros;
 
   Retention(Host host, Clock clock, Progress progress, LongConsumer removeBefore) {
     this.host = host;
@@ -53,8 +57,29 @@ final class Retention {
     this.removeBefore = removeBefore;
     worker = host.worker("retention", host.loop());
     load();
+    noteAges();
     tickedAt = host.loop().now();
     host.loop().every(TICK_MICROS, this::tick);
+  }
+
+  /**
+   * Later windows have not been stored for {@code keep} of running time, even allowing for what a
+   * crash has left uncounted. If one is gone, a shorter {@code keep} removed it. For any thread.
+   */
+  long mayHaveAgedBeforeMicros() {
+    return mayHaveAgedBeforeMicros;
+  }
+
+  private void noteAges() {
+    long uncountedMicros = savePeriodMicros() + 2 * TICK_MICROS;
+    mayHaveAgedBeforeMicros = ages.olderThan(host.layout().settings().keep() - uncountedMicros);
+  }
+
+  private long savePeriodMicros() {
+    long keep = host.layout().settings().keep();
+    return keep == 0
+        ? LONGEST_UNSAVED_MICROS
+        : Math.min(LONGEST_UNSAVED_MICROS, keep / SAVES_PER_KEEP);
   }
 
   /** A message is either a peer's request for our ages, or its answer to ours. */
@@ -70,9 +95,10 @@ final class Retention {
 
   private void tick() {
     count();
+    noteAges();
     if (upMicros >= saveAtUpMicros) {
       // Often at first, so that a node which keeps restarting still counts most of its time.
-      saveAtUpMicros = upMicros + Math.min(upMicros, LONGEST_UNSAVED_MICROS);
+      saveAtUpMicros = upMicros + Math.min(upMicros, savePeriodMicros());
       save();
       askPeers();
     }

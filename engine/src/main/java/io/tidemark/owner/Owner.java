@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -55,6 +56,7 @@ public final class Owner {
   private final Settings settings;
   private final Clock clock;
   private final Liveness liveness;
+  private final LongSupplier mayHaveAgedBeforeMicros;
   private final OtherOwners others;
   private final ArchiveRepair repair;
   private final PartitionGroup.Context context;
@@ -83,11 +85,13 @@ public final class Owner {
       Feeds.Opener opener,
       Liveness liveness,
       Progress progress,
-      CopyThrottle throttle) {
+      CopyThrottle throttle,
+      LongSupplier mayHaveAgedBeforeMicros) {
     this.host = host;
     this.settings = host.layout().settings();
     this.clock = clock;
     this.liveness = liveness;
+    this.mayHaveAgedBeforeMicros = mayHaveAgedBeforeMicros;
     this.others = new OtherOwners(host, liveness);
     this.repair = new ArchiveRepair(host, clock, opener, liveness, others, throttle, this::station);
     this.context = new PartitionGroup.Context(host, clock, opener, progress, others, this::usage);
@@ -100,8 +104,10 @@ public final class Owner {
       Feeds.Opener opener,
       Liveness liveness,
       Progress progress,
-      CopyThrottle throttle) {
-    Owner owner = new Owner(host, clock, opener, liveness, progress, throttle);
+      CopyThrottle throttle,
+      LongSupplier mayHaveAgedBeforeMicros) {
+    Owner owner =
+        new Owner(host, clock, opener, liveness, progress, throttle, mayHaveAgedBeforeMicros);
     owner.startPlacedPartitions(true);
     if (owner.groups.isEmpty()) {
       int column = host.self() % host.layout().columns();
@@ -414,7 +420,9 @@ public final class Owner {
 
   private Station station(ArchiveFolder folder) {
     return stations.computeIfAbsent(
-        folder, unused -> new Station(host, folder, host.ownerLoop(stations.size())));
+        folder,
+        unused ->
+            new Station(host, folder, host.ownerLoop(stations.size()), mayHaveAgedBeforeMicros));
   }
 
   /** Null if this node does not compute the partition. */

@@ -55,6 +55,21 @@ class RaisedKeepTest {
   }
 
   @Test
+  void finalsComeBackThatAreOlderThanKeepOnlyByTheClock() {
+    trimThenStartWith("1h", 0);
+    World before = world;
+    world = worldWith("1h");
+    world.runFor(before.now() + 7_200 * SECOND - world.now());
+    for (Machine machine : world.machines()) {
+      machine.disk().rollBackTo(before.machine(machine.node()).disk());
+    }
+    world.boot(this::open);
+    world.runFor(5 * SECOND);
+
+    requireAllWholeWithTheOldWindow();
+  }
+
+  @Test
   void whatEveryNodeHasRemovedStaysRemovedAlsoOnAnEmptiedNode() {
     trimThenStartWith("0", 0, 1, 2);
     requireAllWholeWithoutTheOldWindow();

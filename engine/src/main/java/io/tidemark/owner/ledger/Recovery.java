@@ -71,13 +71,15 @@ public final class Recovery {
   }
 
   /**
-   * Removed windows that the present {@code keep} has not passed are served again if their files
-   * are still there, and are otherwise a gap. No clock may have been checked yet, so the archive's
-   * own end stands for the present.
+   * Removed windows that the present {@code keep} has not passed, by the clock and in running time,
+   * are served again if their files are still there, and are otherwise a gap. No clock may have
+   * been checked yet, so the archive's own end stands for the present.
    */
   private void undoRemovalByShorterKeep(Ledger ledger, Archive archive, long presentMicros)
       throws IOException {
-    long keptFrom = station.settings.keptFrom(presentMicros);
+    long keptFrom =
+        Math.min(
+            station.settings.keptFrom(presentMicros), station.mayHaveAgedBeforeMicros.getAsLong());
     long removedBefore = ledger.oldest;
     if (keptFrom < removedBefore) {
       ledger.oldest = Math.max(Micros.BEGINNING, station.settings.windowOf(keptFrom));

@@ -10,6 +10,7 @@ import io.tidemark.time.Loop;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * Where one partition is computed. It outlasts a rebuild, so that a new shard's jobs queue behind
@@ -22,9 +23,13 @@ public final class Station {
   public final ArchiveFolder folder;
   public final Loop loop;
 
+  /** Later windows have not been stored for {@code keep} of running time. */
+  final LongSupplier mayHaveAgedBeforeMicros;
+
   private final Map<Jobs.Line, Worker> workers = new EnumMap<>(Jobs.Line.class);
 
-  public Station(Host host, ArchiveFolder folder, Loop loop) {
+  public Station(Host host, ArchiveFolder folder, Loop loop, LongSupplier mayHaveAgedBeforeMicros) {
+    this.mayHaveAgedBeforeMicros = mayHaveAgedBeforeMicros;
     this.host = host;
     this.settings = host.layout().settings();
     this.partition = folder.partition();

@@ -202,7 +202,7 @@ class OwnerStorageTest {
 
     ArchiveFolder folder = ArchiveFolder.finals(rig.partitionOf(KEY));
     new Recovery(
-            new Station(host, folder, host.loop()),
+            new Station(host, folder, host.loop(), () -> Micros.NEVER),
             new ArchiveWriter(host.disk(), rig.settings, folder),
             1 << 20)
         .run(Micros.NEVER, ms(3_600_000));

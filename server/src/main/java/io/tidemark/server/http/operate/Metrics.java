@@ -41,6 +41,9 @@ public final class Metrics {
 
   private Status status;
 
+  /** Read in one pass before the slow rendering, so that the counts of one scrape fit together. */
+  private final long[] counts = new long[Counter.values().length];
+
   public Metrics(NodeContext node, Engine engine, TimeToFinal timeToFinal) {
     this.node = node;
     this.engine = engine;
@@ -59,6 +62,9 @@ public final class Metrics {
 
   private synchronized Reply render(Status latest) {
     status = latest;
+    for (Counter counter : Counter.values()) {
+      counts[counter.ordinal()] = engine.counters().get(counter);
+    }
     if (registry == null) {
       registry = new PrometheusRegistry();
       registry.register(timeToFinal.histogram());
@@ -81,7 +87,7 @@ public final class Metrics {
       CounterWithCallback.builder()
           .name(PREFIX + counter.name().toLowerCase(Locale.ROOT) + "_total")
           .help(counter.help())
-          .callback(value -> value.call(counters.get(counter)))
+          .callback(value -> value.call(counts[counter.ordinal()]))
           .register(registry);
     }
     CounterWithCallback.builder()
