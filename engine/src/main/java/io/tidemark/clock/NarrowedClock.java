@@ -40,6 +40,9 @@ public final class NarrowedClock implements Clock {
   /** How many witnesses are asked in each period until enough of them have answered. */
   private static final int HURRIED_QUESTIONS = 8;
 
+  /** Samples widen as they age, so each witness is asked at least once in so many periods. */
+  private static final int MOST_PERIODS_PER_TURN = 24;
+
   /** True time was at least {@code earliest} at one moment, and at most {@code latest} at one. */
   private record Bounds(long earliest, Moment earliestAt, long latest, Moment latestAt) {
     long earliest(Moment now) {
@@ -132,11 +135,17 @@ public final class NarrowedClock implements Clock {
     }
     combine(now.at());
     int count = witnesses.nodes().size();
-    int questions = Math.min(count, 2 * samples.size() > count ? 1 : HURRIED_QUESTIONS);
+    int hurried = 2 * samples.size() > count ? 0 : HURRIED_QUESTIONS;
+    int questions = Math.min(count, Math.max(hurried, usualQuestions()));
     for (int i = 0; i < questions; i++) {
       turn = (turn + 1) % count;
       host.network().send(witnesses.nodes().get(turn), message(true, run, now.at()));
     }
+  }
+
+  /** How many witnesses are asked in each period. */
+  private int usualQuestions() {
+    return 1 + witnesses.nodes().size() / MOST_PERIODS_PER_TURN;
   }
 
   private void take(int witness, Stamp reading, Moment askedAt) {
@@ -163,7 +172,8 @@ public final class NarrowedClock implements Clock {
 
   private void combine(Moment now) {
     // Several samples of each witness are kept, so that one slow answer costs nothing.
-    long life = Math.max(LEAST_SAMPLE_LIFE_MICROS, 2 * PERIOD_MICROS * witnesses.nodes().size());
+    long turnMicros = PERIOD_MICROS * witnesses.nodes().size() / usualQuestions();
+    long life = Math.max(LEAST_SAMPLE_LIFE_MICROS, 2 * turnMicros);
     samples
         .values()
         .forEach(all -> all.removeIf(one -> now.after() - one.latestAt().before() > life));

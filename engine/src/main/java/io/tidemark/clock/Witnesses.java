@@ -17,8 +17,8 @@ import java.util.stream.IntStream;
 public record Witnesses(List<Integer> nodes, int faults) {
   private static final Witnesses NONE = new Witnesses(List.of(), 0);
 
-  /** Each witness costs a connection, so a large region uses only some of its nodes. */
-  private static final int ENOUGH = 16;
+  /** Each witness costs a connection, so a very large region uses only some of its nodes. */
+  private static final int ENOUGH = 96;
 
   private static final int ENOUGH_FOR_EACH_FAULT = 3;
 

@@ -12,6 +12,7 @@ import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
+import io.tidemark.lane.Activity;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
 import io.tidemark.time.Micros;
@@ -64,7 +65,8 @@ public final class Ingest {
   private final Throttle throttle;
   private boolean shuttingDown;
 
-  public Ingest(Host host, Clock clock, Lanes lanes, BooleanSupplier ownersStrained) {
+  public Ingest(
+      Host host, Clock clock, Lanes lanes, Activity activity, BooleanSupplier ownersStrained) {
     this.host = host;
     this.clock = clock;
     this.lanes = lanes;
@@ -73,7 +75,7 @@ public final class Ingest {
     Settings settings = host.layout().settings();
     holds = new Holds(host.layout().cluster().name(host.self()), host.loop(), settings.horizon());
     draft = new Draft(host.layout().partitions());
-    writer = new LaneWriter(host, clock, home, draft, this::wantedFrontier);
+    writer = new LaneWriter(host, clock, activity, home, draft, this::wantedFrontier);
     throttle = new Throttle(host.loop(), host.layout().cluster().size(), this::congestion);
     lanes.onOpen(
         lane -> {
@@ -81,6 +83,7 @@ public final class Ingest {
             new LaneWriter(
                 host,
                 clock,
+                activity,
                 lane,
                 new Draft(0),
                 () -> isLeaving(lane.id()) ? Micros.NEVER : clock.passed() - settings.grace());

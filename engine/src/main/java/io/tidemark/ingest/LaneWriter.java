@@ -6,6 +6,7 @@ import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.host.Host;
 import io.tidemark.host.Size;
+import io.tidemark.lane.Activity;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.Lane;
@@ -39,8 +40,8 @@ final class LaneWriter {
   /** Producers resend after 500 ms, so a longer queue would only be filled with repeats. */
   private static final long LONGEST_QUEUE = 300 * Micros.MILLI;
 
-  /** A lane without events for this long rounds its times down to whole steps within a window. */
-  private static final long IDLE_AFTER_MICROS = 5 * Micros.SECOND;
+  /** On a node that has been idle for this long, times are rounded down to whole steps. */
+  private static final long ROUND_AFTER_MICROS = 5 * Micros.SECOND;
 
   private static final long IDLE_STEP_MICROS = 20 * Micros.MILLI;
 
@@ -48,6 +49,7 @@ final class LaneWriter {
 
   private final Host host;
   private final Clock clock;
+  private final Activity activity;
   private final Lane lane;
   private final Draft draft;
   private final LongSupplier wantedFrontier;
@@ -57,21 +59,26 @@ final class LaneWriter {
   private final Deque<Unconfirmed> unconfirmed = new ArrayDeque<>();
   private long appendedAt = Micros.BEGINNING;
   private long unconfirmedBytes;
-  private long eventsAt;
   private long stepAt = Micros.NEVER;
   private long commitTook;
   private int lastCompany;
   private int unconfirmedSubmissions;
 
-  LaneWriter(Host host, Clock clock, Lane lane, Draft draft, LongSupplier wantedFrontier) {
+  LaneWriter(
+      Host host,
+      Clock clock,
+      Activity activity,
+      Lane lane,
+      Draft draft,
+      LongSupplier wantedFrontier) {
     this.host = host;
     this.clock = clock;
+    this.activity = activity;
     this.lane = lane;
     this.draft = draft;
     this.settings = host.layout().settings();
     this.wantedFrontier = wantedFrontier;
 
-    this.eventsAt = host.loop().now();
     this.alarm = new Alarm(host.loop(), this::run);
     lane.onLead(() -> alarm.ringBy(host.loop().now()));
     alarm.ringBy(host.loop().now());
@@ -123,8 +130,10 @@ final class LaneWriter {
     }
     long wanted = wantedFrontier.getAsLong();
     boolean moving = wanted > lane.promised();
-    eventsAt = draft.isEmpty() ? eventsAt : now;
-    if (now - eventsAt > IDLE_AFTER_MICROS) {
+    if (!draft.isEmpty()) {
+      activity.sawEvents();
+    }
+    if (activity.sinceEventsMicros() > ROUND_AFTER_MICROS) {
       long rounded = roundDown(wanted);
       append(
           Math.max(lane.promised(), rounded > lane.promised() ? rounded : wanted),
@@ -134,7 +143,7 @@ final class LaneWriter {
     }
     appendedAt = now;
     long next =
-        now - eventsAt > Micros.SECOND
+        activity.isIdle()
             ? settings.windowOf(wanted) + settings.window()
             : FrontierSteps.after(host.layout(), wanted);
     stepAt = moving ? now + next - wanted : Micros.NEVER;

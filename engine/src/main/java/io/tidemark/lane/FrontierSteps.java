@@ -10,8 +10,8 @@ import io.tidemark.time.Micros;
  * that has waited for one at its lane waits nowhere else. With a timer at each stage, the waits
  * would add up.
  *
- * <p>A window's end is a step, and so is a moment soon after it, by which the window's pairs are
- * usually final.
+ * <p>A window's end is a step, and so are a few moments soon after it, the <i>early steps</i>. The
+ * window's pairs usually become final at one of those.
  */
 public final class FrontierSteps {
   private static final long SHORTEST_MICROS = 20 * Micros.MILLI;
@@ -19,6 +19,14 @@ public final class FrontierSteps {
 
   /** A step sends a message to each relay and each owner, so wider grids take longer steps. */
   private static final int ROWS_AND_COLUMNS_PER_MULTIPLE = 13;
+
+  /** After a window's end. Its pairs wait for {@code within} and half of its widest stamp. */
+  private static final long[] EARLY_STEPS_MICROS = {
+    25 * Micros.MILLI, 40 * Micros.MILLI, 60 * Micros.MILLI
+  };
+
+  private static final long LAST_EARLY_STEP_MICROS =
+      EARLY_STEPS_MICROS[EARLY_STEPS_MICROS.length - 1];
 
   private FrontierSteps() {}
 
@@ -32,10 +40,29 @@ public final class FrontierSteps {
   public static long after(Layout layout, long frontier) {
     Settings settings = layout.settings();
     long window = settings.windowOf(frontier);
+    return window + Math.min(nextOffsetMicros(layout, frontier - window), settings.window());
+  }
+
+  private static long nextOffsetMicros(Layout layout, long offsetMicros) {
+    Settings settings = layout.settings();
+    for (long early : EARLY_STEPS_MICROS) {
+      if (offsetMicros < settings.paced(early)) {
+        return settings.paced(early);
+      }
+    }
     long length = settings.paced(lengthMicros(layout));
-    long first = window + Math.min(length, settings.paced(2 * SHORTEST_MICROS));
-    long next = frontier < first ? first : first + ((frontier - first) / length + 1) * length;
-    return Math.min(next, window + settings.window());
+    return offsetMicros + length - (offsetMicros - settings.paced(LAST_EARLY_STEP_MICROS)) % length;
+  }
+
+  /**
+   * Whether a frontier that moves so reaches a window's end or an early step, for which finals
+   * wait.
+   */
+  public static boolean releasesFinals(Layout layout, long from, long to) {
+    Settings settings = layout.settings();
+    return settings.endsWindow(from, to)
+        || passes(layout, from, to)
+            && from - settings.windowOf(from) < settings.paced(LAST_EARLY_STEP_MICROS);
   }
 
   /** Whether a frontier that moves from one time to the other reaches a step. */

@@ -22,6 +22,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.PacedHost;
 import io.tidemark.host.Topic;
 import io.tidemark.ingest.Ingest;
+import io.tidemark.lane.Activity;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
 import io.tidemark.lane.MissingEntries;
@@ -104,9 +105,12 @@ public final class Node implements Service {
     store.takeHints(progress::storedBefore, gossip.liveness()::isAway);
     store.takeGoneNodes(gossip.liveness()::isGone);
     store.takeLostEntries(this::lostEntries);
-    routes = new Routes(PacedHost.of(host), clock, lanes, progress, gossip.liveness(), changes);
+    Activity activity = new Activity(host);
+    routes =
+        new Routes(
+            PacedHost.of(host), clock, lanes, progress, gossip.liveness(), activity, changes);
 
-    ingest = new Ingest(host, clock, lanes, routes::ownersStrained);
+    ingest = new Ingest(host, clock, lanes, activity, routes::ownersStrained);
     retention = new Retention(host, clock, progress, this::removeBefore);
     owner =
         Owner.open(

@@ -8,6 +8,7 @@ import io.tidemark.cluster.Proposal;
 import io.tidemark.gossip.Liveness;
 import io.tidemark.host.Host;
 import io.tidemark.host.Size;
+import io.tidemark.lane.Activity;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Sections;
@@ -58,6 +59,7 @@ final class Merge {
   private final Drain drain;
   private final Streams streams;
   private final Liveness liveness;
+  private final Activity activity;
   private final List<Source> sources = new ArrayList<>();
   private final Writer[] pending;
   private final Writer pendingProposals = new Writer(0);
@@ -65,7 +67,6 @@ final class Merge {
   private final long openedAt;
   private int pendingBytes;
   private long flushedAt;
-  private long eventsFlushedAt = Micros.BEGINNING;
   private long flushedFrontier = Micros.BEGINNING;
   private long reach = Micros.BEGINNING;
   private long skippedReach = Micros.BEGINNING;
@@ -80,6 +81,7 @@ final class Merge {
       Clock clock,
       Streams streams,
       Liveness liveness,
+      Activity activity,
       int[] lanes,
       PartitionSet partitions,
       long from,
@@ -92,6 +94,7 @@ final class Merge {
     this.drain = drain;
     this.streams = streams;
     this.liveness = liveness;
+    this.activity = activity;
     pending =
         IntStream.range(partitions.first(), partitions.end())
             .mapToObj(i -> new Writer())
@@ -197,7 +200,9 @@ final class Merge {
     byte[] proposals = pendingProposals.size() == 0 ? EMPTY : pendingProposals.toBytes();
     pendingProposals.clear();
     flushedAt = host.loop().now();
-    eventsFlushedAt = pendingBytes > 0 ? flushedAt : eventsFlushedAt;
+    if (pendingBytes > 0) {
+      activity.sawEvents();
+    }
     pendingBytes = 0;
     flushedFrontier = frontier();
     Mark mark = mark();
@@ -206,11 +211,9 @@ final class Merge {
     drain.take(new Round(mark, proposals, partitions.first(), events, reach, flushedAt));
   }
 
-  /**
-   * Whether the row has reached a step. A row without events sends only those that end a window.
-   */
+  /** Whether the row has reached a step. An idle node sends only those that end a window. */
   private boolean isAtStep() {
-    return pendingBytes > 0 || host.loop().now() - eventsFlushedAt < Pace.IDLE_AFTER_MICROS
+    return pendingBytes > 0 || !activity.isIdle()
         ? FrontierSteps.passes(host.layout(), flushedFrontier, frontier())
         : host.layout().settings().endsWindow(flushedFrontier, frontier());
   }

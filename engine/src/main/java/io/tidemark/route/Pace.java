@@ -5,13 +5,9 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Size;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.Lane;
-import io.tidemark.time.Micros;
 
 /** How often feeds are sent, and how much may be on the way. */
 final class Pace {
-  /** A stream that has had no events for this long sends less often. */
-  static final long IDLE_AFTER_MICROS = Micros.SECOND;
-
   private Pace() {}
 
   /**
@@ -31,7 +27,7 @@ final class Pace {
         host.tuning().get(Size.STREAM_CREDIT_BYTES), Math.max(512 << 10, all / streams));
   }
 
-  /** How much longer than usual a stream without events may be silent. 0 on a small grid. */
+  /** How much longer than usual an idle node's streams may be silent. 0 on a small grid. */
   static long rest(Layout layout) {
     return Math.max(0, 5 * FrontierSteps.lengthMicros(layout) - Lane.IDLE_PERIOD);
   }

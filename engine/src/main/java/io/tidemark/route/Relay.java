@@ -7,6 +7,7 @@ import io.tidemark.gossip.Progress;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.Size;
+import io.tidemark.lane.Activity;
 import io.tidemark.route.stream.Credit;
 import io.tidemark.route.stream.Follow;
 import io.tidemark.route.stream.Mark;
@@ -41,6 +42,7 @@ final class Relay implements Merge.Drain {
   private final Streams streams;
   private final Progress progress;
   private final Liveness liveness;
+  private final Activity activity;
   private final int row;
   private final int[] lanes;
   private final int column;
@@ -61,6 +63,7 @@ final class Relay implements Merge.Drain {
       Streams streams,
       Progress progress,
       Liveness liveness,
+      Activity activity,
       int row,
       int[] lanes,
       int column,
@@ -71,6 +74,7 @@ final class Relay implements Merge.Drain {
     this.streams = streams;
     this.progress = progress;
     this.liveness = liveness;
+    this.activity = activity;
     this.row = row;
     this.lanes = lanes;
     this.column = column;
@@ -161,7 +165,8 @@ final class Relay implements Merge.Drain {
   }
 
   Merge merge(PartitionSet partitions, long from, long[] positions, Merge.Drain drain) {
-    return new Merge(host, clock, streams, liveness, lanes, partitions, from, positions, drain);
+    return new Merge(
+        host, clock, streams, liveness, activity, lanes, partitions, from, positions, drain);
   }
 
   void remove(Customer customer) {

@@ -7,6 +7,7 @@ import io.tidemark.gossip.Liveness;
 import io.tidemark.gossip.Progress;
 import io.tidemark.host.Host;
 import io.tidemark.host.Topic;
+import io.tidemark.lane.Activity;
 import io.tidemark.lane.Lanes;
 import io.tidemark.membership.ChangeLog;
 import io.tidemark.route.stream.Follow;
@@ -39,6 +40,7 @@ public final class Routes implements Feeds.Opener {
   private final Map<Crossing, Relay> relays = new HashMap<>();
 
   private final Liveness liveness;
+  private final Activity activity;
   private final ChangeLog changes;
   private final List<RowFeeds> feeds = new ArrayList<>();
   private Feeds changeScan;
@@ -50,6 +52,7 @@ public final class Routes implements Feeds.Opener {
       Lanes lanes,
       Progress progress,
       Liveness liveness,
+      Activity activity,
       ChangeLog changes) {
     this.changes = changes;
 
@@ -57,17 +60,19 @@ public final class Routes implements Feeds.Opener {
     this.clock = clock;
     this.progress = progress;
     this.liveness = liveness;
+    this.activity = activity;
     this.relief = new Relief(host);
     this.streams = new Streams(host, this::serve);
     host.loop().every(SCAN_STEP_MICROS, this::scanForChanges);
-    lanes.onOpen(lane -> taps.put(lane.id(), new Taps(host, lane, relief)));
+    lanes.onOpen(lane -> taps.put(lane.id(), new Taps(host, lane, relief, activity)));
   }
 
   @Override
   public Feeds open(PartitionSet partitions, long from, FeedSink sink) {
     int column = columnOf(partitions, host.self());
     RowFeeds opened =
-        new RowFeeds(host, streams, progress, liveness, changes, partitions, column, from, sink);
+        new RowFeeds(
+            host, streams, progress, liveness, activity, changes, partitions, column, from, sink);
     feeds.add(opened);
     return opened;
   }
@@ -147,6 +152,7 @@ public final class Routes implements Feeds.Opener {
                     streams,
                     progress,
                     liveness,
+                    activity,
                     at.row(),
                     at.lanes().stream().mapToInt(lane -> lane).toArray(),
                     at.column(),

@@ -6,6 +6,7 @@ import io.tidemark.gossip.Liveness;
 import io.tidemark.gossip.Progress;
 import io.tidemark.host.Host;
 import io.tidemark.host.Size;
+import io.tidemark.lane.Activity;
 import io.tidemark.lane.Sections;
 import io.tidemark.membership.ChangeLog;
 import io.tidemark.route.stream.Credit;
@@ -38,6 +39,7 @@ final class RowFeeds implements Feeds {
   private final Progress progress;
   private final Streams streams;
   private final Liveness liveness;
+  private final Activity activity;
   private final ChangeLog changes;
   private final int column;
   private final PartitionSet partitions;
@@ -57,6 +59,7 @@ final class RowFeeds implements Feeds {
       Streams streams,
       Progress progress,
       Liveness liveness,
+      Activity activity,
       ChangeLog changes,
       PartitionSet partitions,
       int column,
@@ -66,6 +69,7 @@ final class RowFeeds implements Feeds {
     this.progress = progress;
     this.streams = streams;
     this.liveness = liveness;
+    this.activity = activity;
     this.changes = changes;
     this.column = column;
     this.partitions = partitions;
@@ -271,6 +275,7 @@ final class RowFeeds implements Feeds {
       events.onProposal(changes::add);
       while (events.next()) {
         if (partitions.contains(events.partition())) {
+          activity.sawEvents();
           sink.events(events.partition(), events.array(), events.offset(), events.length());
         }
       }

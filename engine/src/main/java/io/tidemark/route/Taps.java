@@ -3,6 +3,7 @@ package io.tidemark.route;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.Size;
+import io.tidemark.lane.Activity;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.Lane;
@@ -23,6 +24,7 @@ final class Taps {
   private final Host host;
   private final Lane lane;
   private final Relief relief;
+  private final Activity activity;
 
   private final Alarm alarm;
   private final List<Tap> taps = new ArrayList<>();
@@ -32,10 +34,10 @@ final class Taps {
   private long pumpedAt = Micros.BEGINNING;
   private long pumpedUpTo;
   private long reach = Micros.BEGINNING;
-  private long eventsAt = Micros.BEGINNING;
   private long rest;
 
-  Taps(Host host, Lane lane, Relief relief) {
+  Taps(Host host, Lane lane, Relief relief, Activity activity) {
+    this.activity = activity;
     this.relief = relief;
     this.host = host;
     this.lane = lane;
@@ -73,7 +75,7 @@ final class Taps {
       host.reached(Milestone.COMMITTED, host.layout().settings().windowOf(entry.frontier()));
     }
     if (entry.reach() > reach || entry.bytes().length > Entry.HEADER_BYTES) {
-      eventsAt = host.loop().now();
+      activity.sawEvents();
       alarm.ringBy(pumpedAt + Pace.longestBatchMicros(host.layout()));
     }
     if (rest == 0 && FrontierSteps.passes(host.layout(), frontier, entry.frontier())) {
@@ -86,7 +88,7 @@ final class Taps {
   private void pump() {
     pumpedAt = host.loop().now();
     pumpedUpTo = lane.committed();
-    rest = pumpedAt - eventsAt > Pace.IDLE_AFTER_MICROS ? Pace.rest(host.layout()) : 0;
+    rest = activity.isIdle() ? Pace.rest(host.layout()) : 0;
     for (Tap tap : taps) {
       tap.pump();
       tap.beat(pumpedAt - BEAT_PERIOD);

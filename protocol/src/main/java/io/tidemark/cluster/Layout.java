@@ -220,6 +220,22 @@ public final class Layout {
     return order;
   }
 
+  /**
+   * Which of a lane's holders should lead it: the home, or while that is none of them, the one from
+   * which the first {@linkplain #orderSpeakers speaker} learns soonest that an entry is saved. Of
+   * three holders, that speaker needs a round trip as the leader, but only half of one as a
+   * follower.
+   */
+  public int preferredLeader(int lane, List<Integer> holders) {
+    if (holders.contains(lane) || holders.size() != 3) {
+      return lane;
+    }
+    int speaker = cluster.region(holders.get(1));
+    long first = cluster.regions().roundTrip(speaker, cluster.region(holders.get(0)));
+    long last = cluster.regions().roundTrip(speaker, cluster.region(holders.get(2)));
+    return holders.get(first <= last ? 0 : 2);
+  }
+
   /** The lanes that a node holds when all are well. */
   public int[] lanesHeldBy(int node) {
     return lanesHeld[node];

@@ -75,6 +75,9 @@ final class CalmRun {
    */
   private static final long SETTLING_MICROS = 8 * Micros.SECOND;
 
+  /** Long enough for stand-ins to have taken over all of an absent node's work. */
+  private static final long ABSENCE_MICROS = 10 * Micros.SECOND;
+
   /** How the clocks are drawn. The last two are those of the workloads of the same names. */
   enum Clocks {
     /** Each declares 100 ms either way, and is anywhere within that. */
@@ -107,7 +110,13 @@ final class CalmRun {
   }
 
   static Outcome run(
-      long seed, int nodes, Settings settings, Clocks clocks, Strike strike, boolean restart) {
+      long seed,
+      int nodes,
+      Settings settings,
+      Clocks clocks,
+      Strike strike,
+      boolean restart,
+      Absence absence) {
     World world = new World(seed, Cluster.standard(nodes, settings));
     if (clocks != Clocks.WIDE) {
       world.machines().forEach(machine -> fit(machine, clocks, new Dice(world.random())));
@@ -119,7 +128,7 @@ final class CalmRun {
         world,
         () ->
             strike == null
-                ? new CalmRun(world).play(restart ? victim : -1)
+                ? new CalmRun(world).play(absence, victim, restart)
                 : new CalmRun(world).play(strike, victim));
   }
 
@@ -172,15 +181,22 @@ final class CalmRun {
     return LongStream.of(lags(subscribers, firstEnd, windows)).max().orElseThrow() / 1e3;
   }
 
-  /** {@code restarted} is a node to restart as planned once the rest is measured, or -1. */
-  private Map<String, Double> play(int restarted) {
+  /** With {@code restart}, the victim is restarted as planned once the rest is measured. */
+  private Map<String, Double> play(Absence absence, int victim, boolean restart) {
     long window = world.layout().settings().window();
     long start = boot();
-    List<Subscriber> subscribers = subscribe(start - window, Stage.TOTALS_FINAL, node -> true);
-    List<Subscriber> pairSubscribers = subscribe(start - window, Stage.FINAL, node -> true);
-    for (int node = 0; node < size; node++) {
-      offerLoad(node);
+    Cluster cluster = world.layout().cluster();
+    IntPredicate stopped = node -> absence.stops(cluster, victim, node);
+    if (absence != Absence.NOTHING) {
+      IntStream.range(0, size).filter(stopped).forEach(node -> world.machine(node).kill());
+      start = world.layout().settings().windowOf(start + ABSENCE_MICROS);
+      world.runFor(start - WARM_UP - world.now());
     }
+    List<Subscriber> subscribers = subscribe(start - window, Stage.TOTALS_FINAL, stopped.negate());
+    List<Subscriber> pairSubscribers = subscribe(start - window, Stage.FINAL, stopped.negate());
+    IntStream.range(0, size)
+        .filter(node -> absence.takesEvents(cluster, victim, node))
+        .forEach(this::offerLoad);
     world.runFor(start - world.now());
     int peersAtStart = peers().getMax();
     world.network().resetTraffic();
@@ -191,8 +207,8 @@ final class CalmRun {
     figures.put("peers_per_node_max_at_start", (double) peersAtStart);
 
     world.runFor(Micros.SECOND);
-    if (restarted >= 0) {
-      long firstEnd = restart(world.machine(restarted));
+    if (restart) {
+      long firstEnd = restart(world.machine(victim));
       putAdded(figures, "restart_totals_added_ms", subscribers, firstEnd);
       putAdded(figures, "restart_pairs_added_ms", pairSubscribers, firstEnd);
     }

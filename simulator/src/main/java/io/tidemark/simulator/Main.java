@@ -89,6 +89,13 @@ public final class Main implements Callable<Integer> {
           "With --calm: measure the slowest window around one fault, of ${COMPLETION-CANDIDATES}. Each seed strikes the next node, near a window's end.")
   private Strike fault;
 
+  @Option(
+      names = "--without",
+      paramLabel = "WHAT",
+      description =
+          "With --calm: measure the usual window without ${COMPLETION-CANDIDATES}. The seed picks the node, or the node whose region is away.")
+  private Absence absence = Absence.NOTHING;
+
   @Option(names = "--threads", paramLabel = "N", description = "By default, one for each core.")
   private int threads = Runtime.getRuntime().availableProcessors();
 
@@ -118,6 +125,9 @@ public final class Main implements Callable<Integer> {
     require(nodes != 2, "A cluster has one node, or at least three.");
     require(calm || !restart, "--restart needs --calm: other runs draw their faults.");
     require(fault == null || calm && !restart, "--fault needs --calm, and excludes --restart.");
+    require(
+        absence == Absence.NOTHING || calm && fault == null && !restart,
+        "--without needs --calm, and excludes --fault and --restart.");
     require(calm || settings.isEmpty(), "--set needs --calm: other runs draw their settings.");
     try {
       Settings.of(settings);
@@ -139,7 +149,13 @@ public final class Main implements Callable<Integer> {
   private Outcome run(long seed) {
     return calm
         ? CalmRun.run(
-            seed, nodes == 0 ? CALM_NODES : nodes, Settings.of(settings), clocks, fault, restart)
+            seed,
+            nodes == 0 ? CALM_NODES : nodes,
+            Settings.of(settings),
+            clocks,
+            fault,
+            restart,
+            absence)
         : Trial.run(seed, nodes);
   }
 

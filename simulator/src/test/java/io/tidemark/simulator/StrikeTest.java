@@ -11,7 +11,9 @@ class StrikeTest {
   @ParameterizedTest
   @CsvSource({"KILL, 650", "REGION_CUT, 800"})
   void finalsAreLateByNoMoreThanTheLimit(Strike strike, double limitMillis) {
-    Outcome outcome = CalmRun.run(5, 6, Settings.DEFAULTS, CalmRun.Clocks.EVERYDAY, strike, false);
+    Outcome outcome =
+        CalmRun.run(
+            5, 6, Settings.DEFAULTS, CalmRun.Clocks.EVERYDAY, strike, false, Absence.NOTHING);
 
     assertThat(outcome.violation()).isNull();
     assertThat(outcome.figures().get("takeovers")).isEqualTo(1);

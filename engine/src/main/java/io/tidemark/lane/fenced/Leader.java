@@ -4,6 +4,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
 import io.tidemark.lane.Entry;
+import io.tidemark.lane.FrontierSteps;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,7 @@ final class Leader implements Role {
   /** The configuration may change again only once a quorum of it has this entry. */
   private long barrier;
 
-  private long homeWellSince;
+  private long preferredWellSince;
   private long appendedAt;
 
   /** An entry whose sync the followers should hear of at once, and not with the next. Or 0. */
@@ -44,21 +45,21 @@ final class Leader implements Role {
     this.patience = patience;
     inherited = replica.log.last();
     since = clock.now();
-    homeWellSince = since;
+    preferredWellSince = since;
     install(holders.configuration().adoptedIn(replica.log.term()));
   }
 
   void append(Entry entry) {
     Settings settings = host.layout().settings();
-    boolean endsWindow =
-        settings.endsWindow(replica.log.frontierAt(replica.log.last()), entry.frontier());
+    long before = replica.log.frontierAt(replica.log.last());
     replica.append(entry);
     pipes.values().forEach(Pipe::pump);
-    if (endsWindow) {
+    if (settings.endsWindow(before, entry.frontier())) {
       urgentWindowEnd = settings.windowOf(entry.frontier());
       host.reached(Milestone.PROMISED, urgentWindowEnd);
     }
-    if (endsWindow || clock.now() - appendedAt > LULL_MICROS) {
+    if (FrontierSteps.releasesFinals(host.layout(), before, entry.frontier())
+        || clock.now() - appendedAt > LULL_MICROS) {
       urgent = replica.log.last();
     }
     appendedAt = clock.now();
@@ -176,13 +177,14 @@ final class Leader implements Role {
   }
 
   /**
-   * At every tick: the holder to hand the lane over to now, or -1. That is the home, once it has
-   * kept up for a while; or any that keeps up, if this node is stopping or holds the lane no more.
+   * At every tick: the holder to hand the lane over to now, or -1. That is the preferred leader,
+   * once it has kept up for a while; or any that keeps up, if this node is stopping or holds the
+   * lane no more.
    */
   int successor(boolean stopping) {
-    int home = holders.lane;
-    if (!couldLead(home)) {
-      homeWellSince = clock.now();
+    int preferred = preferredLeader();
+    if (!couldLead(preferred)) {
+      preferredWellSince = clock.now();
     }
     if (stopping || !holders.isVoter()) {
       return holders.configuration().voters().stream()
@@ -191,10 +193,18 @@ final class Leader implements Role {
           .orElse(-1);
     }
     boolean ready =
-        clock.now() - homeWellSince > patience.probation()
-            && holders.configuration().holders().contains(home)
-            && couldLeadAtOnce(home);
-    return ready ? home : -1;
+        clock.now() - preferredWellSince > patience.probation()
+            && holders.configuration().holders().contains(preferred)
+            && couldLeadAtOnce(preferred);
+    return ready ? preferred : -1;
+  }
+
+  /** Nothing waits for a closed lane, so it is not worth moving. */
+  private int preferredLeader() {
+    boolean closed = replica.log.frontierAt(replica.log.last()) >= Micros.NEVER;
+    return closed
+        ? holders.lane
+        : host.layout().preferredLeader(holders.lane, holders.configuration().holders());
   }
 
   private boolean couldLead(int node) {

@@ -120,17 +120,13 @@ class NarrowedClockTest {
 
   @Test
   void aWitnessThatLiarsHaveMisledIsNoLiar() {
-    build(114, "1");
-    List<Integer> witnesses = Witnesses.of(world.layout(), 0).nodes();
-    int stranger =
-        IntStream.of(world.layout().nodesIn(0))
-            .filter(node -> node != 0 && !witnesses.contains(node))
-            .findFirst()
-            .orElseThrow();
-    lie(witnesses.get(0), 50 * MILLI);
-    lie(stranger, 50 * MILLI);
+    build(18, "1");
+    assertThat(Witnesses.of(world.layout(), 0).nodes()).containsExactlyInAnyOrder(6, 12, 1);
+    assertThat(Witnesses.of(world.layout(), 1).nodes()).contains(7, 13);
+    IntStream.of(6, 7, 13).forEach(liar -> lie(liar, 80 * MILLI));
     boot();
     world.runFor(4 * SECOND);
+    assertThat(clocks[1].trusted().earliest()).isGreaterThan(world.now() + 70 * MILLI);
     assertHoldsTheTruth(0);
   }
 
@@ -174,6 +170,8 @@ class NarrowedClockTest {
     assertThat(witnessesOfTheFirst(3, "2").nodes()).isEmpty();
     assertThat(witnessesOfTheFirst(48, "auto").nodes()).hasSize(7).allMatch(n -> n % 6 == 0);
     assertThat(witnessesOfTheFirst(400, "auto").faults()).isEqualTo(6);
+    assertThat(witnessesOfTheFirst(400, "auto").nodes()).hasSize(66).allMatch(n -> n % 6 == 0);
+    assertThat(witnessesOfTheFirst(1000, "auto").nodes()).hasSize(96);
     // Its one neighbour, and one node from each of the two nearest regions.
     assertThat(witnessesOfTheFirst(12, "auto").nodes()).containsExactly(6, 1, 2);
   }

@@ -13,6 +13,7 @@ import io.tidemark.gossip.Gossip;
 import io.tidemark.gossip.Progress;
 import io.tidemark.host.Topic;
 import io.tidemark.ingest.Ingest;
+import io.tidemark.lane.Activity;
 import io.tidemark.lane.Lanes;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
@@ -57,9 +58,11 @@ final class RouteRig {
           Lanes lanes =
               new FencedLanes(
                   host, Journal.open(host), () -> World.EPOCH, gossip.liveness()::isAvailable);
-          Routes routes = new Routes(host, clock, lanes, progress, gossip.liveness(), changes);
+          Activity activity = new Activity(host);
+          Routes routes =
+              new Routes(host, clock, lanes, progress, gossip.liveness(), activity, changes);
           routesOf[host.self()] = routes;
-          ingests[host.self()] = new Ingest(host, clock, lanes, routes::ownersStrained);
+          ingests[host.self()] = new Ingest(host, clock, lanes, activity, routes::ownersStrained);
           Sink sink = new Sink(host.self());
           sinks[host.self()] = sink;
           sink.feeds =

@@ -1,0 +1,28 @@
+package io.tidemark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Settings;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("slow")
+class AbsenceTest {
+  /** Seed 4 takes Singapore away. Its lanes then have no events, and no holder near Tokyo. */
+  @Test
+  void aRegionThatStaysAwayHardlyDelaysTheUsualWindow() {
+    Map<String, Double> calm = figuresWithout(Absence.NOTHING);
+    Map<String, Double> away = figuresWithout(Absence.REGION);
+
+    assertThat(away.get("totals_final_ms_mean")).isLessThan(calm.get("totals_final_ms_mean") + 30);
+    assertThat(away.get("pairs_final_ms_mean")).isLessThan(calm.get("pairs_final_ms_mean") + 40);
+  }
+
+  private static Map<String, Double> figuresWithout(Absence absence) {
+    Outcome outcome =
+        CalmRun.run(4, 24, Settings.DEFAULTS, CalmRun.Clocks.EVERYDAY, null, false, absence);
+    assertThat(outcome.violation()).isNull();
+    return outcome.figures();
+  }
+}
