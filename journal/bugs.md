@@ -161,7 +161,7 @@
 | A forced lane's frontier resumed a second ahead of true time, so with all lanes forced, windows were final before they had ended. No value was wrong | `check/`, promise 9 | the forcer waits that second instead |
 | One damaged log in a cluster's first second kept a lane from ever being founded | the simulation | that takes most of its holders' logs, or a damaged directory |
 | With noise in every file, a node took its whole log for one torn write, and overwrote it | `check/`, promise 85 | even a garbled mark shows that something was synced; `UnreadableLogsTest` |
-| **Safety.** After an accepted loss, an owner that was catching up rejoined its relay's shared feed too soon and missed saved events, also from long before the loss. Stream positions hold the count of losses above the entry number, and were compared as plain numbers | the simulation: `RIGHT_ANSWERS` in 8 of the first 355 seeds that destroy most of a lane's disks, with the next row | counts and numbers are compared apart, and no owner rejoins while the relay reads a lane again; the plant `feed-rejoined-across-a-loss` |
+| **Safety.** After an accepted loss, an owner that was catching up rejoined its relay's shared feed too soon and missed saved events, also from long before the loss. Stream positions hold the count of losses above the entry number, and were compared as plain numbers | the simulation: `RIGHT_ANSWERS` in 8 of the first 355 seeds that destroy most of a lane's disks, with the next row | at first, counts and numbers were compared apart. Now an owner rejoins by its frontier, and positions are not compared at all ([relay-backlog.md](relay-backlog.md)) |
 | **Safety.** A relay that had asked two holders to start at the present took the later start for a continuation of the earlier, if a loss was accepted in between, and skipped the entries between the two | the same | such a stream is opened again, by position; `StreamPositionsTest` |
 | A forced lane never got a leader: two voters with short logs were a quorum and chose one of themselves again and again, while its first leader needs the third voter too | the simulation: `RECOVERY` in 4 of 710 such seeds | in a forced lane, the successor is chosen among all voters. No test of its own yet: with the fix taken out, later seeds did not find it again |
 | A node halted when a forced change made it drop entries whose sync it had already noted, and it then tried to commit one of them | the simulation: `NO_HALTS` in 1 of 355 such seeds | it commits only what it still has |

@@ -20,6 +20,7 @@ public enum Counter {
   ARCHIVE_RECOMPUTATIONS(
       "Times that no node had some old finals, so they were computed from the lanes."),
   FEED_DETOURS("Times that a feed was late, and a stand-in was asked."),
+  FEED_REREADS("Times that this relay read its lanes again for one owner, beside its backlog."),
   MESSAGES_SENT("Messages to other nodes."),
   GOSSIP_BYTES_SENT("Bytes to other nodes, apart from events and results."),
   PAYLOAD_BYTES_SENT("Bytes of events and results to other nodes."),

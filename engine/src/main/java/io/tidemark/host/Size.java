@@ -35,9 +35,9 @@ public enum Size {
   STREAM_CREDIT_BYTES(8 << 20, 4 << 10),
   /** A relay sends a round at once when it has gathered this much. */
   RELAY_ROUND_BYTES(1 << 20, 1),
-  /** The recent rounds that a relay keeps for an owner that joins late. */
-  RELAY_REPLAY_BYTES(16 << 20, 1),
-  /** How far a shared feed may overrun an owner's limit before that owner gets its own. */
+  /** The recent rounds that a relay keeps for owners that are behind. */
+  RELAY_BACKLOG_BYTES(16 << 20, 1),
+  /** How far a shared feed may overrun an owner's limit before it waits. */
   RELAY_OVERSHOOT_BYTES(256 << 10, 1),
   /** An owner gives no more credit while this much waits to be computed. */
   OWNER_BACKLOG_BYTES(16 << 20, 1 << 10),

@@ -146,6 +146,7 @@ public final class Node implements Service {
         }
         return;
       }
+      routes.heardFrom(from);
       switch (topic) {
         case CHANGES -> changes.receive(in);
         case MEMBER_STEPS -> memberSteps.receive(from, in);

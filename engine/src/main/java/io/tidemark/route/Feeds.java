@@ -1,9 +1,16 @@
 package io.tidemark.route;
 
 import io.tidemark.cluster.PartitionSet;
+import io.tidemark.time.Micros;
 
 /** An owner's view of all lanes, through one relay in each row. */
 public interface Feeds {
+  /**
+   * Relays keep what they have passed on for this long, if it fits into their memory. Feeds that
+   * are no further behind cost the lanes' holders nothing.
+   */
+  long BACKLOG_MICROS = 15 * Micros.SECOND;
+
   interface Opener {
     /**
      * Starts feeding {@code sink} from {@code from}, which may be {@code Micros.BEGINNING}. The

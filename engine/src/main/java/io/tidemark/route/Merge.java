@@ -72,10 +72,7 @@ final class Merge {
   private long skippedReach = Micros.BEGINNING;
   private long removedBefore = Micros.BEGINNING;
 
-  /**
-   * Starts each lane after its entry in {@code positions}, or at {@code from} where that is
-   * nowhere.
-   */
+  /** Starts each lane before its first event at or after {@code from}. */
   Merge(
       Host host,
       Clock clock,
@@ -85,7 +82,6 @@ final class Merge {
       int[] lanes,
       PartitionSet partitions,
       long from,
-      long[] positions,
       Drain drain) {
     this.host = host;
     this.clock = clock;
@@ -102,8 +98,8 @@ final class Merge {
     alarm = new Alarm(host.loop(), this::flushUnlessDeaf);
     openedAt = flushedAt = host.loop().now();
 
-    for (int i = 0; i < lanes.length; i++) {
-      Source source = new Source(lanes[i], positions[i]);
+    for (int lane : lanes) {
+      Source source = new Source(lane);
       source.follower =
           streams.follow(
               source, source::servers, Pace.windowBytes(host, drain.peers() * lanes.length));
@@ -124,33 +120,6 @@ final class Merge {
         .toArray();
   }
 
-  static long[] nowhere(int[] lanes) {
-    long[] positions = new long[lanes.length];
-    Arrays.fill(positions, Follow.NOWHERE);
-    return positions;
-  }
-
-  /** The last entry taken from each lane, including what has not been flushed yet. */
-  long[] positions() {
-    long[] positions = new long[sources.size()];
-    Arrays.setAll(positions, i -> sources.get(i).position);
-    return positions;
-  }
-
-  /**
-   * Whether a lane is being read again after an accepted loss, from an entry that was taken before.
-   * Its frontier is then ahead of its position, and holds only for owners that had the first
-   * reading.
-   */
-  boolean isRereading() {
-    for (Source source : sources) {
-      if (source.rereading) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   boolean isPositioned() {
     return sources.stream().allMatch(source -> source.position != Follow.NOWHERE);
   }
@@ -165,7 +134,7 @@ final class Merge {
   }
 
   /** The highest frontier of any lane that is not closed. */
-  long newest() {
+  private long newest() {
     long newest = Micros.BEGINNING;
     for (Source source : sources) {
       newest = source.isClosed() ? newest : Math.max(newest, source.frontier);
@@ -191,7 +160,7 @@ final class Merge {
     }
   }
 
-  void flush() {
+  private void flush() {
     byte[][] events = new byte[pending.length][];
     for (int i = 0; i < pending.length; i++) {
       events[i] = pending[i].size() == 0 ? EMPTY : pending[i].toBytes();
@@ -208,7 +177,7 @@ final class Merge {
     Mark mark = mark();
     alarm.cancel();
     alarm.ringBy(flushedAt + Lane.IDLE_PERIOD + mark.rest());
-    drain.take(new Round(mark, proposals, partitions.first(), events, reach, flushedAt));
+    drain.take(new Round(mark, proposals, partitions.first(), events, newest(), reach, flushedAt));
   }
 
   /** Whether the row has reached a step. An idle node sends only those that end a window. */
@@ -272,11 +241,10 @@ final class Merge {
   private final class Source implements Follower.Listener {
     private final int lane;
     private Follower follower;
-    private long position;
+    private long position = Follow.NOWHERE;
     private long frontier = Micros.BEGINNING;
     private long completeAsOf = Micros.BEGINNING;
     private boolean current;
-    private boolean rereading;
     private long rest;
 
     /** The lane's holders, as one that is up to date last gave them; and when that was. */
@@ -290,9 +258,8 @@ final class Merge {
     /** The earliest position at which any of those would go on. */
     private long leastTrimmed;
 
-    Source(int lane, long position) {
+    Source(int lane) {
       this.lane = lane;
-      this.position = position;
       holders = host.layout().holders(lane, liveness::isAvailable);
       holdersAt = host.loop().now();
     }
@@ -380,8 +347,6 @@ final class Merge {
         }
       }
       boolean stepped = FrontierSteps.passes(host.layout(), frontier, mark.frontier());
-      rereading |= Tap.losses(mark.position()) > Tap.losses(position);
-      rereading &= mark.frontier() < frontier;
       position = mark.position();
       frontier = Math.max(frontier, mark.frontier());
       completeAsOf = Math.max(completeAsOf, mark.completeAsOf());

@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Passes one row's events on to one column's owners, with the row's lowest frontier. It keeps
@@ -34,7 +35,6 @@ final class Relay implements Merge.Drain {
   /** Those owners' frontiers differ by about this much. */
   private static final long SPREAD = 300 * Micros.MILLI;
 
-  private static final long LONGEST_WAIT = Micros.SECOND;
   private static final long TALLY_PERIOD = 200 * Micros.MILLI;
 
   private final Host host;
@@ -46,13 +46,12 @@ final class Relay implements Merge.Drain {
   private final int row;
   private final int[] lanes;
   private final int column;
-  private final Runnable onClose;
+  private final Consumer<Relay> onClose;
   private final long since;
   private final Merge shared;
-  private final Replay replay;
-  private final List<Customer> customers = new ArrayList<>();
+  private final Backlog backlog;
+  private final List<OwnerFeed> feeds = new ArrayList<>();
   private final Writer scratch = new Writer();
-  private long[] flushed;
   private long talliedAt = Micros.BEGINNING;
   private long timedEnd;
   private boolean strained;
@@ -68,7 +67,7 @@ final class Relay implements Merge.Drain {
       int[] lanes,
       int column,
       long firstFrom,
-      Runnable onClose) {
+      Consumer<Relay> onClose) {
     this.host = host;
     this.clock = clock;
     this.streams = streams;
@@ -79,7 +78,7 @@ final class Relay implements Merge.Drain {
     this.lanes = lanes;
     this.column = column;
     this.onClose = onClose;
-    replay = new Replay(host.tuning().get(Size.RELAY_REPLAY_BYTES));
+    backlog = new Backlog(host.tuning().get(Size.RELAY_BACKLOG_BYTES));
     long passed = clock.passed();
     since =
         passed == Micros.BEGINNING
@@ -87,52 +86,62 @@ final class Relay implements Merge.Drain {
             : Math.max(
                 firstFrom - host.layout().settings().paced(SPREAD),
                 passed - host.layout().settings().paced(LOOK_BACK));
-    flushed = Merge.nowhere(lanes);
-    shared = merge(PartitionSet.of(host.layout().column(column)), since, flushed, this);
+    shared = merge(PartitionSet.of(host.layout().column(column)), since, this);
   }
 
-  Customer serve(Follow request, Outlet outlet) {
-    Customer customer = new Customer(this, request, outlet, host.loop().now());
-    customers.add(customer);
-    outlet.send(Mark.NOTHING_YET);
-    place(customer);
-    return customer;
-  }
-
-  private void place(Customer customer) {
-    long from = customer.request().from();
-    long lost = Math.max(shared.skippedReach(), replay.droppedReach());
-    boolean gone = lost >= from && lost != Micros.BEGINNING;
-    if (!gone && (from >= since || shared.isPositioned())) {
-      customer.join(replay.since(from));
-    } else if (gone
-        || shared.hasSeenEvents() && host.loop().now() - customer.arrivedAt() > LONGEST_WAIT) {
-      customer.cutLoose(Merge.nowhere(lanes));
+  OwnerFeed serve(Follow request, Outlet outlet) {
+    OwnerFeed feed = new OwnerFeed(host, this, backlog, request, outlet);
+    feeds.add(feed);
+    if (!feed.pump()) {
+      outlet.send(Mark.NOTHING_YET);
     }
+    return feed;
+  }
+
+  /** Whether every event at or after a time is in the backlog, or is still to be added to it. */
+  boolean hasAllFrom(long fromMicros) {
+    return !lacksSomeFrom(fromMicros) && (fromMicros >= since || shared.isPositioned());
+  }
+
+  /** Whether the backlog is known to lack such an event. At first, neither may be known. */
+  boolean lacksSomeFrom(long fromMicros) {
+    long missingReach = Math.max(shared.skippedReach(), backlog.droppedReach());
+    return missingReach >= fromMicros && missingReach != Micros.BEGINNING;
+  }
+
+  boolean hasSeenEvents() {
+    return shared.hasSeenEvents();
   }
 
   @Override
   public void take(Round round) {
-    long newest = shared.newest();
-    boolean rereading = shared.isRereading();
-    for (Customer customer : customers) {
-      if (customer.isWaiting()) {
-        place(customer);
-      }
-      customer.offer(round, flushed, newest, rereading);
-    }
-    flushed = shared.positions();
+    backlog.add(round);
+    feeds.forEach(feed -> feed.roundAdded(round));
     time(round);
-    replay.add(round);
     if (round.madeAt() - talliedAt >= TALLY_PERIOD) {
       talliedAt = round.madeAt();
       tally();
+      if (readsForNobody(round)) {
+        host.loop().execute(this::close);
+      }
     }
+  }
+
+  /**
+   * Whether all owners are far ahead of this relay, as they are after it was cut off or paused. It
+   * then ends their feeds. They ask again, and get a new relay that starts where they are.
+   */
+  private boolean readsForNobody(Round round) {
+    long reached = Math.max(since, round.newest());
+    long lookBack = host.layout().settings().paced(LOOK_BACK);
+    return feeds.stream().allMatch(feed -> feed.request().from() - lookBack > reached);
   }
 
   private void time(Round round) {
     long windowEnd = host.layout().settings().windowOf(round.mark().frontier());
-    if (windowEnd > timedEnd && round.mark().frontier() < Micros.NEVER && row < rows()) {
+    if (windowEnd > timedEnd
+        && round.mark().frontier() < Micros.NEVER
+        && row < host.layout().rows()) {
       timedEnd = windowEnd;
       if (host.layout().relays(row, column)[0] == host.self()) {
         host.reached(Milestone.RELAYED, windowEnd);
@@ -144,15 +153,15 @@ final class Relay implements Merge.Drain {
   private void tally() {
     Map<Integer, Long> stored = new HashMap<>();
     Map<Integer, Set<Integer>> strainedOwners = new HashMap<>();
-    for (Customer customer : customers) {
-      PartitionSet partitions = customer.request().partitions();
-      Credit credit = customer.outlet().credit();
+    for (OwnerFeed feed : feeds) {
+      PartitionSet partitions = feed.request().partitions();
+      Credit credit = feed.outlet().credit();
       for (int i = 0; i < partitions.size(); i++) {
         stored.merge(partitions.get(i), credit.storedBefore(), Math::max);
         if (credit.strained()) {
           strainedOwners
               .computeIfAbsent(partitions.get(i), unused -> new HashSet<>())
-              .add(customer.outlet().follower());
+              .add(feed.outlet().follower());
         }
       }
     }
@@ -164,29 +173,25 @@ final class Relay implements Merge.Drain {
     }
   }
 
-  Merge merge(PartitionSet partitions, long from, long[] positions, Merge.Drain drain) {
-    return new Merge(
-        host, clock, streams, liveness, activity, lanes, partitions, from, positions, drain);
+  Merge merge(PartitionSet partitions, long from, Merge.Drain drain) {
+    return new Merge(host, clock, streams, liveness, activity, lanes, partitions, from, drain);
   }
 
-  void remove(Customer customer) {
-    customers.remove(customer);
-    if (customers.isEmpty()) {
-      shared.close();
-      onClose.run();
+  void remove(OwnerFeed feed) {
+    feeds.remove(feed);
+    if (feeds.isEmpty()) {
+      close();
     }
   }
 
-  /** Limits travel with a delay, so this much may be sent beyond one. */
-  int overshootBytes() {
-    return host.tuning().get(Size.RELAY_OVERSHOOT_BYTES);
-  }
-
-  int rows() {
-    return host.layout().rows();
+  private void close() {
+    shared.close();
+    feeds.forEach(feed -> feed.outlet().end());
+    onClose.accept(this);
   }
 
   Writer scratch() {
+    scratch.clear();
     return scratch;
   }
 

@@ -3,7 +3,6 @@ package io.tidemark.route;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.lane.Sections;
 import io.tidemark.route.stream.Mark;
-import io.tidemark.route.stream.Outlet;
 import io.tidemark.wire.Writer;
 import java.util.Arrays;
 
@@ -12,23 +11,29 @@ import java.util.Arrays;
  *
  * @param proposals sections that go to every owner
  * @param events a run for each partition from {@code firstPartition} up to the merge's last
+ * @param newest the highest frontier of any lane that is not closed
  * @param reach the highest {@code earliest} in this round and all before it
  */
 record Round(
-    Mark mark, byte[] proposals, int firstPartition, byte[][] events, long reach, long madeAt) {
-  /** Returns how many bytes of events that was. */
-  int sendTo(Outlet outlet, PartitionSet wanted, Writer scratch) {
-    scratch.clear();
-    scratch.raw(proposals);
+    Mark mark,
+    byte[] proposals,
+    int firstPartition,
+    byte[][] events,
+    long newest,
+    long reach,
+    long madeAt) {
+  /** Appends the sections that an owner of these partitions gets, and returns their size. */
+  int writeTo(Writer out, PartitionSet wanted) {
+    int before = out.size();
+    out.raw(proposals);
     for (int i = 0; i < wanted.size(); i++) {
       int partition = wanted.get(i);
       byte[] run = events[partition - firstPartition];
       if (run.length > 0) {
-        Sections.write(scratch, partition, run, 0, run.length);
+        Sections.write(out, partition, run, 0, run.length);
       }
     }
-    outlet.send(mark, scratch);
-    return scratch.size();
+    return out.size() - before;
   }
 
   int bytes() {

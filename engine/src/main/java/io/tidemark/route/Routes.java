@@ -113,6 +113,11 @@ public final class Routes implements Feeds.Opener {
     }
   }
 
+  /** Notes a message of any topic, as a sign that this node is not cut off. */
+  public void heardFrom(int node) {
+    streams.heardFrom(node);
+  }
+
   /** Takes the hint that a node has probably died, so that other servers are asked at once. */
   public void connectionLost(int peer) {
     streams.connectionLost(peer);
@@ -157,7 +162,7 @@ public final class Routes implements Feeds.Opener {
                     at.lanes().stream().mapToInt(lane -> lane).toArray(),
                     at.column(),
                     request.from(),
-                    () -> relays.remove(at)))
+                    closed -> relays.remove(at, closed)))
         .serve(request, outlet);
   }
 }

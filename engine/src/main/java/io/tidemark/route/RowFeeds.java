@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 final class RowFeeds implements Feeds {
 
   /** Credit takes a round trip, so less of a lead than this could not keep up with the clock. */
-  private static final long LEAST_LEAD = 2 * Micros.SECOND;
+  static final long LEAST_LEAD_MICROS = 2 * Micros.SECOND;
 
   /** A feed this far behind what gossip says of its row has a bad relay. */
   private static final long BEHIND_GOSSIP = Micros.SECOND;
@@ -311,7 +311,7 @@ final class RowFeeds implements Feeds {
           Math.min(
               sink.limit(),
               Math.max(from, all)
-                  + Math.max(host.layout().settings().paced(LEAST_LEAD), sink.lead())),
+                  + Math.max(host.layout().settings().paced(LEAST_LEAD_MICROS), sink.lead())),
           sink.storedBefore(),
           strain.isStrained(all) && sink.maySlowIngest());
     }

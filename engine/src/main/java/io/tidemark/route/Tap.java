@@ -78,11 +78,6 @@ final class Tap implements Outlet.Filler {
     };
   }
 
-  /** Whether one stream position covers another, even if a loss lies between the two. */
-  static boolean covers(long streamPosition, long other) {
-    return losses(streamPosition) >= losses(other) && number(streamPosition) >= number(other);
-  }
-
   private static long number(long streamPosition) {
     return streamPosition & (1L << NUMBER_BITS) - 1;
   }

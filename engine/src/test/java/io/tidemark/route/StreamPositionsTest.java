@@ -7,13 +7,6 @@ import org.junit.jupiter.api.Test;
 /** A position after an accepted loss is a greater number than any before, and may yet be behind. */
 class StreamPositionsTest {
   @Test
-  void aLaterLossDoesNotMakeUpForMissingEntries() {
-    assertThat(Tap.covers(position(1, 65), position(0, 256))).isFalse();
-    assertThat(Tap.covers(position(1, 256), position(0, 256))).isTrue();
-    assertThat(Tap.covers(position(0, 300), position(1, 256))).isFalse();
-  }
-
-  @Test
   void aStreamFromAfterALossMayGoBackButNotSkip() {
     assertThat(Tap.continues(position(1, 265), position(0, 219))).isFalse();
     assertThat(Tap.continues(position(1, 218), position(0, 219))).isTrue();

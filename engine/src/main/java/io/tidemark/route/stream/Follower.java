@@ -182,7 +182,7 @@ public final class Follower {
     if (closed) {
       return;
     }
-    if (favourite == null || now - rankedAt > RANK_PERIOD) {
+    if (favourite == null || now - rankedAt > RANK_PERIOD && !isCatchingUp()) {
       rankServers(now);
     }
     long overdueAt = Micros.BEGINNING;
@@ -207,10 +207,15 @@ public final class Follower {
     }
   }
 
+  /** A relay that has what this node missed is kept until then. Another would read it again. */
+  private boolean isCatchingUp() {
+    return kind == Follow.Source.ROW && !favourite.mark().current();
+  }
+
   /** A lane's other holders are asked all at once, as any of them may take over. */
   private void widen() {
     for (int rank = 1; rank < inlets.length; rank++) {
-      if (inlets[rank] == null) {
+      if (inlets[rank] == null && streams.mayAsk(servers[rank])) {
         open(rank);
         host.counters().add(Counter.FEED_DETOURS, 1);
         if (kind == Follow.Source.ROW) {

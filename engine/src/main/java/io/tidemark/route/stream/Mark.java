@@ -53,6 +53,21 @@ public record Mark(
   private static final int REMOVED = 8;
   private static final int MOVED = 16;
 
+  /** This news of the sender's health, for a stream that has not come as far as the sender. */
+  public Mark heldAt(long frontier, long completeAsOf, boolean current) {
+    return new Mark(
+        frontier,
+        completeAsOf,
+        position,
+        reach,
+        removedBefore,
+        current,
+        stale,
+        rest,
+        laggards,
+        holders);
+  }
+
   void writeTo(Writer out) {
     boolean removed = removedBefore != Micros.BEGINNING;
     out.int8(

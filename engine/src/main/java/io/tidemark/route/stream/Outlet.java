@@ -69,7 +69,12 @@ public final class Outlet {
   }
 
   public boolean hasCredit() {
-    return sentBytes < credit.bytes();
+    return creditBytes() > 0;
+  }
+
+  /** How many more bytes of events the follower has allowed. */
+  public long creditBytes() {
+    return credit.bytes() - sentBytes;
   }
 
   public Credit credit() {

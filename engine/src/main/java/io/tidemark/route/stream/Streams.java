@@ -37,6 +37,7 @@ public final class Streams {
   private final Long2ObjectMap<Inlet> inlets = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectMap<Outlet> outlets = new Long2ObjectOpenHashMap<>();
   private final Set<Follower> followers = new LinkedHashSet<>();
+  private final Contact contact;
   private long reviewedAt;
   private long heardAt;
   private boolean skipped;
@@ -45,6 +46,7 @@ public final class Streams {
   public Streams(Host host, Server server) {
     this.host = host;
     this.server = server;
+    contact = new Contact(host);
     reviewedAt = host.loop().now();
     host.loop().every(REVIEW_PERIOD, this::review);
   }
@@ -93,6 +95,15 @@ public final class Streams {
   public void announceShutdown() {
     shuttingDown = true;
     outlets.values().forEach(Outlet::announceClosing);
+  }
+
+  /** Notes a message of any topic, as a sign that this node is not cut off. */
+  public void heardFrom(int node) {
+    contact.heard(node);
+  }
+
+  boolean mayAsk(int standIn) {
+    return contact.mayAsk(standIn);
   }
 
   public void connectionLost(int peer) {

@@ -63,16 +63,11 @@ final class RouteRig {
               new Routes(host, clock, lanes, progress, gossip.liveness(), activity, changes);
           routesOf[host.self()] = routes;
           ingests[host.self()] = new Ingest(host, clock, lanes, activity, routes::ownersStrained);
-          Sink sink = new Sink(host.self());
-          sinks[host.self()] = sink;
-          sink.feeds =
-              routes.open(
-                  PartitionSet.of(IntStream.of(host.layout().partitionsOf(host.self()))),
-                  Micros.BEGINNING,
-                  sink);
+          open(host.self(), Micros.BEGINNING);
           return (from, message) -> {
             Reader in = new Reader(message);
             Topic topic = Topic.values()[in.int8()];
+            routes.heardFrom(from);
             switch (topic) {
               case ROUTE, RELIEF -> routes.receive(topic, from, in);
               case GOSSIP -> gossip.receive(from, in);
@@ -81,6 +76,28 @@ final class RouteRig {
           };
         });
     world.loop().every(10 * Micros.MILLI, this::produce);
+  }
+
+  private void open(int node, long from) {
+    Sink sink = new Sink(node, from);
+    sinks[node] = sink;
+    sink.feeds =
+        routesOf[node].open(
+            PartitionSet.of(IntStream.of(world.layout().partitionsOf(node))), from, sink);
+  }
+
+  /** Replaces a node's sink with an empty one, which is owed all events from that time on. */
+  void reopen(int node, long from) {
+    world
+        .machine(node)
+        .host()
+        .loop()
+        .execute(
+            () -> {
+              Feeds old = sinks[node].feeds;
+              open(node, from);
+              old.close();
+            });
   }
 
   private void produce() {
@@ -127,6 +144,7 @@ final class RouteRig {
 
   final class Sink implements FeedSink {
     private final int node;
+    private final long from;
     private final Set<String> ids = new HashSet<>();
     Feeds feeds;
     long frontier = Micros.BEGINNING;
@@ -134,8 +152,9 @@ final class RouteRig {
     long stuckAt = Micros.NEVER;
     boolean standsIn;
 
-    Sink(int node) {
+    Sink(int node, long from) {
       this.node = node;
+      this.from = from;
     }
 
     int received() {
@@ -145,7 +164,9 @@ final class RouteRig {
     @Override
     public void events(int partition, byte[] bytes, int offset, int length) {
       for (EventCursor event = new EventCursor(bytes, offset, length); event.next(); ) {
-        if (ids.add(event.toEvent().id()) && event.earliest() < frontier) {
+        if (ids.add(event.toEvent().id())
+            && event.earliest() < frontier
+            && event.earliest() >= from) {
           broken.add(event.toEvent() + " came to " + node + " behind its frontier");
         }
       }
@@ -159,6 +180,7 @@ final class RouteRig {
             .filter(
                 event ->
                     event.stamp().earliest() < newer
+                        && event.stamp().earliest() >= from
                         && !ids.contains(event.id())
                         && owned.contains(world.layout().partitionOf(event.key())))
             .forEach(event -> broken.add(event + " had not come to " + node + " at " + newer));

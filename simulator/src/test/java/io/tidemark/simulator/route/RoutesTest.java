@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lags are in simulated time, so they do not depend on the machine. */
@@ -188,9 +189,37 @@ class RoutesTest {
     assertThat(rig.routesOf).allMatch(Routes::ownersStrained);
   }
 
+  @Test
+  void anOwnerThatWasCutOffForSomeSecondsCatchesUpFromTheBacklogs() {
+    start(9, 24);
+    long before = total(Counter.FEED_REREADS);
+    rig.world.network().isolate(9);
+    rig.world.runFor(4 * SECOND);
+    rig.world.network().heal();
+    rig.world.runFor(2 * SECOND);
+    assertThat(rig.worstLag(SECOND, 9)).isLessThan(800 * MILLI);
+    assertThat(total(Counter.FEED_REREADS)).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, false", "20, true"})
+  void theLanesAreReadAgainOnlyForAFeedThatStartsBeforeTheBacklog(int seconds, boolean again) {
+    start(9, 6);
+    rig.world.runFor(20 * SECOND);
+    long before = total(Counter.FEED_REREADS);
+    rig.reopen(2, rig.world.now() - seconds * SECOND);
+    rig.world.runFor(2 * SECOND);
+    assertThat(rig.worstLag(SECOND, 2)).isLessThan(800 * MILLI);
+    assertThat(total(Counter.FEED_REREADS) > before).isEqualTo(again);
+  }
+
   private long detours() {
+    return total(Counter.FEED_DETOURS);
+  }
+
+  private long total(Counter counter) {
     return rig.world.machines().stream()
-        .mapToLong(machine -> machine.host().counters().get(Counter.FEED_DETOURS))
+        .mapToLong(machine -> machine.host().counters().get(counter))
         .sum();
   }
 }
