@@ -1,6 +1,8 @@
 package io.tidemark.gossip;
 
+import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.time.Micros;
@@ -20,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * working, and the receiver keeps the most recent news. Its verdicts decide only where work is
  * done: a wrong one wastes some work, and never changes an answer. Use it on the node's loop.
  */
-public final class Liveness {
+public final class Liveness implements Availability {
   private static final Logger LOG = LoggerFactory.getLogger(Liveness.class);
 
   /** An age is sent as one byte, in these units. The highest value means "longer, or never". */
@@ -37,11 +39,31 @@ public final class Liveness {
   /** Each stretch of this length without an absence undoes one doubling. */
   private static final long FORGIVE_AFTER_MICROS = 120 * Micros.SECOND;
 
+  /** A region of which less than one part in so many is in service has no room for stand-ins. */
+  private static final int MOST_LOAD_FACTOR = 3;
+
+  /** Where a peer stands in this node's eyes. A peer passes through these in order. */
+  private enum Verdict {
+    AWAY,
+    /** It is back or new, and others do some of its work until its {@link SlowStart} ends. */
+    STARTING,
+    /**
+     * It does its own work, while others of its region are still starting. If it stood in for them
+     * now, the first node of a region to return would get the work of all.
+     */
+    RETURNED,
+    ESTABLISHED
+  }
+
   private static final class Peer {
     final long knownSince;
     long workingAt = Micros.BEGINNING;
     long stoppingAt = Micros.BEGINNING;
-    boolean away;
+
+    /** Whether it was in its slow start at {@code workingAt}. */
+    boolean starting;
+
+    Verdict verdict = Verdict.ESTABLISHED;
     int absences;
 
     /** While it is away, since when it has been heard steadily; else when it was last forgiven. */
@@ -49,6 +71,14 @@ public final class Liveness {
 
     Peer(long knownSince) {
       this.knownSince = knownSince;
+    }
+
+    boolean isAway() {
+      return verdict == Verdict.AWAY;
+    }
+
+    boolean isInService() {
+      return verdict == Verdict.RETURNED || verdict == Verdict.ESTABLISHED;
     }
 
     /** Whether the latest news of it is that it is shutting down. */
@@ -67,7 +97,9 @@ public final class Liveness {
   private int version;
   private boolean stopping;
   private BooleanSupplier unfit = () -> false;
+  private BooleanSupplier starting = () -> false;
   private Set<Integer> gone = Set.of();
+  private BitSet depletedRegions = new BitSet();
 
   public Liveness(Host host) {
     this.host = host;
@@ -82,12 +114,33 @@ public final class Liveness {
    * own eyes.
    */
   public boolean isAway(int node) {
-    return node < peers.size() && peers.get(node).away;
+    return node < peers.size() && peers.get(node).isAway();
   }
 
-  /** The opposite of {@link #isAway}, for the methods of {@link Layout} that place stand-ins. */
+  /** The opposite of {@link #isAway}. */
+  @Override
   public boolean isAvailable(int node) {
     return !isAway(node);
+  }
+
+  @Override
+  public boolean hasRoomToStandIn(int node) {
+    return peer(node).verdict == Verdict.ESTABLISHED
+        && !depletedRegions.get(host.layout().cluster().region(node));
+  }
+
+  /**
+   * For work that a node gets only once its slow start has ended. A slow start takes no work from a
+   * node that was never counted as away.
+   */
+  public Availability inService() {
+    return Availability.of(node -> peer(node).isInService(), this::hasRoomToStandIn);
+  }
+
+  /** Whether a node works, and has said that it is in its {@link SlowStart}. */
+  public boolean isStarting(int node) {
+    Settings settings = host.layout().settings();
+    return peer(node).starting && silenceMicros(node) < settings.paced(settings.awayAfter());
   }
 
   /** How long ago a node was last known to be working, or at most since this process started. */
@@ -119,6 +172,11 @@ public final class Liveness {
   /** While this holds, the node does not vouch for itself, so others take it for away. */
   public void countAsAwayWhile(BooleanSupplier cannotWork) {
     unfit = cannotWork;
+  }
+
+  /** While this holds, the node tells its peers that it is in its slow start. */
+  void countAsStartingWhile(BooleanSupplier inSlowStart) {
+    starting = inSlowStart;
   }
 
   /**
@@ -163,7 +221,12 @@ public final class Liveness {
         && now - answeredAt < host.layout().settings().paced(ANSWERED_WITHIN_MICROS)) {
       peer(host.self()).workingAt = now;
     }
-    out.varint(peers.size());
+    peer(host.self()).starting = starting.getAsBoolean();
+    BitSet startingNodes = new BitSet();
+    IntStream.range(0, peers.size())
+        .filter(node -> peer(node).starting)
+        .forEach(startingNodes::set);
+    out.bytes(startingNodes.toByteArray()).varint(peers.size());
     for (Peer peer : peers) {
       out.int8(age(now, peer.workingAt));
     }
@@ -183,10 +246,16 @@ public final class Liveness {
   void merge(int from, Reader in) {
     int known = host.layout().cluster().size();
     long sentAt = host.loop().now() - host.layout().cluster().roundTrip(host.self(), from) / 2;
+    BitSet startingNodes = BitSet.valueOf(in.bytes());
     for (int node = 0, count = in.count(); node < count; node++) {
       int age = in.int8();
-      if (age != NO_NEWS && node < known && node != host.self()) {
-        peer(node).workingAt = Math.max(peer(node).workingAt, sentAt - age * AGE_UNIT_MICROS);
+      long workingAt = sentAt - age * AGE_UNIT_MICROS;
+      if (age != NO_NEWS
+          && node < known
+          && node != host.self()
+          && workingAt > peer(node).workingAt) {
+        peer(node).workingAt = workingAt;
+        peer(node).starting = startingNodes.get(node);
       }
     }
     for (int left = in.count(); left > 0; left--) {
@@ -205,7 +274,7 @@ public final class Liveness {
     long now = host.loop().now();
     boolean wasPaused = now - reviewedAt > awayAfter / 2;
     reviewedAt = now;
-    if (!settled && !stopping && now - startedAt > 2 * awayAfter) {
+    if (!settled && !stopping && !starting.getAsBoolean() && now - startedAt > 2 * awayAfter) {
       settled = true;
       version++;
     }
@@ -217,28 +286,65 @@ public final class Liveness {
       Peer peer = peer(node);
       long silence = silenceMicros(node);
       boolean stops = node != host.self() && peer.isStopping();
-      if (!peer.away && (stops || mayJudge && silence > awayAfter)) {
+      if (!peer.isAway() && (stops || mayJudge && silence > awayAfter)) {
         peer.absences = Math.min(peer.absences + 1, MOST_DOUBLINGS + 1);
         setAway(node, true);
-      } else if (peer.away && (stops || silence > awayAfter * 3 / 4)) {
+      } else if (peer.isAway() && (stops || silence > awayAfter * 3 / 4)) {
         peer.steadySince = now;
-      } else if (peer.away && now - peer.steadySince > awayAfter / 4 << peer.absences - 1) {
+      } else if (peer.isAway() && now - peer.steadySince > awayAfter / 4 << peer.absences - 1) {
         setAway(node, false);
-      } else if (!peer.away && peer.absences > 0 && now - peer.steadySince > FORGIVE_AFTER_MICROS) {
+      } else if (!peer.isAway()
+          && peer.absences > 0
+          && now - peer.steadySince > FORGIVE_AFTER_MICROS) {
         peer.absences--;
         peer.steadySince = now;
       }
     }
+    reviewReturns();
+  }
+
+  /** Moves the nodes that are back or new towards {@link Verdict#ESTABLISHED}. */
+  private void reviewReturns() {
+    Layout layout = host.layout();
+    for (int node : layout.members()) {
+      Peer peer = peer(node);
+      if (layout.state(node) == MemberState.JOINING) {
+        if (peer.isInService() && node != host.self()) {
+          setVerdict(peer, Verdict.STARTING);
+        }
+      } else if (peer.verdict == Verdict.STARTING && !peer.starting) {
+        setVerdict(peer, Verdict.RETURNED);
+      }
+    }
+    BitSet depleted = new BitSet();
+    for (int region = 0; region < layout.cluster().regions().names().size(); region++) {
+      List<Peer> neighbours = IntStream.of(layout.nodesIn(region)).mapToObj(this::peer).toList();
+      if (neighbours.stream().noneMatch(peer -> peer.verdict == Verdict.STARTING)) {
+        neighbours.stream()
+            .filter(peer -> peer.verdict == Verdict.RETURNED)
+            .forEach(peer -> setVerdict(peer, Verdict.ESTABLISHED));
+      }
+      long inService = neighbours.stream().filter(Peer::isInService).count();
+      depleted.set(region, inService * MOST_LOAD_FACTOR < neighbours.size());
+    }
+    if (!depleted.equals(depletedRegions)) {
+      depletedRegions = depleted;
+      version++;
+    }
+  }
+
+  private void setVerdict(Peer peer, Verdict verdict) {
+    peer.verdict = verdict;
+    version++;
   }
 
   private void setAway(int node, boolean away) {
-    peer(node).away = away;
+    setVerdict(peer(node), away ? Verdict.AWAY : Verdict.STARTING);
     peer(node).steadySince = host.loop().now();
-    version++;
     LOG.info(
         away
             ? "{} is away. Other nodes take over its work."
-            : "{} is back, and gets its work back.",
+            : "{} is back, and gets its work back step by step.",
         host.layout().cluster().name(node));
   }
 

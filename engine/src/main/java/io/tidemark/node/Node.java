@@ -16,6 +16,7 @@ import io.tidemark.event.Refusal;
 import io.tidemark.gossip.Gossip;
 import io.tidemark.gossip.Liveness;
 import io.tidemark.gossip.Progress;
+import io.tidemark.gossip.SlowStart;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
@@ -100,8 +101,10 @@ public final class Node implements Service {
     clock = new NarrowedClock(host, checkedClock);
     gossip = new Gossip(host, seats, checkedClock, progress, changes);
     gossip.liveness().countAsAwayWhile(store::isStalled);
+    SlowStart slowStart = new SlowStart(host, gossip.liveness(), () -> owner().caughtUp());
     lanes =
-        new FencedLanes(PacedHost.of(host), store, clock::passed, gossip.liveness()::isAvailable);
+        new FencedLanes(
+            PacedHost.of(host), store, clock::passed, gossip.liveness(), slowStart::defers);
     store.takeHints(progress::storedBefore, gossip.liveness()::isAway);
     store.takeGoneNodes(gossip.liveness()::isGone);
     store.takeLostEntries(this::lostEntries);

@@ -55,7 +55,7 @@ final class OtherOwners {
 
   /** The nodes that should compute a partition now, which may include this one. */
   int[] placed(int partition) {
-    return host.layout().owners(partition, liveness::isAvailable);
+    return host.layout().owners(partition, liveness);
   }
 
   void announce(int partition, Standing own) {
@@ -109,13 +109,15 @@ final class OtherOwners {
     return that(partition, Standing::caughtUp).count();
   }
 
-  /** Whether all who should compute a partition do, and are as far as {@code frontier}. */
+  /**
+   * Whether all who should compute a partition do, are as far as {@code frontier}, and have ended
+   * their slow start.
+   */
   boolean haveTakenOver(int partition, long frontier) {
     long level = frontier - host.layout().settings().paced(LEVEL_MICROS);
-    return all(
-        placed(partition),
-        partition,
-        standing -> standing.caughtUp() && standing.frontier() >= level);
+    int[] placed = placed(partition);
+    return IntStream.of(placed).noneMatch(liveness::isStarting)
+        && all(placed, partition, standing -> standing.caughtUp() && standing.frontier() >= level);
   }
 
   /** Whether the partition's owners, and not their stand-ins, each have all of its history. */

@@ -260,7 +260,7 @@ final class Merge {
 
     Source(int lane) {
       this.lane = lane;
-      holders = host.layout().holders(lane, liveness::isAvailable);
+      holders = host.layout().holders(lane, liveness);
       holdersAt = host.loop().now();
     }
 
@@ -271,7 +271,7 @@ final class Merge {
         return known;
       }
       Layout layout = host.layout();
-      return Stream.of(known, layout.holders(lane, liveness::isAvailable), layout.holders(lane))
+      return Stream.of(known, layout.holders(lane, liveness), layout.holders(lane))
           .flatMapToInt(IntStream::of)
           .distinct()
           .toArray();

@@ -209,7 +209,7 @@ final class RowFeeds implements Feeds {
         follower =
             streams.follow(
                 this,
-                () -> host.layout().relays(number, column, liveness::isAvailable),
+                () -> host.layout().relays(number, column, liveness.inService()),
                 Pace.windowBytes(host, followed.rows()));
       }
     }

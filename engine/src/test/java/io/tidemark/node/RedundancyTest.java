@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
@@ -46,7 +47,7 @@ class RedundancyTest {
     int[] usual = layout.holders(0);
     IntPredicate up = node -> node != usual[1];
     List<Sighting> seen =
-        IntStream.range(0, 12).filter(up).mapToObj(node -> sighting(node, up)).toList();
+        IntStream.range(0, 12).filter(up).mapToObj(node -> sighting(node, up::test)).toList();
 
     var replaced = new Redundancy(layout, seen);
     assertThat(replaced.singlePointsOfFailure()).isEmpty();
@@ -93,7 +94,7 @@ class RedundancyTest {
             .toList());
   }
 
-  private Sighting sighting(int node, IntPredicate available) {
+  private Sighting sighting(int node, Availability available) {
     List<Copies.LaneCopy> lanes =
         IntStream.range(0, 12)
             .filter(lane -> has(layout.holders(lane, available), node))

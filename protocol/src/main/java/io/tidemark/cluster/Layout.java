@@ -186,7 +186,7 @@ public final class Layout {
   }
 
   /** The same, with a stand-in for each that is not available, as far as there are nodes left. */
-  public int[] holders(int lane, IntPredicate available) {
+  public int[] holders(int lane, Availability available) {
     return withStandIns(holders(lane), available, absent -> lane);
   }
 
@@ -255,7 +255,7 @@ public final class Layout {
   }
 
   /** The same, with a stand-in for each that is not available, as far as there are nodes left. */
-  public int[] owners(int partition, IntPredicate available) {
+  public int[] owners(int partition, Availability available) {
     return withStandIns(owners(partition), available, absent -> absent);
   }
 
@@ -312,7 +312,7 @@ public final class Layout {
    * The relay, then its stand-ins: the speakers of one of the row's lanes, so that in whichever
    * region the lanes go on, there is a relay beside them.
    */
-  public int[] relays(int row, int column, IntPredicate available) {
+  public int[] relays(int row, int column, Availability available) {
     int[] open = row(row);
     int[] lanes = open.length > 0 ? open : tables.rows()[row];
     // A relay that is itself in the column reaches its owners over the connections that feed it.
@@ -329,10 +329,10 @@ public final class Layout {
   }
 
   /** {@code origin} gives, for an absent node, the node near which a stand-in is looked for. */
-  private int[] withStandIns(int[] usual, IntPredicate available, IntUnaryOperator origin) {
+  private int[] withStandIns(int[] usual, Availability available, IntUnaryOperator origin) {
     int[] chosen = usual;
     for (int place = 0; place < usual.length; place++) {
-      if (!available.test(usual[place])) {
+      if (!available.isAvailable(usual[place])) {
         chosen = chosen == usual ? usual.clone() : chosen;
         chosen[place] = -1;
       }
@@ -340,6 +340,17 @@ public final class Layout {
     if (chosen == usual) {
       return usual;
     }
+    fill(
+        chosen,
+        usual,
+        node -> available.isAvailable(node) && available.hasRoomToStandIn(node),
+        origin);
+    fill(chosen, usual, available::isAvailable, origin);
+    return IntStream.of(chosen).filter(node -> node >= 0).toArray();
+  }
+
+  /** Puts stand-ins into the places that are -1, as far as there are nodes. */
+  private void fill(int[] chosen, int[] usual, IntPredicate available, IntUnaryOperator origin) {
     // Places that can stay in their regions go first, so that no other takes such a region.
     for (int place = 0; place < usual.length; place++) {
       int region = cluster.region(usual[place]);
@@ -352,7 +363,6 @@ public final class Layout {
         chosen[place] = standIn(chosen, available, origin.applyAsInt(usual[place]));
       }
     }
-    return IntStream.of(chosen).filter(node -> node >= 0).toArray();
   }
 
   /** A node in the nearest region that has no copy, or else in any region; or -1. */

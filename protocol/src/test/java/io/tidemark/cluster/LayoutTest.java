@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -146,18 +145,20 @@ class LayoutTest {
   void standInsKeepThreeRegionsAndShareTheWorkOfALostOne() {
     Layout layout = new Layout(Cluster.standard(48, Settings.DEFAULTS));
     Cluster cluster = layout.cluster();
-    IntPredicate available = node -> cluster.region(node) != 0 && node != 2;
+    Availability available = node -> cluster.region(node) != 0 && node != 2;
     int[] owned = new int[48];
     for (int partition = 0; partition < layout.partitions(); partition++) {
       int[] owners = layout.owners(partition, available);
-      assertThat(IntStream.of(owners).filter(available).map(cluster::region).distinct()).hasSize(3);
+      assertThat(
+              IntStream.of(owners).filter(available::isAvailable).map(cluster::region).distinct())
+          .hasSize(3);
       IntStream.of(owners).forEach(node -> owned[node]++);
     }
     assertThat(IntStream.of(owned).max().orElseThrow()).isLessThanOrEqualTo(3);
     for (int lane = 0; lane < 48; lane++) {
       assertThat(
               IntStream.of(layout.holders(lane, available))
-                  .filter(available)
+                  .filter(available::isAvailable)
                   .map(cluster::region)
                   .distinct())
           .hasSize(3);

@@ -60,7 +60,8 @@ class NeedlessTakeoverTest {
   }
 
   private Program.Receiver open(Host host, long appendPeriodMicros) throws IOException {
-    Lanes lanes = new FencedLanes(host, Journal.open(host), () -> World.EPOCH, node -> true);
+    Lanes lanes =
+        new FencedLanes(host, Journal.open(host), () -> World.EPOCH, node -> true, lane -> false);
     lanes.onOpen(lane -> host.loop().every(appendPeriodMicros, () -> append(lane)));
     return (from, message) -> {
       Reader in = new Reader(message);

@@ -1,10 +1,10 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Host;
 import io.tidemark.time.Micros;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** Finds out, by hellos, which nodes hold a lane; and founds the lane if none ever did. */
@@ -14,9 +14,9 @@ final class Discovery {
 
   private final Host host;
   private final Holders holders;
-  private final IntPredicate available;
+  private final Availability available;
 
-  Discovery(Host host, Holders holders, IntPredicate available) {
+  Discovery(Host host, Holders holders, Availability available) {
     this.host = host;
     this.holders = holders;
     this.available = available;

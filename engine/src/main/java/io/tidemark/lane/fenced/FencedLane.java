@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
@@ -50,7 +51,8 @@ final class FencedLane implements Lane {
       LaneStore store,
       AwakeClock clock,
       LongSupplier passedMicros,
-      IntPredicate available,
+      Availability available,
+      IntPredicate defers,
       MembershipPolls polls,
       LaneDirectory directory) {
 
@@ -117,6 +119,7 @@ final class FencedLane implements Lane {
   private boolean settleDue;
   private boolean prompt;
   private boolean timeless = true;
+  private boolean deferring;
   private boolean stopping;
   private long warnAt;
 
@@ -145,6 +148,7 @@ final class FencedLane implements Lane {
     steering = new Steering(host, holders, patience, shared.available());
     forcedChange = new ForcedChange(host, holders, replica, shared.polls());
     unconfirmed = new Unconfirmed(clock);
+    deferring = shared.defers().test(id);
     replica.onCommit(() -> unconfirmed.confirm(log));
     leaderSeenAt = clock.now();
     tellStore();
@@ -338,6 +342,7 @@ final class FencedLane implements Lane {
       unconfirmed.abandon();
     }
     forcedChange.tick(shared.passedMicros().getAsLong()).ifPresent(this::force);
+    deferring = shared.defers().test(id);
     if (!takesPart()) {
       return;
     }
@@ -739,6 +744,7 @@ final class FencedLane implements Lane {
             | (fenced && replica.hasGap() ? Report.GAP : 0)
             | (prompt ? Report.PROMPT : 0)
             | (timeless ? Report.TIMELESS : 0)
+            | (deferring ? Report.DEFERS : 0)
             | (stopping ? Report.STOPPING : 0)
             | (saved.blank() ? Report.BLANK : 0)
             | (shared.store().diskFull() ? Report.DISK_FULL : 0);

@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Counter;
@@ -46,15 +47,24 @@ public final class FencedLanes implements Lanes {
    * @param passedMicros a time that has surely passed, or {@code BEGINNING} until this node knows
    *     one
    * @param available the failure detector's verdict on a node, for choosing stand-ins
+   * @param defers whether this node would rather not yet vote in a lane or lead it, as long as
+   *     another node does that in its place
    */
-  public FencedLanes(Host host, LaneStore store, LongSupplier passedMicros, IntPredicate available)
+  public FencedLanes(
+      Host host,
+      LaneStore store,
+      LongSupplier passedMicros,
+      Availability available,
+      IntPredicate defers)
       throws IOException {
     this.host = host;
     this.store = store;
     AwakeClock clock = new AwakeClock(host.loop());
     MembershipPolls polls = new MembershipPolls(host, clock);
     LaneDirectory directory = new LaneDirectory(host, polls, available, new OpenLanes());
-    shared = new FencedLane.Shared(host, store, clock, passedMicros, available, polls, directory);
+    shared =
+        new FencedLane.Shared(
+            host, store, clock, passedMicros, available, defers, polls, directory);
     home = open(host.self());
     followLayout();
     host.loop().every(AwakeClock.TICK, this::tick);

@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Host;
@@ -174,7 +175,7 @@ final class Holders {
     return placed(node -> !usual.contains(node));
   }
 
-  List<Integer> placed(IntPredicate available) {
+  List<Integer> placed(Availability available) {
     return Configuration.listOf(host.layout().holders(lane, available));
   }
 

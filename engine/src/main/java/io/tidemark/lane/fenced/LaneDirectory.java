@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.host.AtomicFiles;
@@ -57,7 +58,7 @@ final class LaneDirectory {
 
   private final Host host;
   private final MembershipPolls polls;
-  private final IntPredicate available;
+  private final Availability available;
   private final OpenLanes openLanes;
   private final Worker worker;
   private final Map<Integer, Poll> pollsByLane = new HashMap<>();
@@ -69,7 +70,7 @@ final class LaneDirectory {
   private int nextLane;
 
   /** Reads the disk. A file that is missing or damaged counts as empty. */
-  LaneDirectory(Host host, MembershipPolls polls, IntPredicate available, OpenLanes openLanes)
+  LaneDirectory(Host host, MembershipPolls polls, Availability available, OpenLanes openLanes)
       throws IOException {
     this.host = host;
     this.polls = polls;

@@ -6,6 +6,7 @@ import io.tidemark.host.Milestone;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.time.Micros;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -178,8 +179,8 @@ final class Leader implements Role {
 
   /**
    * At every tick: the holder to hand the lane over to now, or -1. That is the preferred leader,
-   * once it has kept up for a while; or any that keeps up, if this node is stopping or holds the
-   * lane no more.
+   * once it has kept up for a while and wants it; or any that keeps up, if this node is stopping or
+   * holds the lane no more.
    */
   int successor(boolean stopping) {
     int preferred = preferredLeader();
@@ -189,13 +190,14 @@ final class Leader implements Role {
     if (stopping || !holders.isVoter()) {
       return holders.configuration().voters().stream()
           .filter(node -> couldLead(node) && couldLeadAtOnce(node))
-          .findFirst()
+          .min(Comparator.comparing(node -> holders.peer(node).reports(Report.DEFERS)))
           .orElse(-1);
     }
     boolean ready =
         clock.now() - preferredWellSince > patience.probation()
             && holders.configuration().holders().contains(preferred)
-            && couldLeadAtOnce(preferred);
+            && couldLeadAtOnce(preferred)
+            && !holders.peer(preferred).reports(Report.DEFERS);
     return ready ? preferred : -1;
   }
 

@@ -139,6 +139,11 @@ final class Peer {
     return reportIsCurrent ? report : null;
   }
 
+  /** Whether its latest report in this session has that flag. */
+  boolean reports(int flag) {
+    return reportIsCurrent && report.is(flag);
+  }
+
   /** Its latest report in any session, or null. */
   Report lastKnown() {
     return report;

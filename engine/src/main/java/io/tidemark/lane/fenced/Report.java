@@ -44,8 +44,11 @@ record Report(
   /** It does not know the time, so as leader it could not move the frontier. */
   static final int TIMELESS = 128;
 
+  /** It is in its slow start, and would rather not yet take a seat or the lead from another. */
+  static final int DEFERS = 256;
+
   /** Flags that can wait for the next report that is sent anyway. */
-  private static final int QUIET = GAP | PROMPT | TIMELESS;
+  private static final int QUIET = GAP | PROMPT | TIMELESS | DEFERS;
 
   static Report read(Reader in) {
     return new Report(

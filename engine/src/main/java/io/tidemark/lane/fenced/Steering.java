@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
@@ -34,9 +35,9 @@ final class Steering {
   private final Host host;
   private final Holders holders;
   private final Patience patience;
-  private final IntPredicate available;
+  private final Availability available;
 
-  Steering(Host host, Holders holders, Patience patience, IntPredicate available) {
+  Steering(Host host, Holders holders, Patience patience, Availability available) {
     this.host = host;
     this.holders = holders;
     this.patience = patience;
@@ -55,7 +56,8 @@ final class Steering {
       return;
     }
     probe(usual);
-    IntPredicate trusted = node -> available.test(node) || usual.contains(node) && isSteady(node);
+    IntPredicate trusted =
+        node -> available.isAvailable(node) || usual.contains(node) && isSteady(node);
     // The failure detector distrusts a node that flaps, but such a holder is better than none.
     IntPredicate eligible = place(trusted).size() < usual.size() ? node -> true : trusted;
     List<Integer> wanted = place(node -> eligible.test(node) && !ignoresInvitations(node));
@@ -82,12 +84,16 @@ final class Steering {
   }
 
   /**
-   * The wanted nodes that are ready, and then as many of the other holders as there is room for.
+   * The wanted nodes that are ready, and then as many of the other holders as there is room for. A
+   * node in its slow start may put off taking a seat, unless a holder has to be replaced.
    */
   private List<Integer> nextHolders(Leader leader, List<Integer> wanted, int places) {
     List<Integer> present = holders.configuration().holders();
     List<Integer> next = new ArrayList<>(wanted);
     next.removeIf(node -> !present.contains(node) && (isAbsent(node) || !leader.keepsUp(node)));
+    if (present.stream().noneMatch(node -> isAbsent(node) || isStopping(node))) {
+      next.removeIf(node -> !present.contains(node) && holders.peer(node).reports(Report.DEFERS));
+    }
     Cluster cluster = host.layout().cluster();
     List<Integer> regions = next.stream().map(cluster::region).toList();
     present.stream()
@@ -103,11 +109,13 @@ final class Steering {
   /** The leader's own contact with a holder is better evidence than the failure detector's. */
   private List<Integer> place(IntPredicate eligible) {
     return holders.placed(
-        node ->
-            !isStopping(node)
-                && (holders.configuration().hasVoter(node)
-                    ? !isAbsent(node)
-                    : eligible.test(node)));
+        Availability.of(
+            node ->
+                !isStopping(node)
+                    && (holders.configuration().hasVoter(node)
+                        ? !isAbsent(node)
+                        : eligible.test(node)),
+            node -> holders.configuration().hasVoter(node) || available.hasRoomToStandIn(node)));
   }
 
   /** Gossip takes no detours, so the leader also finds out for itself whether a node is back. */
@@ -128,8 +136,7 @@ final class Steering {
       return false;
     }
     Peer peer = holders.peer(node);
-    return peer.current() != null
-        && peer.current().is(Report.STOPPING)
+    return peer.reports(Report.STOPPING)
         && peer.sinceHeard() < host.layout().settings().awayAfter();
   }
 

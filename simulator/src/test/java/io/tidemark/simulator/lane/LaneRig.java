@@ -190,7 +190,8 @@ final class LaneRig {
             host,
             Journal.open(host, SEGMENT_BYTES),
             () -> timeless.contains(host.self()) ? Micros.BEGINNING : world.now(),
-            node -> !away.contains(node));
+            node -> !away.contains(node),
+            lane -> false);
     lanes[host.self()] = opened;
     long[] checkedHere = new long[lanes.length];
     checked[host.self()] = checkedHere;

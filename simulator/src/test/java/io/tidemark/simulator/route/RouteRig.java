@@ -57,7 +57,7 @@ final class RouteRig {
           Gossip gossip = new Gossip(host, seats, clock, progress, changes);
           Lanes lanes =
               new FencedLanes(
-                  host, Journal.open(host), () -> World.EPOCH, gossip.liveness()::isAvailable);
+                  host, Journal.open(host), () -> World.EPOCH, gossip.liveness(), lane -> false);
           Activity activity = new Activity(host);
           Routes routes =
               new Routes(host, clock, lanes, progress, gossip.liveness(), activity, changes);

@@ -1,0 +1,144 @@
+package io.tidemark.gossip;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.host.Host;
+import java.util.BitSet;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when this node takes its work on, after it has started, joined or been out of touch. As
+ * in a load balancer's slow start, it does so in steps, while other nodes still do that work:
+ *
+ * <ol>
+ *   <li>its own lane, so that it takes events;
+ *   <li>its seat in each of its other lanes, one lane at a time;
+ *   <li>its place as a relay, and the stand-ins for its partitions stop.
+ * </ol>
+ *
+ * <p>Meanwhile it warms up in roles that nobody waits for: as a learner in its lanes, and as one
+ * more owner of its partitions. Before each step, its loop must have been on time for a while.
+ * Nodes that start together take turns. All waits are bounded, and they only delay work that
+ * another node is doing: where that one fails, or there is none, this node is used at once.
+ */
+public final class SlowStart {
+  private static final Logger LOG = LoggerFactory.getLogger(SlowStart.class);
+
+  /** The times below are counted in steps, of which this many make {@code away_after}. */
+  private static final int STEPS_IN_AWAY_AFTER = 5;
+
+  /** Nodes that start together begin a step apart, or closer if the last would wait longer. */
+  private static final int LAST_TURN_STEPS = 15;
+
+  /** A node that is late or behind for this long in all takes its work on even so. */
+  private static final int MOST_DELAY_STEPS = 10;
+
+  /** The loop is probed this often in a step, and is late if a probe takes twice its time. */
+  private static final int PROBES_IN_STEP = 20;
+
+  private final Host host;
+  private final Liveness liveness;
+  private final BooleanSupplier ownerCaughtUp;
+  private final long stepMicros;
+
+  /** The nodes that have been seen in their slow start during this one, this node among them. */
+  private final BitSet cohort = new BitSet();
+
+  private boolean wasActiveAndInTouch;
+  private long begunAt;
+  private long probedAt;
+  private long onTimeSince;
+  private long delayMicros;
+  private int stepsTaken;
+  private boolean over;
+
+  /** {@code ownerCaughtUp} is whether the node gives the finals of its partitions. */
+  public SlowStart(Host host, Liveness liveness, BooleanSupplier ownerCaughtUp) {
+    this.host = host;
+    this.liveness = liveness;
+    this.ownerCaughtUp = ownerCaughtUp;
+    stepMicros =
+        host.layout().settings().paced(host.layout().settings().awayAfter()) / STEPS_IN_AWAY_AFTER;
+    probedAt = host.loop().now();
+    begin();
+    liveness.countAsStartingWhile(() -> !over || !wasActiveAndInTouch);
+    host.loop().every(stepMicros / PROBES_IN_STEP, this::probe);
+  }
+
+  /** Whether this node would rather not yet vote in that lane, or lead it. */
+  public boolean defers(int lane) {
+    if (over || isMostOfTheCluster()) {
+      return false;
+    }
+    return lane == host.self()
+        ? stepsTaken == 0
+        : stepsTaken <= 1 + otherLanes().takeWhile(other -> other != lane).count();
+  }
+
+  private void begin() {
+    begunAt = host.loop().now();
+    onTimeSince = begunAt;
+    delayMicros = 0;
+    stepsTaken = 0;
+    over = false;
+    cohort.clear();
+    cohort.set(host.self());
+  }
+
+  private void probe() {
+    long now = host.loop().now();
+    boolean late = now - probedAt > 2 * stepMicros / PROBES_IN_STEP;
+    probedAt = now;
+    boolean activeAndInTouch =
+        liveness.inTouchMicros() > 0 && host.layout().state(host.self()) != MemberState.JOINING;
+    if (activeAndInTouch && !wasActiveAndInTouch) {
+      begin();
+    }
+    wasActiveAndInTouch = activeAndInTouch;
+    if (over) {
+      return;
+    }
+    if (stepsTaken == 0) {
+      IntStream.of(host.layout().members()).filter(liveness::isStarting).forEach(cohort::set);
+    }
+    boolean unfit = late || stepsTaken > 0 && !ownerCaughtUp.getAsBoolean();
+    if (unfit && delayMicros < MOST_DELAY_STEPS * stepMicros) {
+      delayMicros += Math.max(0, now - Math.max(onTimeSince, turnAt() - stepMicros));
+      onTimeSince = now;
+    } else if (now - onTimeSince >= stepMicros && now >= turnAt()) {
+      takeStep(now);
+    }
+  }
+
+  private void takeStep(long now) {
+    stepsTaken++;
+    onTimeSince = now;
+    over = isMostOfTheCluster() || stepsTaken > 1 + otherLanes().count();
+    if (over) {
+      LOG.debug(
+          "It has taken all of its work on, in {} ms and among {} nodes that started together.",
+          (now - begunAt) / 1_000,
+          cohort.cardinality());
+    }
+  }
+
+  /** When this node may take its first step. */
+  private long turnAt() {
+    int ahead = isMostOfTheCluster() ? 0 : cohort.get(0, host.self()).cardinality();
+    long spacing = Math.min(stepMicros, LAST_TURN_STEPS * stepMicros / cohort.cardinality());
+    return begunAt + stepMicros + ahead * spacing;
+  }
+
+  /** When most nodes start together, the others can't have been doing their work. */
+  private boolean isMostOfTheCluster() {
+    return 2 * cohort.cardinality() > host.layout().members().length;
+  }
+
+  private IntStream otherLanes() {
+    Layout layout = host.layout();
+    return IntStream.of(layout.lanesHeldBy(host.self())).filter(lane -> lane != host.self());
+  }
+}

@@ -1,0 +1,155 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.node.Status;
+import io.tidemark.simulator.check.Fleet;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Cancellable;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Whole nodes take their work back after an absence. All times are simulated. */
+class SlowStartTest {
+  private World world;
+  private Fleet fleet;
+
+  @Test
+  void aNodeThatReturnsAloneTakesEventsSoon() {
+    boot(6);
+    killUntilReplaced(0);
+    world.machine(0).start();
+    assertThat(world.runUntil(() -> leadsOwnLane(0), 3_500 * MILLI)).isTrue();
+  }
+
+  @Test
+  void aNodeGetsNothingBackWhileItIsLate() {
+    boot(6);
+    killUntilReplaced(0);
+    Cancellable stalls = startWithStalls(0);
+    assertThat(world.runUntil(() -> seats(0) > 0, 8 * SECOND)).isFalse();
+
+    stalls.cancel();
+    assertThat(world.runUntil(() -> leadsOwnLane(0), 2_500 * MILLI)).isTrue();
+    assertThat(seats(0)).as("its other lanes come later").isEqualTo(1);
+  }
+
+  @Test
+  void aNodeThatWasNotReplacedLeadsAgainOnlyWhenItIsOnTime() {
+    boot(3);
+    world.machine(0).kill();
+    world.runFor(SECOND);
+    startWithStalls(0);
+    assertThat(world.runUntil(() -> leadsOwnLane(0), 6 * SECOND)).isFalse();
+    assertThat(seats(0)).as("it votes all the same").isEqualTo(3);
+  }
+
+  @Test
+  void aNodeThatStaysLateGetsItsWorkBackInTheEnd() {
+    boot(6);
+    killUntilReplaced(0);
+    startWithStalls(0);
+    assertThat(world.runUntil(() -> hasAllItsLanes(0), 20 * SECOND)).isTrue();
+  }
+
+  @Test
+  void aLaneThatLosesAHolderDoesNotWaitForTheSlowStart() {
+    boot(4);
+    killUntilReplaced(0);
+    startWithStalls(0);
+    world.runFor(3 * SECOND);
+    assertThat(seats(0)).isZero();
+
+    fleet.shutDown(world.machine(1));
+    assertThat(world.runUntil(() -> seats(0) == 4, 2 * SECOND)).isTrue();
+  }
+
+  @Test
+  void nodesThatAllRestartTogetherDoNotTakeTurns() {
+    boot(12);
+    world.machines().forEach(Machine::kill);
+    world.machines().forEach(Machine::start);
+    assertThat(
+            world.runUntil(() -> IntStream.range(0, 12).allMatch(this::leadsOwnLane), 4 * SECOND))
+        .isTrue();
+  }
+
+  @Tag("slow")
+  @Test
+  void aRegionTakesItsLanesBackAFewAtATimeAndNoneOfItsNodesStandsInForTheOthers() {
+    boot(48);
+    int[] region = world.layout().nodesIn(0);
+    killUntilReplaced(region);
+    world.machine(region[0]).start();
+    world.runFor(15 * SECOND);
+    assertThat(seats(region[0])).as("the first to return").isEqualTo(usualSeats(region[0]));
+
+    IntStream.of(region).forEach(node -> world.machine(node).start());
+    int all = IntStream.of(region).map(this::usualSeats).sum();
+    for (int second = 0; second < 20; second++) {
+      int before = IntStream.of(region).map(this::seats).sum();
+      world.runFor(SECOND);
+      assertThat(IntStream.of(region).map(this::seats).sum() - before).isLessThanOrEqualTo(all / 5);
+      for (int node : region) {
+        assertThat(seats(node)).isLessThanOrEqualTo(usualSeats(node));
+      }
+    }
+    assertThat(IntStream.of(region)).allMatch(this::hasAllItsLanes);
+  }
+
+  private void boot(int nodes) {
+    world = new World(1, Cluster.standard(nodes, Settings.DEFAULTS));
+    fleet = new Fleet(world);
+    fleet.boot(Scenario.AMPLE);
+    new Recovery(fleet).awaitReady();
+    world.runFor(3 * SECOND);
+  }
+
+  /** The stalls are long enough for a slow start to notice, but not for a lane's leader to. */
+  private Cancellable startWithStalls(int node) {
+    Machine machine = world.machine(node);
+    machine.start();
+    return world
+        .loop()
+        .every(
+            600 * MILLI,
+            () -> {
+              machine.pause();
+              world.loop().schedule(120 * MILLI, machine::resume);
+            });
+  }
+
+  private void killUntilReplaced(int... nodes) {
+    IntStream.of(nodes).forEach(node -> world.machine(node).kill());
+    world.runFor(Settings.DEFAULTS.awayAfter() + 5 * SECOND);
+  }
+
+  private boolean hasAllItsLanes(int node) {
+    return leadsOwnLane(node) && seats(node) == usualSeats(node);
+  }
+
+  private int usualSeats(int node) {
+    return world.layout().lanesHeldBy(node).length;
+  }
+
+  /** In how many lanes the node votes, as their newest configurations have it. */
+  private int seats(int node) {
+    return (int)
+        IntStream.range(0, fleet.size())
+            .filter(lane -> IntStream.of(fleet.ledger().holders(lane)).anyMatch(one -> one == node))
+            .count();
+  }
+
+  private boolean leadsOwnLane(int node) {
+    List<Status.LaneStatus> lanes = fleet.status(node).lanes();
+    String name = world.layout().cluster().name(node);
+    return lanes.stream().anyMatch(lane -> lane.leads() && lane.lane().equals(name));
+  }
+}
