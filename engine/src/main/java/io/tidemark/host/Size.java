@@ -49,10 +49,24 @@ public enum Size {
   QUERY_JOBS_BY_TOKEN(8, 2),
   /** An answer with finals ends once it has this many bytes, or this many windows. */
   ANSWER_BYTES(2 << 20, 1),
-  ANSWER_WINDOWS(256, 2);
+  ANSWER_WINDOWS(256, 2),
+
+  /** However many streams a node reads, each gets this much credit. */
+  LEAST_STREAM_CREDIT_BYTES(512 << 10),
+  /** While a lane is stuck the frontier stands still, and an owner's queue shows only in bytes. */
+  LONG_OWNER_QUEUE_BYTES(12 << 20),
+  /** Recent entries do not wait for the node's throttle, but no lane's come faster than this. */
+  LANE_COPY_BYTES_PER_SECOND(4 << 20),
+  /** So little intake, in the whole cluster, is never the cause of congestion. */
+  LEAST_INTAKE_BYTES_PER_SECOND(1 << 20);
 
   private final int usual;
   private final int least;
+
+  /** A size that the simulator does not draw. It scales it when one event stands for many. */
+  Size(int usual) {
+    this(usual, usual);
+  }
 
   Size(int usual, int least) {
     this.usual = usual;

@@ -76,7 +76,8 @@ public final class Ingest {
     holds = new Holds(host.layout().cluster().name(host.self()), host.loop(), settings.horizon());
     draft = new Draft(host.layout().partitions());
     writer = new LaneWriter(host, clock, activity, home, draft, this::wantedFrontier);
-    throttle = new Throttle(host.loop(), host.layout().cluster().size(), this::congestion);
+    throttle =
+        new Throttle(host.loop(), host.layout().cluster().size(), host.tuning(), this::congestion);
     lanes.onOpen(
         lane -> {
           if (lane != home) {

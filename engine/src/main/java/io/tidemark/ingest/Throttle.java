@@ -1,5 +1,7 @@
 package io.tidemark.ingest;
 
+import io.tidemark.host.Size;
+import io.tidemark.host.Tuning;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.util.function.Supplier;
@@ -30,9 +32,6 @@ final class Throttle {
    */
   private static final long LONG_CALM = 6 * Micros.SECOND;
 
-  /** So little is never the cause of congestion, and refusing it would cure nothing. */
-  private static final double LEAST_CLUSTER_BYTES_PER_S = 1 << 20;
-
   private static final double UNLIMITED = Double.POSITIVE_INFINITY;
 
   private final Loop loop;
@@ -53,10 +52,13 @@ final class Throttle {
   private boolean wasLate;
 
   /** {@code congestion} gives what is congested beyond this loop, in words, or null. */
-  Throttle(Loop loop, int nodes, Supplier<String> congestion) {
+  Throttle(Loop loop, int nodes, Tuning tuning, Supplier<String> congestion) {
     this.loop = loop;
     this.congestion = congestion;
-    floor = LEAST_CLUSTER_BYTES_PER_S / Math.min(nodes, 16) / Micros.SECOND;
+    floor =
+        (double) tuning.get(Size.LEAST_INTAKE_BYTES_PER_SECOND)
+            / Math.min(nodes, 16)
+            / Micros.SECOND;
     tickedAt = loop.now();
     loop.every(PERIOD, this::tick);
   }

@@ -177,6 +177,7 @@ final class Shard {
     }
     if (bytes > 0) {
       takeShortRuns();
+      station.host.counters().add(Counter.EVENT_BYTES_COMPUTED, bytes);
       listener.took(bytes);
     }
   }

@@ -24,7 +24,8 @@ final class Pace {
   static long windowBytes(Host host, int streams) {
     long all = Math.min(32 << 20, host.memoryBudget() / 8);
     return Math.min(
-        host.tuning().get(Size.STREAM_CREDIT_BYTES), Math.max(512 << 10, all / streams));
+        host.tuning().get(Size.STREAM_CREDIT_BYTES),
+        Math.max(host.tuning().get(Size.LEAST_STREAM_CREDIT_BYTES), all / streams));
   }
 
   /** How much longer than usual an idle node's streams may be silent. 0 on a small grid. */

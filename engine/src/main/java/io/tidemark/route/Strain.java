@@ -1,6 +1,7 @@
 package io.tidemark.route;
 
 import io.tidemark.host.Host;
+import io.tidemark.host.Size;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.util.function.LongSupplier;
@@ -12,9 +13,6 @@ import java.util.function.LongSupplier;
 final class Strain {
   private static final long PERIOD = 200 * Micros.MILLI;
   private static final long LONG_QUEUE = 300 * Micros.MILLI;
-
-  /** While a lane is stuck the frontier stands still, and a queue shows only in bytes. */
-  private static final long LONG_QUEUE_BYTES = 12 << 20;
 
   /** An owner that works through time this fast will soon be rid of its queue. */
   private static final double GAINING = 1.15;
@@ -46,7 +44,7 @@ final class Strain {
       long newDone = workedBefore.getAsLong();
       boolean queued =
           fed - newDone > host.layout().settings().paced(LONG_QUEUE)
-              || backlogBytes.getAsLong() > LONG_QUEUE_BYTES;
+              || backlogBytes.getAsLong() > host.tuning().get(Size.LONG_OWNER_QUEUE_BYTES);
       long gained = newDone - done - (long) (GAINING * (now - checkedAt));
       gain = Math.max(0, Math.min(MOST_GAIN, (queued ? gain : gain / 2) + gained));
       strained = queued && wasQueued && gain == 0;

@@ -207,6 +207,7 @@ final class Tap implements Outlet.Filler {
     Writer out = taps.scratch();
     Consumer<Proposal> passOn = proposal -> Sections.write(out, proposal);
     for (Entry entry : entries) {
+      taps.countRead(entry);
       Sections sections = entry.sections().onProposal(passOn);
       while (sections.next() && sections.partition() < request.partitions().end()) {
         if (request.partitions().contains(sections.partition())) {

@@ -1,5 +1,6 @@
 package io.tidemark.route;
 
+import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.Size;
@@ -110,6 +111,10 @@ final class Taps {
 
   int readBytes() {
     return host.tuning().get(Size.LANE_READ_BYTES);
+  }
+
+  void countRead(Entry entry) {
+    host.counters().add(Counter.LANE_BYTES_READ, entry.bytes().length);
   }
 
   /** The lane's holders, or none if they are those that the layout gives. */

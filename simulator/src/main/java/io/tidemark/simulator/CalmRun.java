@@ -6,33 +6,39 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
-import io.tidemark.host.Counter;
-import io.tidemark.host.Host;
 import io.tidemark.host.Topic;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
 import io.tidemark.simulator.check.Fleet;
+import io.tidemark.simulator.client.HeavyLoad;
 import io.tidemark.simulator.client.Merchants;
 import io.tidemark.simulator.client.Subscriber;
 import io.tidemark.simulator.fault.Dice;
 import io.tidemark.simulator.log.SimulatedLog;
+import io.tidemark.simulator.world.Costs;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.Traffic;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
@@ -41,7 +47,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Measures a busy cluster with nothing wrong: real distances, clocks within 100 ms, and a
  * subscriber to each region's share of the keys. Its answers are checked like any other run's. With
- * a {@link Strike}, it measures what that one fault costs instead.
+ * {@link Strike}s, it measures what each of those faults costs instead, {@link Phase} by phase.
  */
 final class CalmRun {
   private static final Logger LOG = LoggerFactory.getLogger(CalmRun.class);
@@ -51,8 +57,14 @@ final class CalmRun {
   private static final long WARM_UP = 2_500 * Micros.MILLI;
 
   private static final int WINDOWS = 3;
-  private static final int WINDOWS_OF_FAULT = 4;
-  private static final int WINDOWS_AFTER_FAULT = 3;
+  static final int WINDOWS_OF_FAULT = 4;
+  private static final int CALM_WINDOWS_UNDER_LOAD = 5;
+
+  /** A fault's first windows are told apart from those in which the cluster has got used to it. */
+  private static final int ONSET_WINDOWS = 10;
+
+  /** Half of the heap of a node on a machine with 8 GB. */
+  private static final long REAL_MEMORY_BUDGET_BYTES = 2L << 30;
 
   /**
    * A fault costs most if it comes just before a window's last news has passed, so that is when it
@@ -86,6 +98,25 @@ final class CalmRun {
     VAGUE
   }
 
+  /**
+   * @param load real events a second for each node, or 0 for a light load in a world where work is
+   *     free
+   * @param strikes one after another
+   * @param windows how long each strike lasts, and how long the cluster is then watched
+   * @param restart whether a node is restarted as planned, in a run without strikes
+   * @param explainOverMicros a window that takes longer than this is explained
+   */
+  record Plan(
+      int nodes,
+      Settings settings,
+      Clocks clocks,
+      int load,
+      List<Strike> strikes,
+      int windows,
+      boolean restart,
+      Absence absence,
+      long explainOverMicros) {}
+
   private final LongSummaryStatistics stampWidths = new LongSummaryStatistics();
   private final LongArrayList authorizationLags = new LongArrayList();
   private boolean measuring;
@@ -93,12 +124,20 @@ final class CalmRun {
   private final Fleet fleet;
   private final Merchants merchants;
   private final int size;
+  private final BitSet withoutProducers = new BitSet();
+
+  /** Null if work is free. */
+  private final HeavyLoad heavyLoad;
+
+  private List<Subscriber> totals;
+  private List<Subscriber> pairs;
 
   private CalmRun(World world) {
     this.world = world;
     fleet = new Fleet(world);
     size = fleet.size();
     merchants = new Merchants(world, 100 * size, new Dice(world.random()));
+    heavyLoad = world.costs() == null ? null : new HeavyLoad(fleet, new Dice(world.random()));
   }
 
   private static void fit(Machine machine, Clocks clocks, Dice dice) {
@@ -117,68 +156,156 @@ final class CalmRun {
       Strike strike,
       boolean restart,
       Absence absence) {
-    World world = new World(seed, Cluster.standard(nodes, settings));
-    if (clocks != Clocks.WIDE) {
-      world.machines().forEach(machine -> fit(machine, clocks, new Dice(world.random())));
+    List<Strike> strikes = strike == null ? List.of() : List.of(strike);
+    return run(
+        seed,
+        new Plan(
+            nodes, settings, clocks, 0, strikes, WINDOWS_OF_FAULT, restart, absence, Micros.NEVER),
+        line -> {});
+  }
+
+  /** {@code report} is given a table of the phases, and then the slow windows, line by line. */
+  static Outcome run(long seed, Plan plan, Consumer<String> report) {
+    Costs costs = plan.load == 0 ? null : new Costs(plan.load / HeavyLoad.EVENTS_PER_SECOND);
+    World world = new World(seed, Cluster.standard(plan.nodes, scaled(plan.settings, costs)));
+    world.charge(costs);
+    if (plan.clocks != Clocks.WIDE) {
+      world.machines().forEach(machine -> fit(machine, plan.clocks, new Dice(world.random())));
     }
     SimulatedLog.follow(world);
-    int victim = Math.floorMod(seed, nodes);
+    int victim = Math.floorMod(seed, plan.nodes);
     return Outcome.of(
         seed,
         world,
         () ->
-            strike == null
-                ? new CalmRun(world).play(absence, victim, restart)
-                : new CalmRun(world).play(strike, victim));
+            plan.strikes.isEmpty()
+                ? new CalmRun(world).play(plan.absence, victim, plan.restart)
+                : new CalmRun(world).play(plan, victim, report));
+  }
+
+  private static Settings scaled(Settings settings, Costs costs) {
+    if (costs == null) {
+      return settings;
+    }
+    Map<String, String> values = settings.toMap();
+    values.put("copy_mb_per_s", String.valueOf(costs.scaled(settings.copyBytesPerSecond() >> 20)));
+    return Settings.of(values);
   }
 
   /** Returns the end of the first window that is worth measuring. */
   private long boot() {
-    fleet.boot(Scenario.AMPLE);
+    Costs costs = world.costs();
+    if (costs == null) {
+      fleet.boot(Scenario.AMPLE);
+    } else {
+      for (Machine machine : world.machines()) {
+        machine.setTuning(costs.tuning());
+        machine.setMemoryBudget(costs.scaled(REAL_MEMORY_BUDGET_BYTES));
+      }
+      fleet.boot(costs.scaled(Scenario.AMPLE));
+    }
     new Recovery(fleet).awaitReady();
     Settings settings = world.layout().settings();
     return settings.windowOf(world.now() + WARM_UP) + settings.window();
   }
 
-  private Map<String, Double> play(Strike strike, int victim) {
-    long window = world.layout().settings().window();
-    long start = boot() + 2 * window;
-    Cluster cluster = world.layout().cluster();
-    List<Subscriber> subscribers =
-        subscribe(
-            start - 3 * window, Stage.TOTALS_FINAL, node -> !strike.hits(cluster, victim, node));
+  private Map<String, Double> play(Plan plan, int victim, Consumer<String> report) {
+    Settings settings = world.layout().settings();
+    long window = settings.window();
+    // What a catch-up costs depends on two horizons of history being there.
+    long history = world.costs() == null ? 0 : settings.windowOf(2 * settings.horizon());
+    int calmWindows = world.costs() == null ? 1 : CALM_WINDOWS_UNDER_LOAD;
+    long start = boot() + Math.max(history, (calmWindows + 1) * window);
+    long from = start - (calmWindows + 2) * window;
     IntStream.range(0, size).forEach(this::offerLoad);
-    long phase = world.random().nextLong(EARLIEST_STRIKE_MICROS, LATEST_STRIKE_MICROS);
-    world.runFor(start + phase - world.now());
-    List<Host> hosts = world.machines().stream().map(Machine::host).toList();
-    long takeovers = total(hosts, Counter.LANE_TAKEOVERS);
-    long detours = total(hosts, Counter.FEED_DETOURS);
-    Runnable mend = strike.begin(fleet, victim);
-    world.runFor(WINDOWS_OF_FAULT * window);
+    world.runFor(from - world.now());
+    totals = subscribe(from, Stage.TOTALS_FINAL, node -> true);
+    pairs = subscribe(from, Stage.FINAL, node -> true);
+    SlowWindows slowWindows = new SlowWindows(fleet);
+    long offset = world.random().nextLong(EARLIEST_STRIKE_MICROS, LATEST_STRIKE_MICROS);
+    LOG.info("Node {} is struck {} ms after a window's end", victim, offset / Micros.MILLI);
+    world.runFor(start - calmWindows * window + offset - world.now());
+
+    List<Phase> phases = new ArrayList<>(List.of(phase("calm", node -> true, calmWindows)));
+    List<Phase> during = new ArrayList<>();
+    List<Phase> after = new ArrayList<>();
+    for (Strike strike : plan.strikes) {
+      List<Phase> played = strike(strike, victim, plan.windows);
+      phases.addAll(played);
+      during.addAll(played.subList(0, played.size() - 1));
+      after.add(played.get(played.size() - 1));
+    }
+    world.runFor(window);
+
     Map<String, Double> figures = new HashMap<>();
-    figures.put("takeovers", (double) total(hosts, Counter.LANE_TAKEOVERS) - takeovers);
-    figures.put("feed_detours", (double) total(hosts, Counter.FEED_DETOURS) - detours);
-    mend.run();
-    world.runFor((WINDOWS_AFTER_FAULT + 1) * window);
-    figures.put("before_ms", slowestMillis(subscribers, start - window, 1));
-    figures.put("during_ms", slowestMillis(subscribers, start, WINDOWS_OF_FAULT));
-    figures.put(
-        "after_ms",
-        slowestMillis(subscribers, start + WINDOWS_OF_FAULT * window, WINDOWS_AFTER_FAULT + 1));
-    LOG.info("Node {} was struck {} ms after a window's end: {}", victim, phase / 1000, figures);
+    Phase calm = phases.get(0);
+    figures.put("before_ms", calm.figures(calm).get("totals_ms_max"));
+    figures.put("during_ms", each(during, calm, "totals_ms_max").max().orElseThrow());
+    figures.put("after_ms", each(after, calm, "totals_ms_max").max().orElseThrow());
+    figures.put("takeovers", each(during, calm, "takeovers").sum());
+    figures.put("feed_detours", each(during, calm, "detours").sum());
     for (String name : List.copyOf(figures.keySet())) {
       figures.put(name + "_worst", figures.get(name));
     }
-    subscribers.forEach(Subscriber::close);
+    report.accept(row("phase", calm.figures(calm).keySet(), calm));
+    for (Phase phase : phases) {
+      Map<String, Double> own = phase.figures(calm);
+      own.forEach((name, value) -> figures.put(phase.name() + "." + name, value));
+      report.accept(row(phase.name(), own.values().stream().map(Math::round).toList(), calm));
+    }
+    phases.forEach(phase -> slowWindows.explain(phase, plan.explainOverMicros).forEach(report));
+    totals.forEach(Subscriber::close);
+    pairs.forEach(Subscriber::close);
+    fleet.reckon();
     return figures;
   }
 
-  private static long total(List<Host> hosts, Counter counter) {
-    return hosts.stream().mapToLong(host -> host.counters().get(counter)).sum();
+  /** The last of the phases is the one after the strike has ended. */
+  private List<Phase> strike(Strike strike, int victim, int windows) {
+    String name = strike.name().toLowerCase(Locale.ROOT);
+    Cluster cluster = world.layout().cluster();
+    IntPredicate spared = node -> !strike.hits(cluster, victim, node);
+    List<Phase> phases = new ArrayList<>();
+    withoutProducers.set(victim, strike == Strike.NO_PRODUCERS);
+    Runnable mend = strike.begin(fleet, victim);
+    int onset = Math.min(windows, ONSET_WINDOWS);
+    phases.add(phase(name, spared, onset));
+    if (windows > onset) {
+      phases.add(phase(name + "_lasts", spared, windows - onset));
+    }
+    if (strike == Strike.ATTRITION) {
+      phases.add(phase(name + "_more", spared, () -> strike.goOn(world, victim)));
+    }
+    withoutProducers.clear();
+    mend.run();
+    phases.add(phase(name + "_ends", spared, windows));
+    return phases;
   }
 
-  private double slowestMillis(List<Subscriber> subscribers, long firstEnd, int windows) {
-    return LongStream.of(lags(subscribers, firstEnd, windows)).max().orElseThrow() / 1e3;
+  private Phase phase(String name, IntPredicate spared, int windows) {
+    return phase(name, spared, () -> world.runFor(windows * world.layout().settings().window()));
+  }
+
+  private Phase phase(String name, IntPredicate spared, Runnable story) {
+    long firstEnd = world.layout().settings().windowOf(world.now() - EARLIEST_STRIKE_MICROS);
+    LOG.info("Phase {} begins", name);
+    return new Phase(name, fleet, only(totals, spared), only(pairs, spared), firstEnd, story);
+  }
+
+  private static List<Subscriber> only(List<Subscriber> subscribers, IntPredicate nodes) {
+    return IntStream.range(0, subscribers.size()).filter(nodes).mapToObj(subscribers::get).toList();
+  }
+
+  private static DoubleStream each(List<Phase> phases, Phase calm, String figure) {
+    return phases.stream().mapToDouble(phase -> phase.figures(calm).get(figure));
+  }
+
+  /** Each cell is as wide as the name of its figure. */
+  private static String row(String name, Collection<?> cells, Phase calm) {
+    StringBuilder row = new StringBuilder("%-18s".formatted(name));
+    Iterator<String> heads = calm.figures(calm).keySet().iterator();
+    cells.forEach(cell -> row.append((" %" + heads.next().length() + "s").formatted(cell)));
+    return row.toString();
   }
 
   /** With {@code restart}, the victim is restarted as planned once the rest is measured. */
@@ -283,9 +410,19 @@ final class CalmRun {
   }
 
   private void offerLoad(int node) {
-    Runnable send = () -> send(node, merchants.plain());
+    long period = heavyLoad == null ? BATCH_PERIOD : HeavyLoad.PERIOD_MICROS;
+    Runnable send =
+        () -> {
+          if (withoutProducers.get(node)) {
+            return;
+          } else if (heavyLoad == null) {
+            send(node, merchants.plain());
+          } else {
+            heavyLoad.sendNext(node);
+          }
+        };
     Loop loop = world.loop();
-    loop.schedule(world.random().nextLong(BATCH_PERIOD), () -> loop.every(BATCH_PERIOD, send));
+    loop.schedule(world.random().nextLong(period), () -> loop.every(period, send));
   }
 
   private void send(int node, Event event) {

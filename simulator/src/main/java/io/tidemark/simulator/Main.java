@@ -3,13 +3,16 @@ package io.tidemark.simulator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cluster.Settings;
+import io.tidemark.simulator.client.HeavyLoad;
 import io.tidemark.simulator.log.SimulatedLog;
 import io.tidemark.simulator.log.SimulatedLogProvider;
+import io.tidemark.time.Micros;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -38,7 +41,8 @@ import picocli.CommandLine.Spec;
       "%nExamples:",
       "  ./tidemark simulate --seeds 1..500",
       "  ./tidemark simulate --seeds 42 --verbose",
-      "  ./tidemark simulate --seeds 1 --nodes 400 --calm"
+      "  ./tidemark simulate --seeds 1 --nodes 400 --calm",
+      "  ./tidemark simulate --seeds 6 --nodes 48 --calm --load 5000 --fault KILL,REGION_KILL --for 20"
     })
 public final class Main implements Callable<Integer> {
   private static final Pattern RANGE = Pattern.compile("(\\d{1,18})(?:\\.\\.(\\d{1,18}))?");
@@ -85,9 +89,30 @@ public final class Main implements Callable<Integer> {
   @Option(
       names = "--fault",
       paramLabel = "KIND",
+      split = ",",
       description =
-          "With --calm: measure the slowest window around one fault, of ${COMPLETION-CANDIDATES}. Each seed strikes the next node, near a window's end.")
-  private Strike fault;
+          "With --calm: measure what these faults cost, one after another, of ${COMPLETION-CANDIDATES}. Each seed strikes the next node or its region, near a window's end.")
+  private List<Strike> faults = new ArrayList<>();
+
+  @Option(
+      names = "--for",
+      paramLabel = "WINDOWS",
+      description =
+          "With --fault: how long each lasts, and how long the cluster is then watched. Default: ${DEFAULT-VALUE}.")
+  private int windows = CalmRun.WINDOWS_OF_FAULT;
+
+  @Option(
+      names = "--load",
+      paramLabel = "RATE",
+      description =
+          "With --fault: charge for work as two-core machines would, at so many events a second for each node, and begin with two horizons of history.")
+  private int load;
+
+  @Option(
+      names = "--explain",
+      paramLabel = "MS",
+      description = "With --fault: say what each window waited for that took longer than this.")
+  private Integer explainOverMillis;
 
   @Option(
       names = "--without",
@@ -124,10 +149,17 @@ public final class Main implements Callable<Integer> {
     require(nodes >= 0 && threads > 0, "--nodes and --threads must be 1 or more.");
     require(nodes != 2, "A cluster has one node, or at least three.");
     require(calm || !restart, "--restart needs --calm: other runs draw their faults.");
-    require(fault == null || calm && !restart, "--fault needs --calm, and excludes --restart.");
+    require(faults.isEmpty() || calm && !restart, "--fault needs --calm, and excludes --restart.");
     require(
-        absence == Absence.NOTHING || calm && fault == null && !restart,
+        !faults.isEmpty() || load == 0 && explainOverMillis == null,
+        "--load and --explain need --fault.");
+    require(
+        absence == Absence.NOTHING || calm && faults.isEmpty() && !restart,
         "--without needs --calm, and excludes --fault and --restart.");
+    require(windows > 0, "--for must be 1 or more.");
+    require(
+        load >= 0 && load % HeavyLoad.EVENTS_PER_SECOND == 0,
+        "--load must be a multiple of " + HeavyLoad.EVENTS_PER_SECOND + ".");
     require(calm || settings.isEmpty(), "--set needs --calm: other runs draw their settings.");
     try {
       Settings.of(settings);
@@ -147,16 +179,24 @@ public final class Main implements Callable<Integer> {
   }
 
   private Outcome run(long seed) {
-    return calm
-        ? CalmRun.run(
-            seed,
+    if (!calm) {
+      return Trial.run(seed, nodes);
+    }
+    CalmRun.Plan plan =
+        new CalmRun.Plan(
             nodes == 0 ? CALM_NODES : nodes,
             Settings.of(settings),
             clocks,
-            fault,
+            load,
+            faults,
+            windows,
             restart,
-            absence)
-        : Trial.run(seed, nodes);
+            absence,
+            explainOverMillis == null ? Micros.NEVER : explainOverMillis * Micros.MILLI);
+    StringJoiner lines = new StringJoiner("\n", "Seed " + seed + "\n", "\n").setEmptyValue("");
+    Outcome outcome = CalmRun.run(seed, plan, lines::add);
+    spec.commandLine().getErr().printf("%s", lines);
+    return outcome;
   }
 
   private List<Outcome> gather(List<Future<Outcome>> runs)
@@ -196,7 +236,8 @@ public final class Main implements Callable<Integer> {
   private ObjectNode report(List<Outcome> outcomes) {
     long trace = 0;
     Map<String, List<Double>> figures =
-        new TreeMap<>(fault == null ? Map.of("messages_per_node_s", new ArrayList<>()) : Map.of());
+        new TreeMap<>(
+            faults.isEmpty() ? Map.of("messages_per_node_s", new ArrayList<>()) : Map.of());
     for (Outcome outcome : outcomes) {
       trace = trace * 31 + outcome.trace();
       outcome

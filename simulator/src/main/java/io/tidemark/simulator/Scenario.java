@@ -184,7 +184,7 @@ record Scenario(
           tolerable
               && (size == Size.ANSWER_BYTES || size == Size.ANSWER_WINDOWS)
               && cluster.settings().window() < 500 * Micros.MILLI;
-      if (tiny && dice.oneIn(2) && !limitsPace) {
+      if (tiny && size.least() < size.usual() && dice.oneIn(2) && !limitsPace) {
         sizes.put(
             size,
             (int)

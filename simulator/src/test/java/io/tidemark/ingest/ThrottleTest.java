@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.Tuning;
 import io.tidemark.simulator.world.World;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +19,7 @@ class ThrottleTest {
   private final World world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
   private boolean congested;
   private final Throttle throttle =
-      new Throttle(world.loop(), 6, () -> congested ? "A queue" : null);
+      new Throttle(world.loop(), 6, Tuning.USUAL, () -> congested ? "A queue" : null);
   private int capacity = CAPACITY_PER_MILLI;
   private long queued;
   private long longestQueueMillis;

@@ -44,9 +44,6 @@ final class LaneBackfill {
   /** A file fills from its oldest entry, so too low a guess would put the newest off. */
   private static final int FIRST_GUESS_BYTES_PER_ENTRY = 64 << 10;
 
-  /** Recent entries do not wait for the node's throttle, but no lane's come faster than this. */
-  private static final long LANE_BYTES_PER_SECOND = 4 << 20;
-
   private static final long BURST_MICROS = 250 * Micros.MILLI;
 
   private record Request(int node, Range range, boolean throttled, long deadline) {}
@@ -188,7 +185,8 @@ final class LaneBackfill {
       shared.throttle().charge(bytes);
     } else if (answered != null) {
       paidUpAt =
-          Math.max(paidUpAt, host.loop().now()) + bytes * Micros.SECOND / LANE_BYTES_PER_SECOND;
+          Math.max(paidUpAt, host.loop().now())
+              + bytes * Micros.SECOND / host.tuning().get(Size.LANE_COPY_BYTES_PER_SECOND);
     }
     if (answered != null && !useful) {
       sources.lacks(from, answered.range());

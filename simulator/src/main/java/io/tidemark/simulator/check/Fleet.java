@@ -7,6 +7,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipts;
 import io.tidemark.host.Counter;
+import io.tidemark.host.Counters;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
@@ -31,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,6 +83,11 @@ public final class Fleet {
   /** How many processes have started so far. */
   public int starts() {
     return processes.size();
+  }
+
+  /** What all processes so far have counted. */
+  public long count(ToLongFunction<Counters> counter) {
+    return processes.stream().map(Host::counters).mapToLong(counter).sum();
   }
 
   public Excuses excuses() {
@@ -330,7 +337,7 @@ public final class Fleet {
           process.self());
     }
     for (Counter alarm : List.of(Counter.DIGEST_MISMATCHES, Counter.MALFORMED_MESSAGES)) {
-      long raised = processes.stream().mapToLong(process -> process.counters().get(alarm)).sum();
+      long raised = count(counters -> counters.get(alarm));
       Promise.NO_ALARMS.require(raised == 0, "the nodes counted %d %s", raised, alarm);
     }
   }

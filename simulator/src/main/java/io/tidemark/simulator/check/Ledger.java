@@ -251,7 +251,7 @@ public final class Ledger {
   }
 
   /** For a report: when each lane committed a frontier of at least {@code time}, from the start. */
-  List<Long> passedAt(long time) {
+  public List<Long> passedAt(long time) {
     return histories.stream().map(history -> history.passedAt(time) - World.EPOCH).toList();
   }
 

@@ -15,15 +15,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Follows finals through one node at a time, and takes its position with it when it moves. */
 public final class Subscriber implements Subscription.Listener {
+  /** The finals of one partition and window, as they came from one of its owners. */
+  public record Delivery(int partition, int owner) {}
+
   private final Fleet fleet;
   private final World world;
   private final Interest interest;
   private final Map<Integer, List<ResultBlock>> finals = new HashMap<>();
   private final NavigableMap<Long, Long> completeAt = new TreeMap<>();
+  private final Map<Long, Delivery> lastDeliveries = new HashMap<>();
   private Subscription subscription;
   private Reads reads;
   private long from;
@@ -52,6 +57,11 @@ public final class Subscriber implements Subscription.Listener {
     return (complete == null ? world.now() : complete.getValue()) - windowEnd;
   }
 
+  /** The finals of that window that came last, if it had any. */
+  public Optional<Delivery> lastDelivery(long window) {
+    return Optional.ofNullable(lastDeliveries.get(window));
+  }
+
   /** Ends the subscription, and hands in all that it delivered for checking. */
   public void close() {
     subscription.cancel();
@@ -69,6 +79,7 @@ public final class Subscriber implements Subscription.Listener {
 
   @Override
   public void onFinal(ResultBlock block, int owner) {
+    lastDeliveries.put(block.window(), new Delivery(block.partition(), owner));
     finals.computeIfAbsent(block.partition(), partition -> new ArrayList<>()).add(block);
   }
 

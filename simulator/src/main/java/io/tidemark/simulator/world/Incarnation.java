@@ -6,11 +6,13 @@ import io.tidemark.host.Counters;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
+import io.tidemark.host.Milestone;
 import io.tidemark.host.Network;
 import io.tidemark.host.ReplacedException;
 import io.tidemark.host.TableHash;
 import io.tidemark.host.Tuning;
 import io.tidemark.host.Worker;
+import io.tidemark.simulator.world.Processor.SimulatedThread;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Stamp;
@@ -18,9 +20,11 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** One run of a node's process. When it dies, so do its tasks, timers and jobs. */
 final class Incarnation implements Host {
@@ -30,6 +34,9 @@ final class Incarnation implements Host {
   private final SplittableRandom random;
   private final TableHash tableHash;
   private final Counters counters = new Counters();
+  private final Processor processor;
+  private final SimulatedThread loopThread;
+  private final List<SimulatedThread> ownerThreads;
   private final Loop loop;
   private final Map<Integer, Loop> ownerLoops = new HashMap<>();
   private final Network network;
@@ -52,7 +59,7 @@ final class Incarnation implements Host {
   private boolean alive = true;
   private boolean paused;
 
-  Incarnation(Machine machine) {
+  Incarnation(Machine machine, boolean warm) {
     this.machine = machine;
     world = machine.world;
     disk = machine.disk();
@@ -60,7 +67,10 @@ final class Incarnation implements Host {
     random = machine.random.split();
     monotonicShift = random.nextLong(-1L << 40, 1L << 40);
     tableHash = new TableHash(monotonicShift);
-    loop = new SimulatedLoop(this, machine);
+    processor = new Processor(this, machine, warm);
+    loopThread = processor.newThread();
+    ownerThreads = Stream.generate(processor::newThread).limit(Costs.CORES).toList();
+    loop = new SimulatedLoop(this, machine, loopThread);
     network =
         (to, message, payloadBytes) -> {
           if (alive) {
@@ -91,6 +101,7 @@ final class Incarnation implements Host {
     }
     int outer = world.running();
     world.running(self());
+    disk.billTo(processor);
     try {
       task.run();
     } catch (SimulatedDisk.PowerCut cut) {
@@ -103,15 +114,30 @@ final class Incarnation implements Host {
     }
   }
 
-  Cancellable after(long delayMicros, Runnable task) {
-    Timer timer = new Timer(this, task);
-    world.timeline.at(world.now() + delayMicros, timer);
-    return timer;
+  /** As {@link #perform}, but in its turn on the node's loop. */
+  void performOnLoop(Runnable task) {
+    loopThread.submit(task);
+  }
+
+  /** The delay begins when the running task would have come this far. */
+  void after(SimulatedThread thread, long delayMicros, Runnable task) {
+    long due = world.now() + processor.elapsedMicros() + delayMicros;
+    world.timeline.at(due, new Timer(this, thread, task));
+  }
+
+  /** As {@link #after}, for the last step of a task. It costs nothing, and waits for no thread. */
+  void resumeAfter(long delayMicros, Runnable step) {
+    world.loop().schedule(processor.elapsedMicros() + delayMicros, () -> perform(step));
+  }
+
+  Processor processor() {
+    return processor;
   }
 
   /** As {@link #after}, but never before the monotonic clock has counted the delay. */
-  Cancellable afterMonotonic(long delayMicros, long latenessMicros, Runnable task) {
-    Timer timer = new Timer(this, task, monotonicTime() + delayMicros);
+  Cancellable afterMonotonic(
+      SimulatedThread thread, long delayMicros, long latenessMicros, Runnable task) {
+    Timer timer = new Timer(this, thread, task, monotonicTime() + delayMicros);
     wake(timer, delayMicros + latenessMicros);
     return timer;
   }
@@ -179,7 +205,8 @@ final class Incarnation implements Host {
 
   @Override
   public Loop ownerLoop(int index) {
-    return ownerLoops.computeIfAbsent(index, unused -> new SimulatedLoop(this, machine));
+    return ownerLoops.computeIfAbsent(
+        index, unused -> new SimulatedLoop(this, machine, ownerThreads.get(index % Costs.CORES)));
   }
 
   @Override
@@ -225,6 +252,12 @@ final class Incarnation implements Host {
   @Override
   public Counters counters() {
     return counters;
+  }
+
+  @Override
+  public void reached(Milestone milestone, long windowEnd) {
+    Host.super.reached(milestone, windowEnd);
+    world.reached(self(), milestone, windowEnd);
   }
 
   @Override

@@ -35,6 +35,8 @@ public final class Machine {
   private long memoryBudget = 64L << 20;
   private Tuning tuning = Tuning.USUAL;
   private long lateness = USUAL_LATENESS;
+  private final long[] used = new long[Usage.values().length];
+  private long longestWaitMicros;
 
   Machine(World world, int node, SplittableRandom random) {
     this.world = world;
@@ -95,9 +97,15 @@ public final class Machine {
 
   /** Opens the program before it returns. Does nothing if the machine is up. */
   public void start() {
+    start(false);
+  }
+
+  /** A warm process runs at full speed at once, as if it had been running for long. */
+  void start(boolean warm) {
     if (!isUp()) {
       world.record(node);
-      incarnation = new Incarnation(this);
+      world.network().closeConnections(node);
+      incarnation = new Incarnation(this, warm);
       incarnation.open(program);
     }
   }
@@ -195,6 +203,26 @@ public final class Machine {
   /** The latest process's host. Work given to its loops dies with that process. */
   public Host host() {
     return incarnation == null ? replaced : incarnation;
+  }
+
+  /** Always 0 in a world without {@link Costs}. */
+  public long used(Usage usage) {
+    return used[usage.ordinal()];
+  }
+
+  /** The longest that a task has waited for its thread since the last call of this method. */
+  public long takeLongestWaitMicros() {
+    long longest = longestWaitMicros;
+    longestWaitMicros = 0;
+    return longest;
+  }
+
+  void use(Usage usage, long amount) {
+    used[usage.ordinal()] += amount;
+  }
+
+  void waited(long micros) {
+    longestWaitMicros = Math.max(longestWaitMicros, micros);
   }
 
   Incarnation incarnation() {

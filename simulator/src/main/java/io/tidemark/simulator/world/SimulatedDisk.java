@@ -62,6 +62,7 @@ public final class SimulatedDisk implements Disk {
   private long namesListed;
   private Hang hang;
   private long hangs;
+  private Processor user;
   private final List<Runnable> hungJobs = new ArrayList<>();
 
   /** An empty disk that belongs to no machine. */
@@ -280,6 +281,17 @@ public final class SimulatedDisk implements Disk {
     files.get(path).flip(Math.toIntExact(position), random.nextInt(1, 256));
   }
 
+  /** The calls that follow are that process's work. */
+  void billTo(Processor process) {
+    user = process;
+  }
+
+  void bill(Usage usage, byte[] bytes, int offset, int length) {
+    if (user != null) {
+      user.billDisk(usage, bytes, offset, length);
+    }
+  }
+
   /** Half of a job's time. */
   long drawDelay() {
     return random.nextLong(delay / 2 + 1);
@@ -330,6 +342,9 @@ public final class SimulatedDisk implements Disk {
 
   void beforeSync(SimulatedFile file) throws Failure {
     beforeChange();
+    if (user != null) {
+      user.bill(Costs.SYNC_NANOS);
+    }
     if (failNextSync) {
       failNextSync = false;
       file.abandonUnsynced(random);

@@ -42,6 +42,7 @@ final class SimulatedFile implements Disk.File {
       throw new EOFException(length + " bytes at " + position + " of " + size());
     }
     cache.read((int) position, into, offset, length);
+    disk.bill(Usage.DISK_BYTES_READ, into, offset, length);
   }
 
   @Override
@@ -50,6 +51,7 @@ final class SimulatedFile implements Disk.File {
       throw new IOException("A write at " + position + " lies far beyond the file's end.");
     }
     disk.beforeWrite(position + length - size(), Keys.hash(from, offset, length));
+    disk.bill(Usage.DISK_BYTES_WRITTEN, from, offset, length);
     cache.write(Math.toIntExact(position), from, offset, length);
     unsynced.add(new Change((int) position, Arrays.copyOfRange(from, offset, offset + length)));
   }

@@ -38,6 +38,12 @@ public final class SimulatedNetwork {
   /** For each sender: when its latest message reaches each peer that it has ever written to. */
   private Int2LongOpenHashMap[] lastArrivals = {};
 
+  /** For each sender: when its connection to each peer was open, or will be. */
+  private Int2LongOpenHashMap[] connectedAt = {};
+
+  /** For each sender: when its network card will have sent all that it was given. */
+  private long[] cardFreeAt = {};
+
   private final List<Filter> cuts = new ArrayList<>();
   private long countedSince;
   private long asymmetry;
@@ -67,9 +73,12 @@ public final class SimulatedNetwork {
     sendingSlowness = Arrays.copyOf(sendingSlowness, cluster.size());
     traffic = Arrays.copyOf(traffic, cluster.size());
     lastArrivals = Arrays.copyOf(lastArrivals, cluster.size());
+    connectedAt = Arrays.copyOf(connectedAt, cluster.size());
+    cardFreeAt = Arrays.copyOf(cardFreeAt, cluster.size());
     for (int node = known; node < cluster.size(); node++) {
       traffic[node] = new Traffic();
       lastArrivals[node] = new Int2LongOpenHashMap();
+      connectedAt[node] = new Int2LongOpenHashMap();
     }
   }
 
@@ -161,11 +170,47 @@ public final class SimulatedNetwork {
       return;
     }
     traffic[from].add(message, payloadBytes);
+    long realBytes =
+        world.costs() == null ? 0 : world.costs().realBytes(message, 0, message.length);
+    long departure = world.costs() == null ? world.now() : depart(sender, to, realBytes);
     if (world.machine(from).processFor(to) == sender && !happens(weather.loss())) {
       do {
-        world.timeline.at(drawArrival(from, to), new Delivery(from, to, message));
+        world.timeline.at(
+            drawArrival(from, to, departure), new Delivery(from, to, message, realBytes));
       } while (happens(weather.repeats()));
     }
+  }
+
+  /** A message leaves after the sender's work on it, its turn on the card, and any handshake. */
+  private long depart(Incarnation sender, int to, long realBytes) {
+    int from = sender.self();
+    Processor processor = sender.processor();
+    processor.bill(Costs.MESSAGE_NANOS + realBytes * Costs.MESSAGE_BYTE_NANOS);
+    world.machine(from).use(Usage.BYTES_SENT, realBytes);
+    if (!isConnected(from, to) && world.machine(to).isUp()) {
+      processor.bill(Costs.CONNECTION_NANOS);
+      world.machine(from).use(Usage.CONNECTIONS_OPENED, 1);
+      long handshake = Costs.CONNECTION_ROUND_TRIPS * (delay(from, to) + delay(to, from));
+      connectedAt[from].put(to, world.now() + handshake);
+      connectedAt[to].put(from, world.now() + handshake);
+    }
+    cardFreeAt[from] =
+        Math.max(cardFreeAt[from], world.now() + processor.elapsedMicros())
+            + (long) (realBytes * Costs.WIRE_BYTE_NANOS / 1_000);
+    return Math.max(cardFreeAt[from], connectedAt[from].get(to));
+  }
+
+  private boolean isConnected(int one, int other) {
+    long usedAt = Math.max(lastArrivals[one].get(other), lastArrivals[other].get(one));
+    return connectedAt[one].containsKey(other)
+        && world.now() - usedAt < Costs.IDLE_CONNECTION_MICROS;
+  }
+
+  /** A new process has none of the connections of the one before it. */
+  void closeConnections(int node) {
+    connectedAt[node].keySet().forEach(peer -> connectedAt[peer].remove(node));
+    connectedAt[node].clear();
+    cardFreeAt[node] = 0;
   }
 
   /** Tells the nodes that this one has written to lately that their connections are lost. */
@@ -173,7 +218,9 @@ public final class SimulatedNetwork {
     for (int to = 0; to < traffic.length; to++) {
       int peer = to;
       if (lastArrivals[from].get(to) > world.now() - Micros.SECOND) {
-        world.loop().schedule(drawArrival(from, to) - world.now(), () -> reset(from, peer));
+        world
+            .loop()
+            .schedule(drawArrival(from, to, world.now()) - world.now(), () -> reset(from, peer));
       }
     }
   }
@@ -181,12 +228,12 @@ public final class SimulatedNetwork {
   private void reset(int from, int to) {
     Incarnation receiver = world.machine(to).processFor(from);
     if (receiver != null && cuts.stream().noneMatch(cut -> cut.matches(from, to, RESET))) {
-      receiver.perform(() -> receiver.connectionLost(from));
+      receiver.performOnLoop(() -> receiver.connectionLost(from));
     }
   }
 
-  private long drawArrival(int from, int to) {
-    long arrival = world.now() + delay(from, to) + slowness[from] + slowness[to];
+  private long drawArrival(int from, int to, long departure) {
+    long arrival = departure + delay(from, to) + slowness[from] + slowness[to];
     arrival += sendingSlowness[from] + random.nextLong(weather.jitter() + 1);
     long timeout = delay(from, to) + delay(to, from) + LEAST_RETRANSMISSION_MICROS;
     for (; happens(packetLoss); timeout *= 2) {
@@ -222,8 +269,10 @@ public final class SimulatedNetwork {
     private final int from;
     private final int to;
     private final byte[] message;
+    private final long realBytes;
 
-    Delivery(int from, int to, byte[] message) {
+    Delivery(int from, int to, byte[] message, long realBytes) {
+      this.realBytes = realBytes;
       this.from = from;
       this.to = to;
       this.message = message;
@@ -238,7 +287,11 @@ public final class SimulatedNetwork {
       }
       Incarnation receiver = world.machine(to).processFor(from);
       if (receiver != null) {
-        receiver.perform(() -> receiver.receive(from, message));
+        receiver.performOnLoop(
+            () -> {
+              receiver.processor().bill(Costs.MESSAGE_NANOS + realBytes * Costs.MESSAGE_BYTE_NANOS);
+              receiver.receive(from, message);
+            });
       }
     }
   }

@@ -2,6 +2,7 @@ package io.tidemark.simulator.world;
 
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Worker;
+import io.tidemark.simulator.world.Processor.SimulatedThread;
 import io.tidemark.time.Loop;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -14,6 +15,7 @@ final class SimulatedWorker implements Worker {
   private final Incarnation incarnation;
   private final SimulatedDisk disk;
   private final Loop replyOn;
+  private final SimulatedThread thread;
   private final Deque<Runnable> jobs = new ArrayDeque<>();
 
   SimulatedWorker(String name, Incarnation incarnation, SimulatedDisk disk, Loop replyOn) {
@@ -21,6 +23,7 @@ final class SimulatedWorker implements Worker {
     this.incarnation = incarnation;
     this.disk = disk;
     this.replyOn = replyOn;
+    thread = incarnation.processor().newThread();
   }
 
   @Override
@@ -33,7 +36,7 @@ final class SimulatedWorker implements Worker {
 
   private void startNext() {
     if (!jobs.isEmpty()) {
-      disk.beforeJob(() -> incarnation.after(disk.drawDelay(), jobs.element()));
+      disk.beforeJob(() -> incarnation.after(thread, disk.drawDelay(), jobs.element()));
     }
   }
 
@@ -42,14 +45,14 @@ final class SimulatedWorker implements Worker {
     try {
       T result = job.run();
       Runnable finish =
-          () -> incarnation.after(disk.drawDelay(), () -> finish(() -> done.accept(result)));
+          () -> incarnation.resumeAfter(disk.drawDelay(), () -> finish(() -> done.accept(result)));
       if (disk.calls() > callsBefore) {
         disk.onceResponsive(finish);
       } else {
         finish.run();
       }
     } catch (DiskUnavailableException e) {
-      incarnation.after(RETRY_MICROS, this::startNext);
+      incarnation.after(thread, RETRY_MICROS, this::startNext);
     } catch (IOException e) {
       incarnation.halt("A job of " + name + " failed: " + e.getMessage(), e);
     }

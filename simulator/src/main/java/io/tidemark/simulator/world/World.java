@@ -2,6 +2,7 @@ package io.tidemark.simulator.world;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
+import io.tidemark.host.Milestone;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
@@ -34,6 +35,11 @@ public final class World {
     void halted(int node, String reason, Throwable cause);
   }
 
+  /** Told when a window's end has passed a milestone on a node. */
+  public interface MilestoneListener {
+    void reached(int node, Milestone milestone, long windowEnd);
+  }
+
   final Timeline timeline = new Timeline(EPOCH);
   private final SplittableRandom random;
   private final List<Consumer<Layout>> layoutListeners = new ArrayList<>();
@@ -44,6 +50,8 @@ public final class World {
   private HaltListener haltListener = this::fail;
   private String clusterId = "simulated";
   private BiConsumer<Integer, Layout> adoptionListener = (node, adopted) -> {};
+  private MilestoneListener milestoneListener = (node, milestone, windowEnd) -> {};
+  private Costs costs;
   private long trace;
   private int running = -1;
 
@@ -56,10 +64,20 @@ public final class World {
     }
   }
 
-  /** Gives every machine this program, and starts them all. */
+  /** Makes work take time. Call it before any machine starts. */
+  public void charge(Costs prices) {
+    costs = prices;
+  }
+
+  /** Null while work is free. */
+  public Costs costs() {
+    return costs;
+  }
+
+  /** Gives every machine this program, and starts them all. These first processes are warm. */
   public void boot(Program program) {
     machines.forEach(machine -> machine.install(program));
-    machines.forEach(Machine::start);
+    machines.forEach(machine -> machine.start(true));
   }
 
   /** The newest layout that any node has adopted. */
@@ -162,6 +180,10 @@ public final class World {
     haltListener = listener;
   }
 
+  public void onMilestone(MilestoneListener listener) {
+    milestoneListener = listener;
+  }
+
   /** The node whose code is running, or -1. */
   public int running() {
     return running;
@@ -179,6 +201,10 @@ public final class World {
 
   void running(int node) {
     running = node;
+  }
+
+  void reached(int node, Milestone milestone, long windowEnd) {
+    milestoneListener.reached(node, milestone, windowEnd);
   }
 
   void halted(int node, String reason, Throwable cause) {
@@ -204,7 +230,7 @@ public final class World {
 
     @Override
     public Cancellable schedule(long delayMicros, Runnable task) {
-      Timer timer = new Timer(null, task);
+      Timer timer = new Timer(null, null, task);
       timeline.at(now() + Math.min(delayMicros, Micros.NEVER), timer);
       return timer;
     }

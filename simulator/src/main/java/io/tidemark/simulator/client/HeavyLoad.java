@@ -1,0 +1,89 @@
+package io.tidemark.simulator.client;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.event.Event;
+import io.tidemark.event.Receipt;
+import io.tidemark.simulator.check.Fleet;
+import io.tidemark.simulator.fault.Dice;
+import io.tidemark.simulator.world.Costs;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Producers whose events each stand for many (see {@link Costs}). Each sends to its own node, and
+ * to the nearest other nodes while that one is down or refuses. Keys are spread evenly, and each
+ * producer takes the columns in turn, because at a real rate no feed is ever without events.
+ */
+public final class HeavyLoad {
+  /** With one event for each entry, the lanes send about as many messages as real ones do. */
+  public static final int EVENTS_PER_SECOND = 50;
+
+  public static final long PERIOD_MICROS = Micros.SECOND / EVENTS_PER_SECOND;
+  private static final long RESEND_AFTER_MICROS = 100 * Micros.MILLI;
+  private static final int KEYS_PER_NODE = 500;
+
+  private final Fleet fleet;
+  private final World world;
+  private final Dice dice;
+  private final List<List<String>> keysByColumn;
+  private long sent;
+
+  public HeavyLoad(Fleet fleet, Dice dice) {
+    this.fleet = fleet;
+    this.world = fleet.world();
+    this.dice = dice;
+    Layout layout = world.layout();
+    keysByColumn = Stream.<List<String>>generate(ArrayList::new).limit(layout.columns()).toList();
+    for (int merchant = 0; merchant < KEYS_PER_NODE * fleet.size(); merchant++) {
+      String key = "m" + merchant;
+      keysByColumn.get(layout.columnOfPartition(layout.partitionOf(key))).add(key);
+    }
+  }
+
+  /** Sends the next event of that node's producer. It is to be called once for each period. */
+  public void sendNext(int node) {
+    long turn = world.now() / PERIOD_MICROS + node;
+    String key = dice.pick(keysByColumn.get((int) (turn % keysByColumn.size())));
+    String id = Long.toString(sent++, Character.MAX_RADIX) + Costs.FILLER;
+    Event event =
+        dice.oneIn(2) ? Event.signal(id, key) : Event.authorization(id, key, dice.below(20_000));
+    send(world.machine(node).isUp() ? node : nearOther(node), event.withSent(world.now()));
+  }
+
+  private void send(int node, Event event) {
+    fleet.submit(
+        node,
+        List.of(event),
+        receipts -> {
+          if (receipts.get(0) instanceof Receipt.Refused refused
+              && refused.refusal().tryAnotherNode()) {
+            world.loop().schedule(RESEND_AFTER_MICROS, () -> send(nearOther(node), event));
+          }
+        });
+  }
+
+  /** Any running node of the nearest region that has one. */
+  private int nearOther(int node) {
+    Cluster cluster = world.layout().cluster();
+    return IntStream.range(0, cluster.regions().names().size())
+        .boxed()
+        .sorted(
+            Comparator.comparingLong(
+                region -> cluster.regions().roundTrip(cluster.region(node), region)))
+        .map(
+            region ->
+                IntStream.of(world.layout().nodesIn(region))
+                    .filter(other -> other != node && world.machine(other).isUp())
+                    .toArray())
+        .filter(running -> running.length > 0)
+        .findFirst()
+        .map(dice::pick)
+        .orElse(node);
+  }
+}

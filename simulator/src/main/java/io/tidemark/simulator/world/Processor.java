@@ -1,0 +1,140 @@
+package io.tidemark.simulator.world;
+
+import io.tidemark.host.Counter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * One process's threads, and the cores that they share. A task still runs at one instant, but it
+ * runs up a bill. What it sends leaves only when the work so far would have been done, and its
+ * thread's next task waits for all of it. In a world without {@link Costs}, nothing waits.
+ */
+final class Processor {
+  private static final double NANOS_PER_MICRO = 1_000;
+
+  private final Incarnation process;
+  private final Machine machine;
+  private final World world;
+  private final Costs costs;
+
+  /** The threads that were still working when the latest task began. */
+  private final List<SimulatedThread> busy = new ArrayList<>();
+
+  private SimulatedThread current;
+  private double workedNanos;
+  private double slowdown;
+  private double crowding;
+  private double elapsedNanos;
+  private long laneBytesBilled;
+  private long ownerBytesBilled;
+
+  Processor(Incarnation process, Machine machine, boolean warm) {
+    this.process = process;
+    this.machine = machine;
+    world = machine.world;
+    costs = world.costs();
+    workedNanos = warm ? Costs.WARM_AFTER_NANOS : 0;
+  }
+
+  SimulatedThread newThread() {
+    return new SimulatedThread();
+  }
+
+  /** How long the running task has taken so far. */
+  long elapsedMicros() {
+    if (current == null) {
+      return 0;
+    }
+    billCountedWork();
+    return (long) (elapsedNanos / NANOS_PER_MICRO);
+  }
+
+  /** Bills the running task. What a check or a script does between tasks is free. */
+  void bill(double nanos) {
+    if (current != null) {
+      workedNanos += nanos;
+      machine.use(Usage.CPU_NANOS, (long) (nanos * slowdown));
+      elapsedNanos += nanos * slowdown * crowding;
+    }
+  }
+
+  void billDisk(Usage usage, byte[] bytes, int offset, int length) {
+    if (current != null) {
+      long realBytes = costs.realBytes(bytes, offset, length);
+      machine.use(usage, realBytes);
+      bill(Costs.DISK_CALL_NANOS + realBytes * Costs.DISK_BYTE_NANOS);
+    }
+  }
+
+  /** Work in memory passes no call of the host, so it is known only from the node's counters. */
+  private void billCountedWork() {
+    long laneBytes = process.counters().get(Counter.LANE_BYTES_READ) - laneBytesBilled;
+    long ownerBytes = process.counters().get(Counter.EVENT_BYTES_COMPUTED) - ownerBytesBilled;
+    laneBytesBilled += laneBytes;
+    ownerBytesBilled += ownerBytes;
+    machine.use(Usage.LANE_BYTES_READ, (long) (laneBytes * costs.byteWeight()));
+    bill(
+        (laneBytes * Costs.LANE_BYTE_NANOS + ownerBytes * Costs.OWNER_BYTE_NANOS)
+            * costs.byteWeight());
+  }
+
+  /** Runs its tasks one after another, in the order in which they became due. */
+  final class SimulatedThread extends Timeline.Task {
+    private record Waiting(Runnable task, long since) {}
+
+    private final Deque<Waiting> queue = new ArrayDeque<>();
+    private long busyUntil;
+
+    void submit(Runnable task) {
+      if (costs == null || current != null) {
+        process.perform(task);
+      } else if (!process.isAlive()) {
+        queue.clear();
+      } else if (queue.isEmpty() && busyUntil <= world.now() && !process.isPaused()) {
+        run(task, Costs.WAKE_UP_NANOS);
+      } else {
+        queue.add(new Waiting(task, world.now()));
+        if (queue.size() == 1) {
+          world.timeline.at(busyUntil, this);
+        }
+      }
+    }
+
+    @Override
+    void happen() {
+      if (!process.isAlive()) {
+        queue.clear();
+      } else if (process.isPaused()) {
+        process.perform(() -> world.timeline.at(busyUntil, this));
+      } else {
+        Waiting next = queue.element();
+        machine.waited(world.now() - next.since);
+        run(next.task, 0);
+        queue.remove();
+        if (!queue.isEmpty()) {
+          world.timeline.at(busyUntil, this);
+        }
+      }
+    }
+
+    /** Threads share the cores evenly, so a task is slowed by those that work when it begins. */
+    private void run(Runnable task, double wakeUpNanos) {
+      long now = world.now();
+      busy.removeIf(thread -> thread.busyUntil <= now && thread.queue.isEmpty() || thread == this);
+      busy.add(this);
+      crowding = Math.max(1, (double) busy.size() / Costs.CORES);
+      slowdown = Costs.slowdown(workedNanos);
+      elapsedNanos = 0;
+      current = this;
+      try {
+        bill(wakeUpNanos + Costs.TASK_NANOS);
+        process.perform(task);
+        busyUntil = now + elapsedMicros();
+      } finally {
+        current = null;
+      }
+    }
+  }
+}

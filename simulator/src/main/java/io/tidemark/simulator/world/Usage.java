@@ -1,0 +1,12 @@
+package io.tidemark.simulator.world;
+
+/** What a machine has used of something, over all its processes. Bytes are real bytes. */
+public enum Usage {
+  CPU_NANOS,
+  BYTES_SENT,
+  DISK_BYTES_READ,
+  DISK_BYTES_WRITTEN,
+  /** Read for relays, be it from the disk or from the cache. */
+  LANE_BYTES_READ,
+  CONNECTIONS_OPENED
+}
