@@ -12,6 +12,12 @@ final of 1200 became 0, and with `keep = 0`, a 410 spread from one stand-in to e
 | The name of an empty file, made before any other | Tried first. The lanes' random faults delete any one file, and the node then refused to start |
 | Both the byte and the name | Chosen. Either is enough. A folder with logs and neither is refused |
 
+A file's name outlives a wrong disk key, though. The [outside check](independent-check.md#the-latest-run) filled every
+file with noise, and the nodes believed the name. They set their logs aside, but replaced the other files, which may be the last record if
+no holder can read the logs. We could have set each kind of file aside, but every file added later would then need that too, and the node
+would still run on a disk that is probably the wrong one. So a start is now refused if neither `lanes/cluster` nor any record of the logs
+can be read. One sound record is enough, so scattered damage still mends itself.
+
 Nothing forces a developer to raise the
 version. If one forgets, the logs are set aside, and the rules below make finals wait.
 

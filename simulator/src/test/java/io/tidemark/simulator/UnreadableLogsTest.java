@@ -86,6 +86,35 @@ class UnreadableLogsTest {
   }
 
   @Test
+  void aFolderInWhichNothingCanBeReadIsRefusedUntouched() {
+    saveAnEventAndStop(3);
+    SimulatedDisk disk = world.machine(0).disk();
+    assertThat(disk.paths()).anyMatch(path -> path.startsWith("finals/"));
+    for (String path : disk.paths()) {
+      LongStream.range(0, disk.size(path)).forEach(at -> disk.corrupt(path, at));
+    }
+    List<SimulatedDisk.FileVersion> before = disk.syncedVersions(path -> true);
+    for (int start = 1; start <= 2; start++) {
+      assertThatThrownBy(world.machine(0)::start)
+          .cause()
+          .isInstanceOf(UnusableFolderException.class)
+          .hasMessageContaining("Nothing was changed");
+      assertThat(disk.syncedVersions(path -> true)).isEqualTo(before);
+    }
+  }
+
+  @Test
+  void oneSoundRecordShowsTheFormatSoThatDamageElsewhereNeedsNoOperator() {
+    saveAnEventAndStop(3);
+    inflict(Damage.FIRST_HEADER, world.machine(0).disk());
+    world.machine(0).disk().corrupt("lanes/cluster", 5);
+    world.machines().forEach(Machine::start);
+    world.runFor(20 * SECOND);
+    assertThat(nodes).allMatch(node -> node.status().whole());
+    assertThat(finalSum(0)).isEqualTo(1_200);
+  }
+
+  @Test
   void anOperatorAcceptsTheLossOfTheLogsEndsByTakingAwayWhatWasSetAside() {
     saveAnEventAndStop(3);
     world.machines().forEach(machine -> inflict(Damage.MIDDLE, machine.disk()));

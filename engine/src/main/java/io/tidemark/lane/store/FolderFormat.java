@@ -49,6 +49,33 @@ final class FolderFormat {
     }
   }
 
+  /**
+   * For a folder whose {@link SavedCluster} can't be read. The name of a file outlives a wrong disk
+   * key, so only a sound record then shows that the contents have this format. Without one, a start
+   * would replace the finals and all else that it can't read, which may be the last copies.
+   *
+   * @throws UnusableFolderException if there are logs, and no record in them can be read
+   */
+  static void requireReadableLogs(Disk disk) throws IOException {
+    Replay replay = new Replay(disk);
+    if (!replay.lanes().isEmpty()) {
+      return;
+    }
+    boolean hasLogs = replay.tailScan().damaged();
+    for (long number : Folder.numbers(disk.list(Folder.NAME), Folder.SEGMENT)) {
+      try (Segment segment = new Segment(disk, number)) {
+        if (Segment.findHeader(segment.file(), number, 0, header -> true)) {
+          return;
+        }
+        hasLogs |= segment.file().size() > 0;
+      }
+    }
+    if (hasLogs) {
+      throw new UnusableFolderException(
+          "Neither lanes/cluster nor any record of the logs can be read, so the data folder's format is unknown. Nothing was changed. Check that this is the right disk, with the right key. If its data is lost, move the folder away and start with an empty one.");
+    }
+  }
+
   /** Durably marks a folder that {@link #require} has passed. */
   static void mark(Disk disk) throws IOException {
     disk.open(PATH).close();

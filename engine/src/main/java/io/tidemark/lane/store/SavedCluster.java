@@ -53,6 +53,19 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
     }
   }
 
+  /**
+   * As {@link #read}, for a node that means to write to the folder.
+   *
+   * @throws UnusableFolderException also if neither this file nor any of the logs can be read
+   */
+  public static Optional<SavedCluster> readBeforeStart(Disk disk) throws IOException {
+    Optional<SavedCluster> saved = read(disk);
+    if (saved.isEmpty()) {
+      FolderFormat.requireReadableLogs(disk);
+    }
+    return saved;
+  }
+
   private static Optional<Reader> sound(byte[] bytes) {
     try {
       return Optional.of(Checksums.verified(bytes)).filter(in -> in.remaining() > 0);
@@ -63,7 +76,7 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
 
   /** Makes the folder this node's, unless it is another's. */
   void claim(Disk disk) throws IOException {
-    Optional<SavedCluster> saved = read(disk);
+    Optional<SavedCluster> saved = readBeforeStart(disk);
     saved.ifPresent(this::requireSameAs);
     try {
       FolderFormat.mark(disk);

@@ -88,7 +88,7 @@ record Identity(Layout layout, int self, NodeEntry entry) {
       // Another cluster's changes must not reach our peers. The engine refuses such a folder.
       boolean ours =
           Files.isDirectory(folder)
-              && SavedCluster.read(disk)
+              && SavedCluster.readBeforeStart(disk)
                   .filter(saved -> saved.clusterId().equals(shared.file().id()))
                   .isPresent();
       if (!ours) {
