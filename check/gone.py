@@ -4,6 +4,7 @@ import re
 import signal
 import subprocess
 import time
+from datetime import datetime
 
 import members
 import web
@@ -12,7 +13,7 @@ from faults import PATIENCE, STALL
 
 LONGEST = 3 * PATIENCE  # seconds for one command
 BETWEEN_LOSSES = 2  # seconds; long enough for the third holder to have all that was saved, and too short for a stand-in to be called
-TIME = re.compile(r"\d{4}-\d\d-\d\dT\d\d:\d\d")
+TIME = r"\d{4}-\d\d-\d\dT[\d:.]+Z"
 
 
 def finish(process):
@@ -111,14 +112,26 @@ def beside_a_cut_node(faults):
     members.agree(faults, before, rest)
 
 
+def names_as_at_risk(said, home, window, length):
+    """Whether a refusal names some time of that window in the lane of `home`."""
+    def micros(text, otherwise):
+        return datetime.strptime(text[:19] + "Z", "%Y-%m-%dT%H:%M:%S%z").timestamp() * web.SECOND if text else otherwise
+
+    spans = re.findall(rf"the lane of {re.escape(home)}, from (?:its beginning|({TIME})) (?:on|until ({TIME}))", said)
+    return any((start or end) and micros(start, 0) < window + length and window <= micros(end, window) for start, end in spans)
+
+
 def only_copies(faults):
     """All three holders of a lane die in turn. Their stand-ins run it, but have not copied its past."""
     cluster, (home,) = faults.cluster, faults.one()
     victims = faults.holders()[home]
-    web.sleep_until(faults.born + (3 * faults.rules.horizon + 30 * web.SECOND))  # stand-ins copy the last two horizons and 30 s at once
+    if not (saved := faults.save([home])):
+        raise Trouble(f"{home} saves nothing, so its lane has no past to lose.")
+    # Stand-ins copy the last two horizons and 30 s at once. The wait counts from this event, since the home may have just been added.
+    time.sleep(3 * faults.rules.horizon / web.SECOND + 30)
     kill_in_turn(faults, victims)
     code, said = declare(faults, victims)
-    faults.saw("guards history", code == 1 and home in said and TIME.search(said), [victims, code, said[-600:]])
+    faults.saw("guards history", code == 1 and names_as_at_risk(said, home, saved[1], faults.rules.window), [home, saved, victims, code, said[-600:]])
     if code != 1:
         raise Trouble(f"{victims} were declared gone with the only copies of a lane's past.")
     cluster.start(victims)
