@@ -56,15 +56,14 @@ class RaisedKeepTest {
 
   @Test
   void finalsComeBackThatAreOlderThanKeepOnlyByTheClock() {
-    trimThenStartWith("1h", 0);
-    World before = world;
-    world = worldWith("1h");
-    world.runFor(before.now() + 7_200 * SECOND - world.now());
-    for (Machine machine : world.machines()) {
-      machine.disk().rollBackTo(before.machine(machine.node()).disk());
-    }
-    world.boot(this::open);
-    world.runFor(5 * SECOND);
+    saveOldWindow();
+    World beforeOutage = world;
+    world = worldWith("0");
+    world.runFor(beforeOutage.now() + 7_200 * SECOND - world.now());
+    // The archive must end after the outage, since a start takes that end for the present.
+    startWith("0", beforeOutage, world);
+    send(20 * SECOND);
+    trimAndRestart("1h", 0);
 
     requireAllWholeWithTheOldWindow();
   }
@@ -109,13 +108,20 @@ class RaisedKeepTest {
   }
 
   private void trimThenStartWith(String keep, int... trimmed) {
+    saveOldWindow();
+    trimAndRestart(keep, trimmed);
+  }
+
+  private void saveOldWindow() {
     world = worldWith("0");
     world.boot(this::open);
     world.runFor(3 * SECOND);
     send(150 * SECOND);
     oldCount = countOfOldWindow(0);
     assertThat(oldCount).isPositive();
+  }
 
+  private void trimAndRestart(String keep, int... trimmed) {
     World untrimmed = world;
     if (trimmed.length > 0) {
       startWith("10s", untrimmed, untrimmed);
