@@ -175,3 +175,5 @@
 | A holder that had missed entries which all others had removed gave up all its older entries too, whatever its own `keep` | a first version of `RaisedKeepTest` | only the start of a copy is given up on the others' word; `BackfillTest` |
 | After days of outage, a node that had run with a short `keep` went on giving 410 for windows that its present `keep` had passed by the clock, but not in running time | the simulation: `KEPT_LONG_ENOUGH` in seed 2018918 | a start takes back what either rule does not justify; `RaisedKeepTest` |
 | One scrape read its counters at different moments, so `bench` reported more bytes across regions than in all | `RealRunTest`, on a busy machine | the counters are read in one pass |
+| With noise in every file of a data folder, a node started, and deleted or replaced the unreadable files other than its logs | the outside check: promise 85, seed 12 | it refuses to start, and changes nothing; `UnreadableLogsTest` |
+| The plant `start-needs-room` patched a line that had moved into the handling of damaged logs, so a start on a full disk no longer ran it | `PlantsTest` found no seed in 10,000 | it patches a place that every start passes |

@@ -91,6 +91,27 @@ below, and one trial keeps the heaviest load.
 
 ## The latest run
 
+This was `check/run --seed 12`, on the commit "Make strict again what a second reader found weaker, and clarify the guarantees", with each of
+its 21 parts on a virtual machine of eight cores. **Eighteen parts kept every promise, two broke one each, and one was not judged.** That one,
+part 0 of `members`, was stopped in its last fault after 13 minutes, since each removal copies the flood's history, which takes up to five.
+
+| part | promise | cause | what was done |
+|---|---|---|---|
+| `stalls`, 0 | 85 | The system. With noise in every file, nodes started, and kept only their logs | Such a folder is [refused untouched](unreadable-data.md#where-the-formats-version-is-kept) |
+| `gone`, 1 | 82 | The check. `--gone` was refused, but did not name the lane that the check had chosen | The check is replaced, as below |
+
+The check of 82 waited until the *cluster* was old enough for stand-ins not to copy all of a lane's past. But it had drawn a node that the
+fault before had just added. We repeated the run with the same seed, which failed in the same way, and copied all folders at the refusal. The
+node had started 73 s earlier, and no stand-in reported a gap in its lane. An audit of all six folders passed. An audit of the three survivors
+alone lacked entries in exactly the two lanes that the refusal had named. So the refusal was right and complete.
+
+The check now saves an event in the chosen lane, and counts the same wait from then. It is also stricter. It used to accept the node's
+name and a time anywhere in the refusal, and now requires a span of that lane that covers the event's window.
+
+After these two changes, each of the two parts ran once more with the same seed, and kept every promise. The other parts have not been repeated.
+
+## An earlier run
+
 On the commit "Record four findings of the simulation, and what stays open". Each command ran once. **All 75 promises and clauses
 that are enforced were kept,** and all 279 forged histories were caught. Promise 26 is only reported, and no window was over its 2 s.
 

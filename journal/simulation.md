@@ -136,3 +136,15 @@ Each had about 20,000 new seeds, on 12 virtual machines of 8 cores, and took 9 t
 | 4a21367, with stricter checks | 300001..320400 | 10 | two, with one cause: a replaced process wakes after its lane's only other holder has lost its disk |
 
 The third sweep found what the first two had not, so one sweep of this size does not exhaust the simulator.
+
+## Three sweeps after quorums stopped shrinking
+
+Each had 20,160 new seeds, and ran after the fixes for what the one before had found.
+
+| first seed | failed | what failed |
+|---|---|---|
+| 1000001 | 7 | Two broke `LOGS_AGREE`, which is a promise of safety. Three were false alarms about digests, and two were stalls in replaying the lanes |
+| 2000001 | 1 | Seed 2018918 broke `KEPT_LONG_ENOUGH` |
+| 3000001 | 2 | No promise of safety was broken. Seeds 3005981 and 3011889 stalled, and so broke `RECOVERY` |
+
+The third sweep was clean for safety only. As before, the second found what the first had not.

@@ -149,3 +149,26 @@ wrote none of that read each change since dee1ede to an existing test, excuse, p
   neither the swap nor the removal. The model calls that holder whole. A real one must be whole in a layout in which the node is leaving, or be
   away, before the node is removed (`MemberSteps`), and a holder that hears no leader is not whole. That is an argument, and no search: the model has no members.
 - The long trials of `check/` are dealt out to two or three clusters, so fewer faults pile up on one.
+
+## A review of the tests that changed when a raised `keep` began to bring history back
+
+Someone who wrote none of them read the changes to tests, excuses and plants from "Probe the right to declare nodes gone with a call that a
+healthy node does not refuse" to "Add the workloads with a node and a region away", and took two of the fixes out to see their tests fail.
+
+**One test could not fail.** `RaisedKeepTest.finalsComeBackThatAreOlderThanKeepOnlyByTheClock` passed without the rule about running time that it
+was written for. Its outage came last, so the archive ended before it, and a start takes that end for the present. Now the outage comes first,
+and the nodes run for a while after it. Without the rule, the old window is then called removed, and the test fails.
+
+| Change | Verdict |
+|---|---|
+| The rest of `RaisedKeepTest` | New. Both cases of its first test fail if a start does not take back the journal's removals |
+| The excuse for `SHORT_KEEP` | Stricter. It lasted for the whole run, and now covers only questions asked before the node's next start, which the fault now brings about |
+| `Inquirer` | Stricter. An excused answer ended a look-up, and now the other owners are asked. It ends unanswered only if every owner has that excuse |
+| The plant `gap-taken-for-removed` | As strict. Only the line that it looks for changed, and the simulation still finds it |
+| `OwnerRig`, and one direct use of `Recovery` | As strict. They have no `Retention`, and say that every window has aged, which leaves the rule of the clock as it was. So only `RaisedKeepTest` and the seeds test running time |
+| `JournalTest`, `BackfillTest` and `OwnerStorageTest` set a `keep` | As strict. They removed data under `keep = 0`, which a start now rightly takes back. What they expect is unchanged |
+| The probe of the right to call `--gone` | As strict. It is the same call with the same right, marked as repeated so that a healthy node does not refuse it |
+
+**A plant that had gone blunt.** `start-needs-room` replaced a line that every start ran. That line then moved into the handling of damaged
+logs. The patch still applied, so the quick tests passed, but no start on a sound, full disk reached it, and the slow search found no seed
+in 10,000. The same bug is now planted where every start passes, with the same fault and promise, and seed 69 finds it.
