@@ -21,6 +21,8 @@ public enum Counter {
       "Times that no node had some old finals, so they were computed from the lanes."),
   LANE_BYTES_READ("Bytes of lane entries that this node looked through to feed relays."),
   EVENT_BYTES_COMPUTED("Bytes of events that this owner took in, be they new or replayed."),
+  SNAPSHOTS_INSTALLED("Times that a partition here caught up from another node's snapshot."),
+  SNAPSHOT_BYTES_COPIED("Bytes of events that came in other nodes' snapshots."),
   FEED_DETOURS("Times that a feed was late, and a stand-in was asked."),
   FEED_REREADS("Times that this relay read its lanes again for one owner, beside its backlog."),
   MESSAGES_SENT("Messages to other nodes."),

@@ -41,7 +41,7 @@ public enum Size {
   RELAY_OVERSHOOT_BYTES(256 << 10, 1),
   /** An owner gives no more credit while this much waits to be computed. */
   OWNER_BACKLOG_BYTES(16 << 20, 1 << 10),
-  /** How much of an archive is copied in one message. */
+  /** How much of an archive or a snapshot is copied in one message. */
   ARCHIVE_COPY_BYTES(1 << 20, 4 << 10),
   /** An owner that is catching up lets others on its thread have a turn after this much. */
   CATCH_UP_SLICE_BYTES(256 << 10, 1),

@@ -14,7 +14,12 @@ enum ArchiveMessage {
   EXCERPT,
   /** The question of a {@link RemovalSurvey}. It and its answer name their {@link Route} next. */
   SURVEY,
-  OLDEST_HISTORY;
+  OLDEST_HISTORY,
+  /** The rest are the {@link SnapshotMessages}. */
+  SNAPSHOT_FETCH,
+  SNAPSHOT_CHUNK,
+  SNAPSHOT_CHECK,
+  SNAPSHOT_DIGEST;
 
   /** The two ends of a message that another node may pass on, to go round a broken link. */
   record Route(int sender, int receiver) {

@@ -32,19 +32,12 @@ final class Crew implements FeedSink {
 
   /** What differs between the shards that give finals, a preview and a recomputation. */
   interface Policy {
-    /** Returns what opens the partition's shard, on that shard's loop. */
-    Consumer<Shard> opening(int partition);
-
     /** What the shards are told when the feeds' frontier is {@code fed}. */
     default long frontier(long fed) {
       return fed;
     }
 
     long lead(Crew crew);
-
-    default long limit() {
-      return Micros.NEVER;
-    }
 
     /** The memory that the shards must keep within the node's budget. */
     Usage usage();
@@ -77,6 +70,7 @@ final class Crew implements FeedSink {
   private long frontier = Micros.BEGINNING;
   private long passedOnAt;
   private final Alarm alarm;
+  private boolean replaysFromArchives;
   private boolean caughtUp;
   private boolean closed;
 
@@ -88,19 +82,29 @@ final class Crew implements FeedSink {
     this.passedOnAt = host.loop().now() - GATHER_MICROS;
   }
 
-  /** Opens the shards, and once they all know where they stand, the feeds. */
-  void open(List<Station> stations) {
-    for (Station station : stations) {
-      ShardHandle shard = new ShardHandle(station, this);
-      add(shard);
-      shard.tell(policy.opening(station.partition));
-    }
+  /** Opens the shards, and once they all know where they stand, the feeds from there. */
+  void open(List<Station> stations, Consumer<ShardHandle> openShard) {
+    replaysFromArchives = true;
+    addShards(stations);
+    shards.forEach(openShard);
+  }
+
+  /** The caller opens these shards, and then the feeds. */
+  void addShards(List<Station> stations) {
+    stations.forEach(station -> add(new ShardHandle(station, this)));
+  }
+
+  /** All shards must be open, and have every event before {@code fromMicros}. */
+  void openFeeds(long fromMicros) {
+    frontier = fromMicros;
+    reopenFeeds();
   }
 
   /** Opens feeds that carry only the frontier, in a later turn. */
   void openWithoutShards(long from) {
+    replaysFromArchives = true;
     frontier = from;
-    host.loop().execute(this::openFeedsIfReady);
+    host.loop().execute(this::shardOpened);
   }
 
   private void add(ShardHandle shard) {
@@ -108,13 +112,16 @@ final class Crew implements FeedSink {
     byPartition.put(shard.partition(), shard);
   }
 
-  void openFeedsIfReady() {
-    if (!closed
+  void shardOpened() {
+    if (replaysFromArchives
+        && !closed
         && feeds == null
         && shards.stream().allMatch(shard -> shard.openedFrom().isPresent())) {
-      frontier =
-          shards.stream().mapToLong(shard -> shard.openedFrom().getAsLong()).min().orElse(frontier);
-      reopenFeeds();
+      openFeeds(
+          shards.stream()
+              .mapToLong(shard -> shard.openedFrom().getAsLong())
+              .min()
+              .orElse(frontier));
     }
   }
 
@@ -126,7 +133,7 @@ final class Crew implements FeedSink {
       shard.close();
     }
     if (feeds == null) {
-      openFeedsIfReady();
+      shardOpened();
     } else {
       reopenFeeds();
     }
@@ -222,11 +229,6 @@ final class Crew implements FeedSink {
   }
 
   @Override
-  public long limit() {
-    return policy.limit();
-  }
-
-  @Override
   public long storedBefore() {
     return policy.servesReaders()
         ? shards.stream().mapToLong(shard -> shard.report().syncedBefore()).min().orElse(frontier)
@@ -245,6 +247,12 @@ final class Crew implements FeedSink {
       passOn(shard);
     }
     return shard.ask(query, token, waitMicros, current, reply);
+  }
+
+  /** Passes on to a partition's shard all that the feeds have given, and returns that shard. */
+  ShardHandle flush(int partition) {
+    passOn(shard(partition));
+    return shard(partition);
   }
 
   void tellAll(Consumer<Shard> message) {

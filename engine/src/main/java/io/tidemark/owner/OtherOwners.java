@@ -3,6 +3,7 @@ package io.tidemark.owner;
 import io.tidemark.gossip.Liveness;
 import io.tidemark.host.Host;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 import java.util.Comparator;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -28,17 +30,26 @@ final class OtherOwners {
    * How a node stands with a partition.
    *
    * @param computes false if it only keeps an archive
+   * @param storedBefore all earlier windows are synced in its archive, or in some other node's
    * @param whole it has caught up, and its archive has no gap
    */
-  record Standing(boolean computes, boolean caughtUp, long frontier, boolean whole) {
-    static final Standing ARCHIVE_ONLY = new Standing(false, false, Micros.BEGINNING, false);
+  record Standing(
+      boolean computes, boolean caughtUp, long frontier, long storedBefore, boolean whole) {
+    static final Standing ARCHIVE_ONLY =
+        new Standing(false, false, Micros.BEGINNING, Micros.BEGINNING, false);
+    static final Standing STARTING =
+        new Standing(true, false, Micros.BEGINNING, Micros.BEGINNING, false);
 
     Writer writeTo(Writer out) {
-      return out.bool(computes).bool(caughtUp).int64(frontier).bool(whole);
+      return out.bool(computes).bool(caughtUp).int64(frontier).int64(storedBefore).bool(whole);
     }
 
     static Standing read(Reader in) {
-      return new Standing(in.bool(), in.bool(), in.int64(), in.bool());
+      Standing standing = new Standing(in.bool(), in.bool(), in.int64(), in.int64(), in.bool());
+      if (!Micros.isTime(standing.frontier) || !Micros.isTime(standing.storedBefore)) {
+        throw new MalformedException("The times of an owner's standing are out of range.");
+      }
+      return standing;
     }
   }
 
@@ -95,18 +106,57 @@ final class OtherOwners {
         .distinct()
         .filter(node -> node != host.self())
         .boxed()
-        .sorted(
-            Comparator.comparingLong(node -> host.layout().cluster().roundTrip(host.self(), node)))
+        .sorted(nearestFirst())
         .toList();
   }
 
-  boolean anyCaughtUp(int partition) {
-    return caughtUp(partition) > 0;
+  /**
+   * The other nodes that give a partition's finals, and so can give a snapshot. Those that are
+   * level with the foremost come first, and among them the nearest.
+   */
+  List<Integer> snapshotSources(int partition) {
+    long level = frontier(partition) - host.layout().settings().paced(LEVEL_MICROS);
+    return that(partition, Standing::caughtUp)
+        .boxed()
+        .sorted(
+            Comparator.<Integer, Boolean>comparing(
+                    node -> heard.get(partition).get(node).standing().frontier() < level)
+                .thenComparing(nearestFirst()))
+        .toList();
   }
 
-  /** How many other nodes give the partition's finals. */
-  long caughtUp(int partition) {
-    return that(partition, Standing::caughtUp).count();
+  private Comparator<Integer> nearestFirst() {
+    return Comparator.comparingLong(node -> host.layout().cluster().roundTrip(host.self(), node));
+  }
+
+  /** The highest frontier of another node that gives the partition's finals. */
+  long frontier(int partition) {
+    return highest(partition, Standing::frontier);
+  }
+
+  /** Some node has stored each of the partition's windows before this. */
+  long storedBefore(int partition) {
+    return highest(partition, Standing::storedBefore);
+  }
+
+  private long highest(int partition, ToLongFunction<Standing> time) {
+    return heard.getOrDefault(partition, Map.of()).values().stream()
+        .map(Heard::standing)
+        .filter(Standing::caughtUp)
+        .mapToLong(time)
+        .max()
+        .orElse(Micros.BEGINNING);
+  }
+
+  /** Whether there is news from every other node that should compute the partition. */
+  boolean haveAllAnswered(int partition) {
+    Map<Integer, Heard> news = heard.getOrDefault(partition, Map.of());
+    return IntStream.of(placed(partition))
+        .allMatch(node -> node == host.self() || news.containsKey(node));
+  }
+
+  boolean anyCaughtUp(int partition) {
+    return that(partition, Standing::caughtUp).findAny().isPresent();
   }
 
   /**

@@ -10,6 +10,10 @@ import io.tidemark.host.CopyThrottle;
 import io.tidemark.host.Host;
 import io.tidemark.lane.LaneStart;
 import io.tidemark.lane.MissingEntries;
+import io.tidemark.owner.SnapshotMessages.ChunkReply;
+import io.tidemark.owner.SnapshotMessages.ChunkRequest;
+import io.tidemark.owner.SnapshotMessages.DigestReply;
+import io.tidemark.owner.SnapshotMessages.DigestRequest;
 import io.tidemark.owner.answers.Desk;
 import io.tidemark.owner.archive.ArchiveFolder;
 import io.tidemark.owner.archive.Gaps;
@@ -27,6 +31,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -59,6 +64,7 @@ public final class Owner {
   private final LongSupplier mayHaveAgedBeforeMicros;
   private final OtherOwners others;
   private final ArchiveRepair repair;
+  private final SnapshotSource snapshotSource;
   private final PartitionGroup.Context context;
   private final Map<ArchiveFolder, Station> stations = new HashMap<>();
   private final List<PartitionGroup> groups = new ArrayList<>();
@@ -94,6 +100,7 @@ public final class Owner {
     this.mayHaveAgedBeforeMicros = mayHaveAgedBeforeMicros;
     this.others = new OtherOwners(host, liveness);
     this.repair = new ArchiveRepair(host, clock, opener, liveness, others, throttle, this::station);
+    this.snapshotSource = new SnapshotSource(host, this::crewOf);
     this.context = new PartitionGroup.Context(host, clock, opener, progress, others, this::usage);
   }
 
@@ -183,6 +190,11 @@ public final class Owner {
     int partition = in.below(host.layout().partitions());
     switch (type) {
       case FETCH, EXCERPT, SURVEY, OLDEST_HISTORY -> repair.receive(from, type, partition, in);
+      case SNAPSHOT_FETCH -> snapshotSource.answer(from, partition, ChunkRequest.read(in));
+      case SNAPSHOT_CHECK -> snapshotSource.answer(from, partition, DigestRequest.read(in));
+      case SNAPSHOT_CHUNK -> snapshotFetch(partition).ifPresent(to -> to.take(ChunkReply.read(in)));
+      case SNAPSHOT_DIGEST ->
+          snapshotFetch(partition).ifPresent(to -> to.take(DigestReply.read(in)));
       case ANNOUNCE, STANDING -> {
         others.hear(partition, from, OtherOwners.Standing.read(in));
         if (type == ArchiveMessage.ANNOUNCE && groupOf(partition) != null) {
@@ -221,7 +233,7 @@ public final class Owner {
               PartitionGroup group = groupOf(partition);
               Gaps lacking = group == null ? Gaps.NONE : repair.computable(gaps(partition));
               if (group == null || !group.caughtUp()) {
-                missing.add("Partition " + partition + " is catching up from the lanes.");
+                missing.add("Partition " + partition + " is catching up.");
               } else if (!lacking.isEmpty()) {
                 missing.add(
                     "Partition %d lacks the windows %s."
@@ -259,6 +271,10 @@ public final class Owner {
     others.forgetOldNews();
     startPlacedPartitions(false);
     for (PartitionGroup group : groups) {
+      if (group.feeds() != Unopened.FEEDS && group.isFarBehind(context.progress().frontier())) {
+        // The answers tell whether another owner could give a snapshot.
+        group.partitions().forEach(partition -> others.announce(partition, standing(partition)));
+      }
       group.skipAheadIfFarBehind();
       releaseTakenOver(group);
     }
@@ -300,9 +316,6 @@ public final class Owner {
           groups.add(group);
           if (!atStart) {
             LOG.info("It now computes partitions {} as well.", group.partitions());
-            group
-                .partitions()
-                .forEach(partition -> others.announce(partition, standing(partition)));
           }
         });
   }
@@ -312,7 +325,8 @@ public final class Owner {
     List<Integer> released = new ArrayList<>();
     for (int partition : group.partitions()) {
       if (!placed.contains(partition) && !group.caughtUp() && others.anyCaughtUp(partition)) {
-        // Nobody reads from it yet, and its replay would compete with that of the returning owner.
+        // Nobody reads from it yet, and its catch-up would compete with that of the returning
+        // owner.
         takenOverAt.remove(partition);
         formerArchives.put(partition, Micros.NEVER);
         released.add(partition);
@@ -383,6 +397,7 @@ public final class Owner {
         true,
         group.caughtUp(),
         group.crew().frontier(),
+        group.crew().shard(partition).report().syncedBefore(),
         group.caughtUp() && gaps(partition).isEmpty());
   }
 
@@ -433,6 +448,16 @@ public final class Owner {
       }
     }
     return null;
+  }
+
+  /** Null if this node does not compute the partition. */
+  private Crew crewOf(int partition) {
+    PartitionGroup group = groupOf(partition);
+    return group == null ? null : group.crew();
+  }
+
+  private Optional<SnapshotFetch> snapshotFetch(int partition) {
+    return Optional.ofNullable(groupOf(partition)).flatMap(group -> group.snapshotFetch(partition));
   }
 
   private List<ShardHandle> shards() {

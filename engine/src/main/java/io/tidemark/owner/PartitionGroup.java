@@ -15,8 +15,8 @@ import io.tidemark.route.Feeds;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,12 +37,6 @@ final class PartitionGroup implements Crew.Policy {
   /** Feeds from the start of history get this long to show that it is short. */
   private static final long FIRST_FRONTIER_MICROS = 3 * Micros.SECOND;
 
-  /** By then the other owners have answered an announcement. */
-  private static final long FIRST_NEWS_MICROS = 1_500 * Micros.MILLI;
-
-  /** News of the cluster's frontier is younger than this, unless finals are late. */
-  private static final long LATE_MICROS = 2 * Micros.SECOND;
-
   /** What all of a node's groups share. */
   record Context(
       Host host,
@@ -62,9 +56,16 @@ final class PartitionGroup implements Crew.Policy {
   private boolean neededForReady;
   private Crew exact;
   private Preview preview;
-  private IntFunction<Consumer<Shard>> opening;
-  private long startedAt;
-  private ReplayPace pace;
+
+  /** Null unless the crew's shards are on their way to having feeds. */
+  private CatchUp catchUp;
+
+  private long feedsOpenedAt;
+
+  /** After a snapshot has failed, the next is put off, for twice as long each time. */
+  private long snapshotDueAt = Micros.BEGINNING;
+
+  private long snapshotBackoffMicros;
   private long frontierLastSecond = Micros.BEGINNING;
   private boolean stoodStill;
 
@@ -82,40 +83,68 @@ final class PartitionGroup implements Crew.Policy {
   }
 
   private void start(List<Station> stations, int damagedPartition, long damagedFrom) {
-    long neededFrom = neededFrom();
     long idBudget =
         host.memoryBudget()
             / 2
             / Math.max(
                 stations.size(), Math.max(1, host.layout().partitionsOf(host.self()).length));
-    opening =
-        partition ->
-            shard ->
-                shard.openExact(
-                    partition == damagedPartition ? damagedFrom : Micros.NEVER,
-                    neededFrom,
-                    idBudget);
-    startedAt = host.loop().now();
-    pace = new ReplayPace(host.loop());
+    Consumer<ShardHandle> openShard =
+        handle -> {
+          long cut = handle.partition() == damagedPartition ? damagedFrom : Micros.NEVER;
+          long neededFrom = neededFrom(List.of(handle.partition()));
+          handle.tell(shard -> shard.openExact(cut, neededFrom, idBudget));
+        };
+    feedsOpenedAt = host.loop().now();
     exact = new Crew(host, context.opener(), this);
     if (stations.isEmpty()) {
-      exact.openWithoutShards(neededFrom);
+      exact.openWithoutShards(neededFrom(List.of()));
+    } else if (host.loop().now() < snapshotDueAt) {
+      exact.open(stations, openShard);
     } else {
-      exact.open(stations);
+      exact.addShards(stations);
+      catchUp = new CatchUp(host, context.others(), exact, this::usage, openShard, this::started);
+    }
+  }
+
+  private void started(CatchUp.Outcome outcome) {
+    catchUp = null;
+    feedsOpenedAt = host.loop().now();
+    snapshotBackoffMicros =
+        outcome == CatchUp.Outcome.DONE
+            ? 0
+            : Math.max(Feeds.BACKLOG_MICROS, 2 * snapshotBackoffMicros);
+    snapshotDueAt = host.loop().now() + snapshotBackoffMicros;
+    if (outcome == CatchUp.Outcome.MISMATCH) {
+      restart(-1, Micros.NEVER);
     }
   }
 
   private void restart(int damagedPartition, long damagedFrom) {
-    exact.close();
+    closeExact();
     start(exact.stations(), damagedPartition, damagedFrom);
   }
 
+  private void closeExact() {
+    if (catchUp != null) {
+      catchUp.close();
+      catchUp = null;
+    }
+    exact.close();
+  }
+
   /**
-   * The first window that these shards must compute. Some owner has stored each earlier one, so it
-   * can be copied. It follows what is stored and no clock, so a stall leaves no window out.
+   * The first window that the shards of some partitions must compute. Some owner has stored each
+   * earlier one, so it can be copied. It follows what is stored and no clock, so a stall leaves no
+   * window out.
    */
-  private long neededFrom() {
-    long stored = context.progress().storedBefore(column);
+  private long neededFrom(List<Integer> partitions) {
+    long stored =
+        Math.max(
+            context.progress().storedBefore(column),
+            partitions.stream()
+                .mapToLong(context.others()::storedBefore)
+                .min()
+                .orElse(Micros.BEGINNING));
     return Math.max(
         Micros.BEGINNING,
         settings.windowOf(
@@ -124,17 +153,38 @@ final class PartitionGroup implements Crew.Policy {
 
   /** Starts again near the present, if that saves more than it costs. */
   void skipAheadIfFarBehind() {
-    long start = neededFrom() - reach.warmUp();
+    if (exact.feeds() == null) {
+      return;
+    }
+    long start = neededFrom(partitions()) - reach.warmUp();
     boolean known =
         exact.frontier() > Micros.BEGINNING
-            || host.loop().now() - startedAt > settings.paced(FIRST_FRONTIER_MICROS);
-    if (exact.feeds() != null && known && start - reach.storePeriod() > exact.frontier()) {
+            || host.loop().now() - feedsOpenedAt > settings.paced(FIRST_FRONTIER_MICROS);
+    if (known && start - reach.storePeriod() > exact.frontier()) {
       LOG.info(
           "The feeds of partitions {} are far behind, and skip to {}. Older windows will be copied.",
           partitions(),
           start);
       restart(-1, Micros.NEVER);
+    } else if (known && host.loop().now() >= snapshotDueAt && isFarBehindOtherOwners()) {
+      LOG.info("Partitions {} are far behind their other owners, and start again.", partitions());
+      restart(-1, Micros.NEVER);
     }
+  }
+
+  private boolean isFarBehindOtherOwners() {
+    return !exact.shards().isEmpty()
+        && partitions().stream().map(context.others()::frontier).allMatch(this::isFarBehind);
+  }
+
+  /** Whether the relays no longer have in memory what lies between these feeds and a frontier. */
+  boolean isFarBehind(long frontierMicros) {
+    return frontierMicros - Feeds.BACKLOG_MICROS > exact.frontier();
+  }
+
+  /** The partition's fetch, while it is copying a snapshot. */
+  Optional<SnapshotFetch> snapshotFetch(int partition) {
+    return catchUp == null ? Optional.empty() : catchUp.fetch(partition);
   }
 
   void everySecond() {
@@ -199,6 +249,9 @@ final class PartitionGroup implements Crew.Policy {
   void release(List<Integer> partitions) {
     closePreview();
     exact.release(partitions);
+    if (exact.shards().isEmpty() && exact.feeds() == null) {
+      restart(-1, Micros.NEVER);
+    }
   }
 
   /** Whether the two could share feeds without either waiting for the other. */
@@ -218,7 +271,7 @@ final class PartitionGroup implements Crew.Policy {
 
   void close() {
     closePreview();
-    exact.close();
+    closeExact();
   }
 
   private void closePreview() {
@@ -234,11 +287,6 @@ final class PartitionGroup implements Crew.Policy {
 
   private boolean isShortOfRoom() {
     return usage().unfinished() > host.memoryBudget() / 4;
-  }
-
-  @Override
-  public Consumer<Shard> opening(int partition) {
-    return opening.apply(partition);
   }
 
   @Override
@@ -266,31 +314,6 @@ final class PartitionGroup implements Crew.Policy {
   @Override
   public boolean maySlowIngest() {
     return exact.caughtUp() || !othersGiveFinals();
-  }
-
-  /** Nor is there any hurry then. It goes at full speed only once it has found no other owner. */
-  @Override
-  public long limit() {
-    if (exact.caughtUp()) {
-      return Micros.NEVER;
-    }
-    boolean justStarted = host.loop().now() - startedAt < settings.paced(FIRST_NEWS_MICROS);
-    return justStarted || othersGiveFinals() && exact.frontier() > Micros.BEGINNING
-        ? pace.limit(exact.frontier(), urgency())
-        : Micros.NEVER;
-  }
-
-  private ReplayPace.Urgency urgency() {
-    if (context.progress().frontier() + LATE_MICROS < clock.passed() - settings.grace()) {
-      return ReplayPace.Urgency.YIELDING;
-    }
-    boolean spare = partitions().stream().allMatch(one -> context.others().caughtUp(one) >= 2);
-    return spare ? ReplayPace.Urgency.USUAL : ReplayPace.Urgency.HIGH;
-  }
-
-  @Override
-  public void fed(int bytes) {
-    pace.read((long) bytes * host.layout().partitions() / Math.max(1, exact.shards().size()));
   }
 
   private boolean othersGiveFinals() {

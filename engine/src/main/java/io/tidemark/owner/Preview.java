@@ -12,7 +12,6 @@ import io.tidemark.result.Stage;
 import io.tidemark.route.Feeds;
 import io.tidemark.time.Micros;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * Keeps provisional results going while a lane is stuck and the exact shards have no room for more.
@@ -37,7 +36,7 @@ final class Preview implements Crew.Policy {
     this.from = openedFrom;
     this.nextStepAt = host.loop().now();
     this.crew = new Crew(host, opener, this);
-    crew.open(stations);
+    crew.open(stations, handle -> handle.tell(shard -> shard.openPreview(openedFrom)));
   }
 
   Crew crew() {
@@ -60,11 +59,6 @@ final class Preview implements Crew.Policy {
 
   private boolean covers(long window) {
     return window >= from + settings.maxUncertainty();
-  }
-
-  @Override
-  public Consumer<Shard> opening(int partition) {
-    return shard -> shard.openPreview(openedFrom);
   }
 
   @Override

@@ -49,7 +49,7 @@ final class Recomputation implements Crew.Policy {
     this.crew = new Crew(host, opener, this);
     List<Station> stations = left.keySet().stream().map(scratch::apply).toList();
     stations.forEach(Station::deleteArchive);
-    crew.open(stations);
+    crew.open(stations, shard -> shard.tell(opening(shard.partition())));
   }
 
   boolean covers(int partition) {
@@ -127,8 +127,7 @@ final class Recomputation implements Crew.Policy {
     crew.stations().forEach(Station::deleteArchive);
   }
 
-  @Override
-  public Consumer<Shard> opening(int partition) {
+  private Consumer<Shard> opening(int partition) {
     Gaps.Range range = left.get(partition);
     long idBudget = host.memoryBudget() / 4 / left.size();
     return shard -> {

@@ -16,11 +16,13 @@ import io.tidemark.owner.ledger.Once;
 import io.tidemark.owner.ledger.Recovery;
 import io.tidemark.owner.ledger.Scrubber;
 import io.tidemark.owner.ledger.Sealer;
+import io.tidemark.owner.ledger.Snapshot;
 import io.tidemark.owner.ledger.Station;
 import io.tidemark.owner.ledger.Usage;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Writer;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -244,6 +246,22 @@ final class Shard {
       question.answer(Desk.CATCHING_UP);
     } else {
       desk.take(question);
+    }
+  }
+
+  /**
+   * Reads a snapshot of the windows from {@code fromMicros} on, in a job. Gaps and damage make the
+   * outcome empty; the scrubber finds the damage for itself.
+   */
+  <T> void readSnapshot(long fromMicros, Snapshot.Reading<T> reading, Consumer<Optional<T>> done) {
+    if (!closed) {
+      Snapshot snapshot = new Snapshot(ledger, incarnation, fromMicros, fedBefore);
+      jobs.tryToRead(
+          Jobs.Line.SNAPSHOT,
+          archive -> reading.from(snapshot, archive),
+          done,
+          damage -> done.accept(Optional.empty()),
+          error -> done.accept(Optional.empty()));
     }
   }
 

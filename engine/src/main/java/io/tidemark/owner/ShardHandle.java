@@ -6,6 +6,7 @@ import io.tidemark.owner.answers.Question;
 import io.tidemark.owner.archive.ArchiveWriter;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.Excerpt;
+import io.tidemark.owner.ledger.Snapshot;
 import io.tidemark.owner.ledger.Station;
 import io.tidemark.owner.ledger.Usage;
 import io.tidemark.query.Answer;
@@ -16,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -37,6 +39,7 @@ final class ShardHandle {
   private List<Shard.Run> gathered = new ArrayList<>();
   private Shard.Report report = Shard.Report.NONE;
   private OptionalLong openedFrom = OptionalLong.empty();
+  private long fedBytes;
   private boolean closed;
 
   ShardHandle(Station station, Crew crew) {
@@ -63,12 +66,17 @@ final class ShardHandle {
     return untakenBytes.get() + report.owedBytes();
   }
 
+  long fedBytes() {
+    return fedBytes;
+  }
+
   void moveTo(Crew other) {
     crew = other;
   }
 
   void gather(Shard.Run run) {
     gathered.add(run);
+    fedBytes += run.length();
     untakenBytes.addAndGet(run.length());
   }
 
@@ -111,6 +119,13 @@ final class ShardHandle {
   /** {@code done} is not called if the shard is closed first. */
   void copyIn(Excerpt excerpt, Consumer<ArchiveWriter.Copied> done) {
     tell(shard -> shard.copyIn(excerpt, copied -> onNodeLoop(() -> done.accept(copied))));
+  }
+
+  /** The shard must be open. {@code done} is not called if it is closed first. */
+  <T> void readSnapshot(long fromMicros, Snapshot.Reading<T> reading, Consumer<Optional<T>> done) {
+    tell(
+        shard ->
+            shard.readSnapshot(fromMicros, reading, value -> onNodeLoop(() -> done.accept(value))));
   }
 
   void tell(Consumer<Shard> message) {
@@ -161,7 +176,7 @@ final class ShardHandle {
       onNodeLoop(
           () -> {
             openedFrom = OptionalLong.of(from);
-            crew.openFeedsIfReady();
+            crew.shardOpened();
           });
     }
 

@@ -1,7 +1,5 @@
 package io.tidemark.route;
 
-import io.tidemark.time.Micros;
-
 /**
  * Where an owner's feeds end, on the node's loop. Every committed event of its partitions with
  * {@code earliest} at or after the start arrives at least once, in no particular order. Earlier
@@ -41,10 +39,5 @@ public interface FeedSink {
    */
   default boolean maySlowIngest() {
     return true;
-  }
-
-  /** No lane should run beyond this for now, whatever the {@link #lead}. It paces a catch-up. */
-  default long limit() {
-    return Micros.NEVER;
   }
 }

@@ -308,10 +308,7 @@ final class RowFeeds implements Feeds {
       long all = RowFeeds.this.frontier;
       return new Credit(
           bytes,
-          Math.min(
-              sink.limit(),
-              Math.max(from, all)
-                  + Math.max(host.layout().settings().paced(LEAST_LEAD_MICROS), sink.lead())),
+Math.max(from, all) + Math.max(host.layout().settings().paced(LEAST_LEAD_MICROS), sink.lead()),
           sink.storedBefore(),
           strain.isStrained(all) && sink.maySlowIngest());
     }

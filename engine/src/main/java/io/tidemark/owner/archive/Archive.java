@@ -1,6 +1,7 @@
 package io.tidemark.owner.archive;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.EventCursor;
 import io.tidemark.host.Disk;
 import io.tidemark.host.TableHash;
 import io.tidemark.result.ResultBlock;
@@ -217,6 +218,12 @@ public final class Archive implements Closeable {
     } catch (MalformedException e) {
       throw damaged(view.window(), e.getMessage());
     }
+  }
+
+  /** A run that begins with the page's events. One in memory goes on beyond the view's count. */
+  public EventCursor events(PageView view) throws DamagedException {
+    return new EventCursor(
+        view.page() != null ? view.page().bytes() : read(view.window(), view.extent()));
   }
 
   /** Checks all that a seal refers to, and returns how many bytes that was. */

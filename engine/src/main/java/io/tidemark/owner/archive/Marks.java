@@ -46,6 +46,10 @@ public final class Marks {
     return !has(copy, DROPPED);
   }
 
+  public boolean dropsAny() {
+    return Arrays.stream(words).anyMatch(word -> (word & 0x5555555555555555L << DROPPED) != 0);
+  }
+
   /**
    * For a page from another owner. A copy is forgotten because its neighbours in time are
    * remembered, and this owner may have forgotten those.

@@ -23,7 +23,9 @@ public final class Jobs {
     /** Answers queries. */
     QUERY,
     /** Goes through long stretches of the archive, for an id or for damage. */
-    SEARCH
+    SEARCH,
+    /** Reads the events for a snapshot, or for its digest. */
+    SNAPSHOT
   }
 
   public interface Reading<T> {

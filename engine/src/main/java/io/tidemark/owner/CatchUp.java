@@ -1,0 +1,152 @@
+package io.tidemark.owner;
+
+import io.tidemark.host.Counter;
+import io.tidemark.host.Host;
+import io.tidemark.owner.ledger.Usage;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings a new crew's shards up to the point at which their feeds are opened. For each shard it
+ *
+ * <ol>
+ *   <li>asks the partition's other owners how they stand, which tells it how far back to start;
+ *   <li>has the shard read its own archive;
+ *   <li>fetches the rest from one of them ({@link SnapshotFetch}).
+ * </ol>
+ *
+ * If no node can give a snapshot, the feeds start where the archive ends, and replay the lanes.
+ * Used on the node's loop.
+ */
+final class CatchUp {
+  private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
+
+  /**
+   * A fetch gets at most one chunk in this time, which is 40 MB/s with chunks of the usual size.
+   */
+  private static final long STEP_MICROS = 25 * Micros.MILLI;
+
+  /** How it ended. Unless it is a mismatch, the feeds are open. */
+  enum Outcome {
+    /** Every shard is level with another node's, or no other node gives its finals. */
+    DONE,
+    /** Other nodes give the finals, but some snapshot could not be had from them. */
+    REFUSED,
+    /** A shard may have been given wrong events, and must be made again. */
+    MISMATCH
+  }
+
+  private final Host host;
+  private final OtherOwners others;
+  private final Crew crew;
+  private final Supplier<Usage> nodeUsage;
+  private final Consumer<ShardHandle> openShard;
+  private final Consumer<Outcome> done;
+  private final long startedAtMicros;
+  private final Set<Integer> opened = new HashSet<>();
+  private final Map<Integer, SnapshotFetch> fetches = new TreeMap<>();
+  private final Cancellable timer;
+
+  /** {@code done} is called in a later turn, unless this is closed first. */
+  CatchUp(
+      Host host,
+      OtherOwners others,
+      Crew crew,
+      Supplier<Usage> nodeUsage,
+      Consumer<ShardHandle> openShard,
+      Consumer<Outcome> done) {
+    this.host = host;
+    this.others = others;
+    this.crew = crew;
+    this.nodeUsage = nodeUsage;
+    this.openShard = openShard;
+    this.done = done;
+    this.startedAtMicros = host.loop().now();
+    this.timer = host.loop().every(STEP_MICROS, this::step);
+    for (ShardHandle shard : crew.shards()) {
+      others.announce(shard.partition(), OtherOwners.Standing.STARTING);
+    }
+  }
+
+  Optional<SnapshotFetch> fetch(int partition) {
+    return Optional.ofNullable(fetches.get(partition));
+  }
+
+  private void step() {
+    List<SnapshotFetch> running = new ArrayList<>();
+    for (ShardHandle shard : crew.shards()) {
+      step(shard).ifPresent(running::add);
+    }
+    if (running.stream().anyMatch(fetch -> fetch.state() == SnapshotFetch.State.MISMATCH)) {
+      close();
+      done.accept(Outcome.MISMATCH);
+    } else if (running.size() == crew.shards().size()
+        && running.stream().noneMatch(fetch -> fetch.state() == SnapshotFetch.State.COPYING)) {
+      finish();
+    }
+  }
+
+  /** Returns the shard's fetch, once it has one. */
+  private Optional<SnapshotFetch> step(ShardHandle shard) {
+    int partition = shard.partition();
+    if (!opened.contains(partition) && hasHeardEnough(partition)) {
+      opened.add(partition);
+      openShard.accept(shard);
+    }
+    if (shard.openedFrom().isPresent()) {
+      fetches
+          .computeIfAbsent(
+              partition,
+              unused ->
+                  new SnapshotFetch(host, others, shard, nodeUsage, shard.openedFrom().getAsLong()))
+          .step();
+    }
+    return fetch(partition);
+  }
+
+  /** It takes a source and a checker, or the knowledge that there are fewer. */
+  private boolean hasHeardEnough(int partition) {
+    return others.snapshotSources(partition).size() >= 2
+        || others.haveAllAnswered(partition)
+        || host.loop().now() - startedAtMicros
+            > host.layout().settings().paced(OtherOwners.ANNOUNCE_PERIOD_MICROS);
+  }
+
+  private void finish() {
+    close();
+    Outcome outcome = Outcome.DONE;
+    long fromMicros = Micros.NEVER;
+    for (ShardHandle shard : crew.shards()) {
+      SnapshotFetch fetch = fetches.get(shard.partition());
+      fromMicros = Math.min(fromMicros, fetch.checkedBeforeMicros());
+      if (fetch.state() == SnapshotFetch.State.LEVEL) {
+        host.counters().add(Counter.SNAPSHOTS_INSTALLED, 1);
+        LOG.info(
+            "Partition {} has started from a snapshot, in {} ms.",
+            shard.partition(),
+            (host.loop().now() - startedAtMicros) / Micros.MILLI);
+      } else if (!others.snapshotSources(shard.partition()).isEmpty()) {
+        outcome = Outcome.REFUSED;
+        LOG.warn(
+            "No node gave a snapshot of partition {}. It replays the lanes.", shard.partition());
+      }
+    }
+    crew.openFeeds(fromMicros);
+    done.accept(outcome);
+  }
+
+  void close() {
+    timer.cancel();
+  }
+}

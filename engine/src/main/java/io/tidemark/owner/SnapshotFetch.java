@@ -1,0 +1,266 @@
+package io.tidemark.owner;
+
+import io.tidemark.host.Counter;
+import io.tidemark.host.Host;
+import io.tidemark.host.Size;
+import io.tidemark.owner.SnapshotMessages.ChunkReply;
+import io.tidemark.owner.SnapshotMessages.ChunkRequest;
+import io.tidemark.owner.SnapshotMessages.DigestReply;
+import io.tidemark.owner.SnapshotMessages.DigestRequest;
+import io.tidemark.owner.ledger.Snapshot;
+import io.tidemark.owner.ledger.SnapshotChunk;
+import io.tidemark.owner.ledger.SnapshotCursor;
+import io.tidemark.owner.ledger.Usage;
+import io.tidemark.time.Micros;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a shard the events that it lacks from another node's {@link Snapshot}, in place of a replay
+ * of all lanes. The shard counts them itself, as if they had come on a feed.
+ *
+ * <p>Two exchanges run side by side, each with one request under way. Chunks come from the
+ * <em>source</em>. Behind them, the digest of what has come is compared with that of a third node,
+ * the <em>checker</em>. The shard's frontier moves only over what has been compared, so nothing
+ * from a wrong source becomes final. If no checker answers, the source is trusted.
+ *
+ * <p>Used on the node's loop.
+ */
+final class SnapshotFetch {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotFetch.class);
+
+  /** A node is given up after it has left this many requests in a row unanswered. */
+  private static final int ATTEMPTS = 2;
+
+  /** Chunks grow until the copy is this many times as fast as the partition's events come in. */
+  private static final int LEAST_SPEED = 4;
+
+  enum State {
+    COPYING,
+    /** The shard has all that the source had a moment ago. */
+    LEVEL,
+    /** No node can give the rest. What the shard has so far is sound. */
+    NO_SOURCE,
+    /** Two nodes have different events, so the shard may have been given wrong ones. */
+    MISMATCH
+  }
+
+  private record Asked(int node, long id, long atMicros) {}
+
+  private final Host host;
+  private final OtherOwners others;
+  private final ShardHandle shard;
+  private final Supplier<Usage> nodeUsage;
+  private final long startedAtMicros;
+  private final Int2IntOpenHashMap sourceFailures = new Int2IntOpenHashMap();
+  private final Int2IntOpenHashMap checkerFailures = new Int2IntOpenHashMap();
+  private State state = State.COPYING;
+  private SnapshotCursor cursor;
+  private long checkedBeforeMicros;
+  private int chunkBytes;
+
+  /** The node that sent the latest chunk, or this one before the first; and its count of bytes. */
+  private int source;
+
+  private long sourceFedBytes;
+
+  /** When the latest chunk came, if it was the source's last; otherwise {@code BEGINNING}. */
+  private long levelAtMicros = Micros.BEGINNING;
+
+  /** Each is null while no such request is under way. */
+  private Asked chunkAsked;
+
+  private Asked digestAsked;
+  private boolean comparing;
+
+  /** The shard must be open, and need the events from {@code fromMicros} on. */
+  SnapshotFetch(
+      Host host,
+      OtherOwners others,
+      ShardHandle shard,
+      Supplier<Usage> nodeUsage,
+      long fromMicros) {
+    this.host = host;
+    this.others = others;
+    this.shard = shard;
+    this.nodeUsage = nodeUsage;
+    this.startedAtMicros = host.loop().now();
+    this.cursor = SnapshotCursor.at(fromMicros);
+    this.checkedBeforeMicros = fromMicros;
+    this.chunkBytes = host.tuning().get(Size.ARCHIVE_COPY_BYTES);
+    this.source = host.self();
+  }
+
+  State state() {
+    return state;
+  }
+
+  /** The shard's frontier, from which its feeds must start. */
+  long checkedBeforeMicros() {
+    return checkedBeforeMicros;
+  }
+
+  /** Sends the requests that are due. How often it is called sets the pace of the copy. */
+  void step() {
+    if (state == State.MISMATCH) {
+      return;
+    }
+    if (isOverdue(chunkAsked)) {
+      sourceFailures.addTo(chunkAsked.node, 1);
+      chunkAsked = null;
+    }
+    if (isOverdue(digestAsked)) {
+      checkerFailures.addTo(digestAsked.node, 1);
+      digestAsked = null;
+    }
+    if (chunkAsked == null && wantsChunk()) {
+      askForChunk();
+    }
+    check();
+  }
+
+  /** A long copy has long windows or large chunks, which take longer to digest and to send. */
+  private boolean isOverdue(Asked asked) {
+    return asked != null
+        && host.loop().now() - asked.atMicros
+            > announcePeriodMicros() + (asked.atMicros - startedAtMicros) / LEAST_SPEED;
+  }
+
+  /** A shard that is level keeps up with its source while the others of its crew are copied. */
+  private boolean wantsChunk() {
+    return levelAtMicros == Micros.BEGINNING
+        ? shard.backlogBytes() < host.tuning().get(Size.OWNER_BACKLOG_BYTES)
+        : state == State.LEVEL && host.loop().now() - levelAtMicros > announcePeriodMicros();
+  }
+
+  private long announcePeriodMicros() {
+    return host.layout().settings().paced(OtherOwners.ANNOUNCE_PERIOD_MICROS);
+  }
+
+  private void askForChunk() {
+    List<Integer> sources = candidates(sourceFailures);
+    if (!sources.isEmpty()) {
+      chunkAsked = asked(sources.contains(source) ? source : sources.get(0));
+      host.network()
+          .send(
+              chunkAsked.node,
+              new ChunkRequest(chunkAsked.id, cursor, chunkBytes).toMessage(shard.partition()));
+    } else if (state == State.COPYING && checkedBeforeMicros == cursor.completeBeforeMicros()) {
+      state = State.NO_SOURCE;
+    }
+  }
+
+  void take(ChunkReply reply) {
+    if (chunkAsked == null || reply.id() != chunkAsked.id) {
+      return;
+    }
+    int node = chunkAsked.node;
+    chunkAsked = null;
+    if (reply.chunk().isEmpty()) {
+      sourceFailures.put(node, ATTEMPTS);
+      return;
+    }
+    SnapshotChunk chunk = reply.chunk().get();
+    long grownBytes = node == source ? reply.fedBytes() - sourceFedBytes : 0;
+    chunkBytes =
+        (int)
+            Math.max(
+                host.tuning().get(Size.ARCHIVE_COPY_BYTES),
+                Math.min(SnapshotMessages.MOST_CHUNK_BYTES, LEAST_SPEED * grownBytes));
+    source = node;
+    sourceFedBytes = reply.fedBytes();
+    sourceFailures.remove(node);
+    cursor = chunk.next();
+    levelAtMicros = chunk.isLast() ? host.loop().now() : Micros.BEGINNING;
+    host.counters().add(Counter.SNAPSHOT_BYTES_COPIED, chunk.events().length);
+    shard.gather(new Shard.Run(chunk.events(), 0, chunk.events().length));
+    shard.deliver(checkedBeforeMicros, nodeUsage.get(), false);
+    check();
+  }
+
+  private void check() {
+    if (digestAsked != null || comparing || state == State.MISMATCH) {
+      return;
+    }
+    long copiedBeforeMicros = cursor.completeBeforeMicros();
+    if (checkedBeforeMicros < copiedBeforeMicros) {
+      Optional<Integer> checker =
+          candidates(checkerFailures).stream().filter(node -> node != source).findFirst();
+      if (checker.isPresent()) {
+        digestAsked = asked(checker.get());
+        host.network()
+            .send(
+                digestAsked.node,
+                new DigestRequest(digestAsked.id, checkedBeforeMicros, copiedBeforeMicros)
+                    .toMessage(shard.partition()));
+        return;
+      }
+      accept(copiedBeforeMicros);
+    }
+    if (levelAtMicros != Micros.BEGINNING) {
+      state = State.LEVEL;
+    }
+  }
+
+  void take(DigestReply reply) {
+    if (digestAsked == null || reply.id() != digestAsked.id) {
+      return;
+    }
+    int checker = digestAsked.node;
+    digestAsked = null;
+    long from = checkedBeforeMicros;
+    Snapshot.Digest theirs = reply.digest().orElse(null);
+    if (theirs == null || theirs.untilMicros() > cursor.completeBeforeMicros()) {
+      checkerFailures.put(checker, ATTEMPTS);
+    } else if (theirs.untilMicros() <= from) {
+      // Its frontier is behind the source's, perhaps only by a moment.
+      checkerFailures.addTo(checker, 1);
+    } else {
+      checkerFailures.remove(checker);
+      comparing = true;
+      shard.readSnapshot(
+          from,
+          (own, archive) -> own.digestOfAll(archive, from, theirs.untilMicros(), reply.id()),
+          own -> compare(checker, theirs, own));
+    }
+  }
+
+  private void compare(int checker, Snapshot.Digest theirs, Optional<Snapshot.Digest> own) {
+    comparing = false;
+    if (own.isEmpty()) {
+      checkerFailures.put(checker, ATTEMPTS);
+    } else if (own.get().equals(theirs)) {
+      accept(theirs.untilMicros());
+    } else {
+      state = State.MISMATCH;
+      host.counters().add(Counter.DIGEST_MISMATCHES, 1);
+      LOG.error(
+          "The events of partition {} from {} up to {} differ between {} and {}, so this node reads them from the lanes. Run 'tidemark audit'.",
+          shard.partition(),
+          Math.max(0, checkedBeforeMicros),
+          theirs.untilMicros(),
+          host.layout().cluster().name(source),
+          host.layout().cluster().name(checker));
+    }
+    check();
+  }
+
+  private void accept(long untilMicros) {
+    checkedBeforeMicros = untilMicros;
+    shard.deliver(untilMicros, nodeUsage.get(), false);
+  }
+
+  private List<Integer> candidates(Int2IntOpenHashMap failures) {
+    return others.snapshotSources(shard.partition()).stream()
+        .filter(node -> failures.get((int) node) < ATTEMPTS)
+        .toList();
+  }
+
+  private Asked asked(int node) {
+    return new Asked(node, host.random().nextLong(), host.loop().now());
+  }
+}

@@ -1,0 +1,93 @@
+package io.tidemark.owner;
+
+import io.tidemark.host.Network;
+import io.tidemark.owner.ledger.Snapshot;
+import io.tidemark.owner.ledger.SnapshotChunk;
+import io.tidemark.owner.ledger.SnapshotCursor;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.Optional;
+
+/** The two requests by which a node copies a snapshot and checks it, and their replies. */
+final class SnapshotMessages {
+  static final int MOST_CHUNK_BYTES = Network.MAX_MESSAGE_BYTES / 4;
+
+  private SnapshotMessages() {}
+
+  record ChunkRequest(long id, SnapshotCursor cursor, int maxBytes) {
+    Writer toMessage(int partition) {
+      return cursor
+          .writeTo(ArchiveMessage.SNAPSHOT_FETCH.about(partition).int64(id))
+          .varint(maxBytes);
+    }
+
+    static ChunkRequest read(Reader in) {
+      return new ChunkRequest(in.int64(), SnapshotCursor.read(in), in.below(MOST_CHUNK_BYTES + 1));
+    }
+  }
+
+  /**
+   * @param chunk empty if the source can't give what was asked for
+   * @param fedBytes all that the source's feeds have given its shard, from which the receiver
+   *     learns how fast the partition grows
+   */
+  record ChunkReply(long id, Optional<SnapshotChunk> chunk, long fedBytes) {
+    static ChunkReply refusal(long id) {
+      return new ChunkReply(id, Optional.empty(), 0);
+    }
+
+    Writer toMessage(int partition) {
+      Writer out = ArchiveMessage.SNAPSHOT_CHUNK.about(partition).int64(id).bool(chunk.isPresent());
+      chunk.ifPresent(present -> present.writeTo(out));
+      return out.varint(fedBytes);
+    }
+
+    static ChunkReply read(Reader in) {
+      return new ChunkReply(
+          in.int64(),
+          in.bool() ? Optional.of(SnapshotChunk.read(in)) : Optional.empty(),
+          in.varint());
+    }
+  }
+
+  /** The id is also the seed of the digest's hash. */
+  record DigestRequest(long id, long fromMicros, long untilMicros) {
+    Writer toMessage(int partition) {
+      return ArchiveMessage.SNAPSHOT_CHECK
+          .about(partition)
+          .int64(id)
+          .int64(fromMicros)
+          .int64(untilMicros);
+    }
+
+    static DigestRequest read(Reader in) {
+      return new DigestRequest(in.int64(), time(in), time(in));
+    }
+  }
+
+  /** The digest is empty if the sender can't vouch for those copies. */
+  record DigestReply(long id, Optional<Snapshot.Digest> digest) {
+    Writer toMessage(int partition) {
+      Writer out =
+          ArchiveMessage.SNAPSHOT_DIGEST.about(partition).int64(id).bool(digest.isPresent());
+      digest.ifPresent(present -> out.int64(present.untilMicros()).int64(present.checksum()));
+      return out;
+    }
+
+    static DigestReply read(Reader in) {
+      return new DigestReply(
+          in.int64(),
+          in.bool() ? Optional.of(new Snapshot.Digest(time(in), in.int64())) : Optional.empty());
+    }
+  }
+
+  private static long time(Reader in) {
+    long micros = in.int64();
+    if (!Micros.isTime(micros)) {
+      throw new MalformedException("The range of a snapshot's digest is impossible.");
+    }
+    return micros;
+  }
+}

@@ -1,0 +1,67 @@
+package io.tidemark.owner;
+
+import io.tidemark.host.Host;
+import io.tidemark.owner.SnapshotMessages.ChunkReply;
+import io.tidemark.owner.SnapshotMessages.ChunkRequest;
+import io.tidemark.owner.SnapshotMessages.DigestReply;
+import io.tidemark.owner.SnapshotMessages.DigestRequest;
+import io.tidemark.owner.ledger.SnapshotChunk;
+import java.util.Optional;
+import java.util.function.IntFunction;
+
+/**
+ * Answers other nodes' {@link SnapshotFetch}es. It keeps nothing between two requests. Used on the
+ * node's loop, but all reading and encoding is done in jobs.
+ */
+final class SnapshotSource {
+  private final Host host;
+
+  /** The crew that computes a partition here, or null. */
+  private final IntFunction<Crew> crews;
+
+  SnapshotSource(Host host, IntFunction<Crew> crews) {
+    this.host = host;
+    this.crews = crews;
+  }
+
+  void answer(int node, int partition, ChunkRequest request) {
+    Crew crew = crews.apply(partition);
+    if (crew == null || crew.feeds() == null) {
+      host.network().send(node, ChunkReply.refusal(request.id()).toMessage(partition));
+      return;
+    }
+    ShardHandle shard = crew.flush(partition);
+    long fedBytes = shard.fedBytes();
+    shard.readSnapshot(
+        request.cursor().completeBeforeMicros(),
+        (snapshot, archive) -> {
+          Optional<SnapshotChunk> chunk =
+              snapshot.chunk(archive, request.cursor(), request.maxBytes());
+          return chunk.map(
+              any -> new ChunkReply(request.id(), chunk, fedBytes).toMessage(partition).toBytes());
+        },
+        message ->
+            message.ifPresentOrElse(
+                bytes -> host.network().send(node, bytes, bytes.length),
+                () ->
+                    host.network()
+                        .send(node, ChunkReply.refusal(request.id()).toMessage(partition))));
+  }
+
+  void answer(int node, int partition, DigestRequest request) {
+    Crew crew = crews.apply(partition);
+    if (crew == null || crew.feeds() == null) {
+      host.network()
+          .send(node, new DigestReply(request.id(), Optional.empty()).toMessage(partition));
+      return;
+    }
+    crew.flush(partition)
+        .readSnapshot(
+            request.fromMicros(),
+            (snapshot, archive) ->
+                snapshot.digest(archive, request.fromMicros(), request.untilMicros(), request.id()),
+            digest ->
+                host.network()
+                    .send(node, new DigestReply(request.id(), digest).toMessage(partition)));
+  }
+}
