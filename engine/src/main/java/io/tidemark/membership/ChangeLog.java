@@ -41,6 +41,25 @@ public final class ChangeLog {
       new ChangeOutcome.Unknown(
           "Finals are stalled or held back, and the members change only once they go on. Ask again.");
 
+  /**
+   * What a node has made of the proposals that its feeds have brought.
+   *
+   * @param version that of its layout
+   */
+  public record Pending(int version, long knownBeforeMicros, List<Proposal> undecided) {
+    public static final Pending NONE = new Pending(0, Micros.BEGINNING, List.of());
+
+    public Writer writeTo(Writer out) {
+      return out.varint(version)
+          .int64(knownBeforeMicros)
+          .list(undecided, (to, one) -> one.writeTo(to));
+    }
+
+    public static Pending read(Reader in) {
+      return new Pending(in.natural(), time(in), in.list(Proposal::read));
+    }
+  }
+
   private final Host host;
   private final Worker saver;
   private final LostHistory lostHistory;
@@ -127,6 +146,23 @@ public final class ChangeLog {
   public void learn(List<Proposal> history, long theirKnownBeforeMicros) {
     adopt(host.layout().upTo(history));
     advance(theirKnownBeforeMicros);
+  }
+
+  public Pending pending() {
+    return new Pending(host.layout().version(), knownBeforeMicros, List.copyOf(undecided));
+  }
+
+  /**
+   * Takes what another node's feeds have brought, so that this node's need not bring it again.
+   * Returns false, having taken nothing, if that node has accepted changes that this one lacks.
+   */
+  public boolean resume(Pending theirs) {
+    if (theirs.version() > host.layout().version()) {
+      return false;
+    }
+    advance(theirs.knownBeforeMicros());
+    theirs.undecided().forEach(this::add);
+    return true;
   }
 
   /** Calls back once: when the proposal has been judged, or when that has taken too long. */

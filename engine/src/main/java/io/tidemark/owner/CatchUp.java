@@ -3,15 +3,18 @@ package io.tidemark.owner;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.owner.ledger.Usage;
+import io.tidemark.route.FeedPosition;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -37,13 +40,15 @@ final class CatchUp {
    */
   private static final long STEP_MICROS = 25 * Micros.MILLI;
 
-  /** How it ended. Unless it is a mismatch, the feeds are open. */
+  /** How it ended, from best to worst. A crew's outcome is the worst of its shards'. */
   enum Outcome {
-    /** Every shard is level with another node's, or no other node gives its finals. */
-    DONE,
-    /** Other nodes give the finals, but some snapshot could not be had from them. */
+    /** The shard is level with another node's. */
+    INSTALLED,
+    /** No other node gives the partition's finals. */
+    ALONE,
+    /** Other nodes give them, but none gave a snapshot. */
     REFUSED,
-    /** A shard may have been given wrong events, and must be made again. */
+    /** The shard may have been given wrong events, and must be made again. */
     MISMATCH
   }
 
@@ -52,20 +57,22 @@ final class CatchUp {
   private final Crew crew;
   private final Supplier<Usage> nodeUsage;
   private final Consumer<ShardHandle> openShard;
-  private final Consumer<Outcome> done;
+  private final BiConsumer<Outcome, FeedPosition> done;
   private final long startedAtMicros;
   private final Set<Integer> opened = new HashSet<>();
   private final Map<Integer, SnapshotFetch> fetches = new TreeMap<>();
   private final Cancellable timer;
 
-  /** {@code done} is called in a later turn, unless this is closed first. */
+  /**
+   * {@code done} is told in a later turn where the feeds must start, unless this is closed first.
+   */
   CatchUp(
       Host host,
       OtherOwners others,
       Crew crew,
       Supplier<Usage> nodeUsage,
       Consumer<ShardHandle> openShard,
-      Consumer<Outcome> done) {
+      BiConsumer<Outcome, FeedPosition> done) {
     this.host = host;
     this.others = others;
     this.crew = crew;
@@ -88,12 +95,21 @@ final class CatchUp {
     for (ShardHandle shard : crew.shards()) {
       step(shard).ifPresent(running::add);
     }
-    if (running.stream().anyMatch(fetch -> fetch.state() == SnapshotFetch.State.MISMATCH)) {
+    boolean mismatch =
+        running.stream().anyMatch(one -> one.state() == SnapshotFetch.State.MISMATCH);
+    if (mismatch) {
       close();
-      done.accept(Outcome.MISMATCH);
+      done.accept(Outcome.MISMATCH, FeedPosition.at(Micros.BEGINNING));
     } else if (running.size() == crew.shards().size()
-        && running.stream().noneMatch(fetch -> fetch.state() == SnapshotFetch.State.COPYING)) {
-      finish();
+        && running.stream().noneMatch(one -> one.state() == SnapshotFetch.State.COPYING)) {
+      close();
+      List<Outcome> outcomes = crew.shards().stream().map(this::conclude).toList();
+      done.accept(
+          Collections.max(outcomes),
+          running.stream()
+              .map(SnapshotFetch::position)
+              .reduce(FeedPosition::earlier)
+              .orElseThrow());
     }
   }
 
@@ -123,27 +139,20 @@ final class CatchUp {
             > host.layout().settings().paced(OtherOwners.ANNOUNCE_PERIOD_MICROS);
   }
 
-  private void finish() {
-    close();
-    Outcome outcome = Outcome.DONE;
-    long fromMicros = Micros.NEVER;
-    for (ShardHandle shard : crew.shards()) {
-      SnapshotFetch fetch = fetches.get(shard.partition());
-      fromMicros = Math.min(fromMicros, fetch.checkedBeforeMicros());
-      if (fetch.state() == SnapshotFetch.State.LEVEL) {
-        host.counters().add(Counter.SNAPSHOTS_INSTALLED, 1);
-        LOG.info(
-            "Partition {} has started from a snapshot, in {} ms.",
-            shard.partition(),
-            (host.loop().now() - startedAtMicros) / Micros.MILLI);
-      } else if (!others.snapshotSources(shard.partition()).isEmpty()) {
-        outcome = Outcome.REFUSED;
-        LOG.warn(
-            "No node gave a snapshot of partition {}. It replays the lanes.", shard.partition());
-      }
+  private Outcome conclude(ShardHandle shard) {
+    int partition = shard.partition();
+    if (fetches.get(partition).state() == SnapshotFetch.State.LEVEL) {
+      host.counters().add(Counter.SNAPSHOTS_INSTALLED, 1);
+      LOG.info(
+          "Partition {} has started from a snapshot, in {} ms.",
+          partition,
+          (host.loop().now() - startedAtMicros) / Micros.MILLI);
+      return Outcome.INSTALLED;
+    } else if (others.anyCaughtUp(partition)) {
+      LOG.warn("No node gave a snapshot of partition {}, so it replays the lanes.", partition);
+      return Outcome.REFUSED;
     }
-    crew.openFeeds(fromMicros);
-    done.accept(outcome);
+    return Outcome.ALONE;
   }
 
   void close() {

@@ -10,6 +10,7 @@ import io.tidemark.owner.ledger.Station;
 import io.tidemark.owner.ledger.Usage;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.route.FeedPosition;
 import io.tidemark.route.FeedSink;
 import io.tidemark.route.Feeds;
 import io.tidemark.time.Alarm;
@@ -94,10 +95,23 @@ final class Crew implements FeedSink {
     stations.forEach(station -> add(new ShardHandle(station, this)));
   }
 
-  /** All shards must be open, and have every event before {@code fromMicros}. */
-  void openFeeds(long fromMicros) {
-    frontier = fromMicros;
-    reopenFeeds();
+  /** All shards must be open, and have every event up to that position. */
+  void openFeeds(FeedPosition from) {
+    Feeds old = feeds;
+    caughtUp = caughtUp();
+    frontier = from.frontierMicros();
+    feeds =
+        opener.resume(
+            PartitionSet.of(shards.stream().mapToInt(ShardHandle::partition)), from, this);
+    // The new feeds are opened first, so that a relay that has no other owner to feed stays.
+    if (old != null) {
+      old.close();
+    }
+  }
+
+  /** How far the open feeds have come. */
+  FeedPosition position() {
+    return feeds.position().withFrontier(frontier);
   }
 
   /** Opens feeds that carry only the frontier, in a later turn. */
@@ -118,10 +132,11 @@ final class Crew implements FeedSink {
         && feeds == null
         && shards.stream().allMatch(shard -> shard.openedFrom().isPresent())) {
       openFeeds(
-          shards.stream()
-              .mapToLong(shard -> shard.openedFrom().getAsLong())
-              .min()
-              .orElse(frontier));
+          FeedPosition.at(
+              shards.stream()
+                  .mapToLong(shard -> shard.openedFrom().getAsLong())
+                  .min()
+                  .orElse(frontier)));
     }
   }
 
@@ -135,7 +150,7 @@ final class Crew implements FeedSink {
     if (feeds == null) {
       shardOpened();
     } else {
-      reopenFeeds();
+      openFeeds(position());
     }
   }
 
@@ -147,21 +162,8 @@ final class Crew implements FeedSink {
     }
     other.shards.clear();
     other.byPartition.clear();
-    frontier = Math.min(frontier, other.frontier);
-    reopenFeeds();
+    openFeeds(position().earlier(other.position()));
     other.close();
-  }
-
-  /** The new feeds are opened first, so that a relay that has no other owner to feed stays. */
-  private void reopenFeeds() {
-    Feeds old = feeds;
-    caughtUp = caughtUp();
-    feeds =
-        opener.open(
-            PartitionSet.of(shards.stream().mapToInt(ShardHandle::partition)), frontier, this);
-    if (old != null) {
-      old.close();
-    }
   }
 
   @Override

@@ -112,7 +112,7 @@ final class OtherOwners {
 
   /**
    * The other nodes that give a partition's finals, and so can give a snapshot. Those that are
-   * level with the foremost come first, and among them the nearest.
+   * level with the foremost come first, and among them the warm ones, nearest first.
    */
   List<Integer> snapshotSources(int partition) {
     long level = frontier(partition) - host.layout().settings().paced(LEVEL_MICROS);
@@ -121,6 +121,7 @@ final class OtherOwners {
         .sorted(
             Comparator.<Integer, Boolean>comparing(
                     node -> heard.get(partition).get(node).standing().frontier() < level)
+                .thenComparing(liveness::isStarting)
                 .thenComparing(nearestFirst()))
         .toList();
   }

@@ -11,6 +11,7 @@ import io.tidemark.owner.ledger.Station;
 import io.tidemark.owner.ledger.Usage;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.route.FeedPosition;
 import io.tidemark.route.Feeds;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
@@ -106,17 +107,25 @@ final class PartitionGroup implements Crew.Policy {
     }
   }
 
-  private void started(CatchUp.Outcome outcome) {
+  private void started(CatchUp.Outcome outcome, FeedPosition position) {
     catchUp = null;
     feedsOpenedAt = host.loop().now();
     snapshotBackoffMicros =
-        outcome == CatchUp.Outcome.DONE
-            ? 0
-            : Math.max(Feeds.BACKLOG_MICROS, 2 * snapshotBackoffMicros);
+        switch (outcome) {
+          case INSTALLED, ALONE -> 0;
+          case REFUSED, MISMATCH -> Math.max(Feeds.BACKLOG_MICROS, 2 * snapshotBackoffMicros);
+        };
     snapshotDueAt = host.loop().now() + snapshotBackoffMicros;
     if (outcome == CatchUp.Outcome.MISMATCH) {
       restart(-1, Micros.NEVER);
+      return;
     }
+    if (outcome == CatchUp.Outcome.INSTALLED) {
+      // If the frontier is old, then it is stuck, and the shards have the other lanes' events.
+      stoodStill = true;
+      frontierLastSecond = position.frontierMicros();
+    }
+    exact.openFeeds(position);
   }
 
   private void restart(int damagedPartition, long damagedFrom) {

@@ -11,6 +11,7 @@ import io.tidemark.owner.ledger.Snapshot;
 import io.tidemark.owner.ledger.SnapshotChunk;
 import io.tidemark.owner.ledger.SnapshotCursor;
 import io.tidemark.owner.ledger.Usage;
+import io.tidemark.route.FeedPosition;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
@@ -71,6 +72,9 @@ final class SnapshotFetch {
   /** When the latest chunk came, if it was the source's last; otherwise {@code BEGINNING}. */
   private long levelAtMicros = Micros.BEGINNING;
 
+  /** Where a source's feeds stood when the shard last had all of that source's events. */
+  private FeedPosition levelWith = FeedPosition.at(Micros.BEGINNING);
+
   /** Each is null while no such request is under way. */
   private Asked chunkAsked;
 
@@ -99,9 +103,9 @@ final class SnapshotFetch {
     return state;
   }
 
-  /** The shard's frontier, from which its feeds must start. */
-  long checkedBeforeMicros() {
-    return checkedBeforeMicros;
+  /** Where the shard's feeds must start. */
+  FeedPosition position() {
+    return levelWith.withFrontier(checkedBeforeMicros);
   }
 
   /** Sends the requests that are due. How often it is called sets the pace of the copy. */
@@ -176,6 +180,7 @@ final class SnapshotFetch {
     sourceFailures.remove(node);
     cursor = chunk.next();
     levelAtMicros = chunk.isLast() ? host.loop().now() : Micros.BEGINNING;
+    levelWith = chunk.isLast() ? reply.position() : levelWith;
     host.counters().add(Counter.SNAPSHOT_BYTES_COPIED, chunk.events().length);
     shard.gather(new Shard.Run(chunk.events(), 0, chunk.events().length));
     shard.deliver(checkedBeforeMicros, nodeUsage.get(), false);

@@ -4,6 +4,7 @@ import io.tidemark.host.Network;
 import io.tidemark.owner.ledger.Snapshot;
 import io.tidemark.owner.ledger.SnapshotChunk;
 import io.tidemark.owner.ledger.SnapshotCursor;
+import io.tidemark.route.FeedPosition;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
@@ -32,23 +33,25 @@ final class SnapshotMessages {
    * @param chunk empty if the source can't give what was asked for
    * @param fedBytes all that the source's feeds have given its shard, from which the receiver
    *     learns how fast the partition grows
+   * @param position of the source's feeds when it made the chunk
    */
-  record ChunkReply(long id, Optional<SnapshotChunk> chunk, long fedBytes) {
+  record ChunkReply(long id, Optional<SnapshotChunk> chunk, long fedBytes, FeedPosition position) {
     static ChunkReply refusal(long id) {
-      return new ChunkReply(id, Optional.empty(), 0);
+      return new ChunkReply(id, Optional.empty(), 0, FeedPosition.at(Micros.BEGINNING));
     }
 
     Writer toMessage(int partition) {
       Writer out = ArchiveMessage.SNAPSHOT_CHUNK.about(partition).int64(id).bool(chunk.isPresent());
       chunk.ifPresent(present -> present.writeTo(out));
-      return out.varint(fedBytes);
+      return position.writeTo(out.varint(fedBytes));
     }
 
     static ChunkReply read(Reader in) {
       return new ChunkReply(
           in.int64(),
           in.bool() ? Optional.of(SnapshotChunk.read(in)) : Optional.empty(),
-          in.varint());
+          in.varint(),
+          FeedPosition.read(in));
     }
   }
 

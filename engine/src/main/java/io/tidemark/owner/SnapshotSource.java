@@ -6,6 +6,7 @@ import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
 import io.tidemark.owner.SnapshotMessages.DigestRequest;
 import io.tidemark.owner.ledger.SnapshotChunk;
+import io.tidemark.route.FeedPosition;
 import java.util.Optional;
 import java.util.function.IntFunction;
 
@@ -31,6 +32,7 @@ final class SnapshotSource {
       return;
     }
     ShardHandle shard = crew.flush(partition);
+    FeedPosition position = crew.position();
     long fedBytes = shard.fedBytes();
     shard.readSnapshot(
         request.cursor().completeBeforeMicros(),
@@ -38,7 +40,10 @@ final class SnapshotSource {
           Optional<SnapshotChunk> chunk =
               snapshot.chunk(archive, request.cursor(), request.maxBytes());
           return chunk.map(
-              any -> new ChunkReply(request.id(), chunk, fedBytes).toMessage(partition).toBytes());
+              any ->
+                  new ChunkReply(request.id(), chunk, fedBytes, position)
+                      .toMessage(partition)
+                      .toBytes());
         },
         message ->
             message.ifPresentOrElse(

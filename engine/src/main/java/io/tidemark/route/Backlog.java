@@ -7,16 +7,28 @@ import java.util.TreeMap;
 /**
  * The rounds that a relay has made in the last {@link Feeds#BACKLOG_MICROS}, numbered like the
  * records of a log. Each owner reads them at its own pace.
+ *
+ * <p>The numbers start at a random place, so a number also tells which relay it is from.
  */
 final class Backlog {
+  /**
+   * Two numbers that are closer than this are from one relay: any other is 2^60 away on average.
+   */
+  private static final long NEAR_ROUNDS = 1 << 16;
+
   private final NavigableMap<Long, Round> rounds = new TreeMap<>();
   private final long mostBytes;
   private long end;
   private long bytes;
   private long droppedReach = Micros.BEGINNING;
 
-  Backlog(long mostBytes) {
+  Backlog(long mostBytes, long random) {
+    this.end = 1 + (random >>> 2);
     this.mostBytes = mostBytes;
+  }
+
+  static boolean areOfOneRelay(long number, long other) {
+    return Math.abs(number - other) < NEAR_ROUNDS;
   }
 
   /** The newest round is always kept, however large it is. */
@@ -43,6 +55,11 @@ final class Backlog {
 
   Round get(long number) {
     return rounds.get(number);
+  }
+
+  /** That of the newest round. */
+  long frontier() {
+    return rounds.isEmpty() ? Micros.BEGINNING : get(end - 1).mark().frontier();
   }
 
   /** The highest {@code earliest} in the rounds that are no longer kept. */

@@ -17,10 +17,20 @@ public interface Feeds {
      * partitions must lie in one column. Feeds without any partition carry only the frontier.
      */
     Feeds open(PartitionSet partitions, long from, FeedSink sink);
+
+    /** The same for a sink that already has all that some feeds had given at that position. */
+    default Feeds resume(PartitionSet partitions, FeedPosition position, FeedSink sink) {
+      return open(partitions, position.frontierMicros(), sink);
+    }
   }
 
   /** The lowest frontier of any lane, as far as its events have arrived here. */
   long frontier();
+
+  /** How far all that has arrived here reaches, beyond the frontier too. */
+  default FeedPosition position() {
+    return FeedPosition.at(frontier());
+  }
 
   /** Every event that had been saved by this time, in any lane, has arrived here. */
   long completeAsOf();

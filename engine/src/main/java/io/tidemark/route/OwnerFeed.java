@@ -49,7 +49,11 @@ final class OwnerFeed implements Outlet.Filler, Merge.Drain {
     this.backlog = backlog;
     this.request = request;
     this.outlet = outlet;
-    source = new Undecided(host.loop().now());
+    boolean resumes =
+        !relay.hasAllFrom(request.from())
+            && backlog.start() <= request.after()
+            && request.after() <= backlog.end();
+    source = resumes ? new Cursor(request.after()) : new Undecided(host.loop().now());
   }
 
   /** The owner has all events before this time, or does not want them. */
@@ -95,12 +99,18 @@ final class OwnerFeed implements Outlet.Filler, Merge.Drain {
     if (source instanceof Undecided undecided) {
       if (relay.hasAllFrom(neededFromMicros())) {
         source = new Cursor(backlog.seek(neededFromMicros()));
-      } else if (relay.lacksSomeFrom(neededFromMicros())
+      } else if (relay.lacksSomeFrom(neededFromMicros()) && !mayTakeSnapshot(undecided)
           || relay.hasSeenEvents() && now - undecided.sinceMicros() > LONGEST_WAIT_MICROS) {
         openOwnMerge();
       }
     }
     return source;
+  }
+
+  /** An owner that is further behind than any backlog gets a moment to turn to a snapshot. */
+  private boolean mayTakeSnapshot(Undecided undecided) {
+    return host.loop().now() - undecided.sinceMicros() <= LONGEST_WAIT_MICROS
+        && backlog.frontier() - Feeds.BACKLOG_MICROS > neededFromMicros();
   }
 
   private void openOwnMerge() {
@@ -123,9 +133,11 @@ final class OwnerFeed implements Outlet.Filler, Merge.Drain {
     source = new Cursor(next);
     Mark mark = round.mark();
     Mark newest = backlog.get(backlog.end() - 1).mark();
-    send(
-        next == backlog.end() ? mark : newest.heldAt(mark.frontier(), mark.completeAsOf(), false),
-        out);
+    Mark sent =
+        next == backlog.end() ? mark : newest.heldAt(mark.frontier(), mark.completeAsOf(), false);
+    // In calm the frontier says all that the round's number would, in fewer bytes.
+    boolean heldBack = round.reach() - RowFeeds.LEAST_LEAD_MICROS > mark.frontier();
+    send(heldBack ? sent.before(next) : sent, out);
   }
 
   private void send(Mark mark, Writer sections) {

@@ -78,7 +78,7 @@ final class Relay implements Merge.Drain {
     this.lanes = lanes;
     this.column = column;
     this.onClose = onClose;
-    backlog = new Backlog(host.tuning().get(Size.RELAY_BACKLOG_BYTES));
+    backlog = new Backlog(host.tuning().get(Size.RELAY_BACKLOG_BYTES), host.random().nextLong());
     long passed = clock.passed();
     since =
         passed == Micros.BEGINNING

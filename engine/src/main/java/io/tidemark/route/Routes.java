@@ -69,10 +69,17 @@ public final class Routes implements Feeds.Opener {
 
   @Override
   public Feeds open(PartitionSet partitions, long from, FeedSink sink) {
+    return resume(partitions, FeedPosition.at(from), sink);
+  }
+
+  @Override
+  public Feeds resume(PartitionSet partitions, FeedPosition position, FeedSink sink) {
+    FeedPosition start =
+        changes.resume(position.changes()) ? position : FeedPosition.at(position.frontierMicros());
     int column = columnOf(partitions, host.self());
     RowFeeds opened =
         new RowFeeds(
-            host, streams, progress, liveness, activity, changes, partitions, column, from, sink);
+            host, streams, progress, liveness, activity, changes, partitions, column, start, sink);
     feeds.add(opened);
     return opened;
   }

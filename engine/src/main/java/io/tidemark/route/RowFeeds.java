@@ -43,6 +43,7 @@ final class RowFeeds implements Feeds {
   private final ChangeLog changes;
   private final int column;
   private final PartitionSet partitions;
+  private final FeedPosition start;
   private final long from;
   private final FeedSink sink;
   private final Strain strain;
@@ -63,7 +64,7 @@ final class RowFeeds implements Feeds {
       ChangeLog changes,
       PartitionSet partitions,
       int column,
-      long from,
+      FeedPosition start,
       FeedSink sink) {
     this.host = host;
     this.progress = progress;
@@ -73,7 +74,8 @@ final class RowFeeds implements Feeds {
     this.changes = changes;
     this.column = column;
     this.partitions = partitions;
-    this.from = from;
+    this.start = start;
+    this.from = start.frontierMicros();
     this.sink = sink;
     this.strain = new Strain(host, sink::workedBefore, sink::backlogBytes);
     followRows();
@@ -125,6 +127,14 @@ final class RowFeeds implements Feeds {
   @Override
   public long frontier() {
     return frontier;
+  }
+
+  @Override
+  public FeedPosition position() {
+    long reached = Math.max(from, frontier);
+    return startsAfterKnownChanges()
+        ? FeedPosition.at(reached)
+        : new FeedPosition(reached, rows.stream().map(Row::position).toList(), changes.pending());
   }
 
   @Override
@@ -184,7 +194,8 @@ final class RowFeeds implements Feeds {
 
     private Row predecessor;
     private Follower follower;
-    private long frontier = Micros.BEGINNING;
+    private long frontier;
+    private long nextRound;
     private long completeAsOf = Micros.BEGINNING;
     private boolean wasCurrent;
     private boolean wasSound;
@@ -194,6 +205,8 @@ final class RowFeeds implements Feeds {
       this.number = number;
       this.lanes = lanes;
       this.predecessor = predecessor;
+      frontier = start.row(number, lanes).frontierMicros();
+      nextRound = start.row(number, lanes).nextRound();
       newLanesFrom =
           lanes.stream()
               .filter(lane -> predecessor == null || !predecessor.lanes.contains(lane))
@@ -219,6 +232,12 @@ final class RowFeeds implements Feeds {
       return Math.max(
           frontier,
           Math.min(newLanesFrom, predecessor == null ? Micros.NEVER : predecessor.reached()));
+    }
+
+    FeedPosition.Row position() {
+      return reached() == Micros.NEVER
+          ? FeedPosition.Row.UNKNOWN
+          : new FeedPosition.Row(lanes, reached(), nextRound);
     }
 
     IntStream laggards() {
@@ -256,7 +275,7 @@ final class RowFeeds implements Feeds {
     @Override
     public Follow request() {
       return new Follow(
-          Follow.Source.ROW, number, lanes, partitions, Math.max(from, reached()), Follow.NOWHERE);
+          Follow.Source.ROW, number, lanes, partitions, Math.max(from, reached()), nextRound);
     }
 
     /** A relay always starts at or before the time that it was asked for. */
@@ -279,6 +298,7 @@ final class RowFeeds implements Feeds {
           sink.events(events.partition(), events.array(), events.offset(), events.length());
         }
       }
+      nextRound = mark.position() > 0 ? mark.position() : nextRound;
       completeAsOf = Math.max(completeAsOf, mark.completeAsOf());
       wasCurrent |= mark.current();
       wasCurrentInTouch |=
@@ -308,7 +328,8 @@ final class RowFeeds implements Feeds {
       long all = RowFeeds.this.frontier;
       return new Credit(
           bytes,
-Math.max(from, all) + Math.max(host.layout().settings().paced(LEAST_LEAD_MICROS), sink.lead()),
+          Math.max(from, all)
+              + Math.max(host.layout().settings().paced(LEAST_LEAD_MICROS), sink.lead()),
           sink.storedBefore(),
           strain.isStrained(all) && sink.maySlowIngest());
     }

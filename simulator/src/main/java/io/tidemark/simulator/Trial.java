@@ -2,6 +2,7 @@ package io.tidemark.simulator;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.Counter;
 import io.tidemark.host.Size;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Reads;
@@ -166,6 +167,8 @@ final class Trial {
         "messages_per_node_s", messages / seconds / fleet.size(),
         "simulated_s_per_seed", seconds,
         "faults_per_seed", (double) nemesis.strikes(),
+        "snapshots_per_seed",
+            (double) fleet.count(counters -> counters.get(Counter.SNAPSHOTS_INSTALLED)),
         "saved_per_seed", (double) fleet.receipts().savedCopies(),
         "answers_per_seed", (double) fleet.answers().size());
   }

@@ -212,7 +212,7 @@ class StandInOwnersTest {
 
   @Test
   @Tag("slow")
-  void aCatchUpIsPacedOnlyWhileAnotherOwnerGivesTheFinals() {
+  void aCatchUpIsQuickWithAnotherOwnerAndWithout() {
     boot(4, Map.of("horizon", "30s"));
     world
         .machines()
@@ -220,7 +220,7 @@ class StandInOwnersTest {
             machine ->
                 machine.setTuning(size -> size == Size.LANE_READ_BYTES ? 1_000 : size.usual()));
     world.runFor(80 * SECOND);
-    assertThat(microsToCatchUpWithoutArchives(owners[0])).isBetween(4 * SECOND, 12 * SECOND);
+    assertThat(microsToCatchUpWithoutArchives(owners[0])).isLessThan(4 * SECOND);
     assertThat(microsToCatchUpWithoutArchives(owners)).isLessThan(4 * SECOND);
   }
 
@@ -246,13 +246,13 @@ class StandInOwnersTest {
   @Test
   @Tag("slow")
   void aStandInThatHasNotCaughtUpStopsAsSoonAsTheOwnerIsBack() {
-    // With a long horizon and small reads, the stand-in's replay takes several seconds.
+    // With a long horizon and small chunks, the stand-in's snapshot takes several seconds.
     boot(8, Map.of("horizon", "30s"));
     world
         .machines()
         .forEach(
             machine ->
-                machine.setTuning(size -> size == Size.LANE_READ_BYTES ? 1_000 : size.usual()));
+                machine.setTuning(size -> size == Size.ARCHIVE_COPY_BYTES ? 200 : size.usual()));
     world.runFor(65 * SECOND);
     world.machine(owners[0]).crash();
     assertThat(world.runUntil(() -> standIns(PARTITION).length > 0, 5 * SECOND)).isTrue();

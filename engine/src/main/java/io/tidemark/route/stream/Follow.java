@@ -14,7 +14,8 @@ import java.util.List;
  *     may not yet have heard that a row has a new lane
  * @param partitions from a row: any that lie in one column, or none
  * @param from events with an {@code earliest} before this are not needed
- * @param after the last lane entry that the follower already has, or {@link #NOWHERE}
+ * @param after the last lane entry that the follower already has, or the first round of a row's
+ *     relay that it lacks, or {@link #NOWHERE}
  */
 public record Follow(
     Source kind, int source, List<Integer> lanes, PartitionSet partitions, long from, long after) {

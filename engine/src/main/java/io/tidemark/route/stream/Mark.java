@@ -10,7 +10,8 @@ import java.util.Arrays;
  *
  * @param frontier all events before this have been sent
  * @param completeAsOf all events that had been saved by this time have been sent
- * @param position from a lane: the last entry covered
+ * @param position from a lane: the last entry covered. From a relay whose row is held back: the
+ *     number of the next round
  * @param reach from a lane: the highest {@code earliest} up to that entry
  * @param removedBefore events before this were asked for, but {@code keep} has removed some, or
  *     they are lost
@@ -59,6 +60,21 @@ public record Mark(
         frontier,
         completeAsOf,
         position,
+        reach,
+        removedBefore,
+        current,
+        stale,
+        rest,
+        laggards,
+        holders);
+  }
+
+  /** This mark of a relay, with the number of the next round. */
+  public Mark before(long nextRound) {
+    return new Mark(
+        frontier,
+        completeAsOf,
+        nextRound,
         reach,
         removedBefore,
         current,

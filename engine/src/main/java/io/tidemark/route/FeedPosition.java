@@ -1,0 +1,93 @@
+package io.tidemark.route;
+
+import io.tidemark.membership.ChangeLog;
+import io.tidemark.route.stream.Follow;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * How far an owner's feeds have come, like a consumer's offsets. Whoever has the same events, on
+ * this node or another, can open feeds that go on from here.
+ *
+ * <p>The frontier alone would do. But while one lane holds it back, by a hold or in a stall, the
+ * others run on, and all that they have saved since would have to be read again.
+ *
+ * @param frontierMicros all earlier events have come
+ * @param rows by their numbers. Any that are missing start at the frontier
+ * @param changes the proposals that came with the events beyond the frontier
+ */
+public record FeedPosition(long frontierMicros, List<Row> rows, ChangeLog.Pending changes) {
+  /**
+   * @param frontierMicros all earlier events of these lanes have come
+   * @param nextRound the first round of some relay's {@link Backlog} that has not come, or {@link
+   *     Follow#NOWHERE}
+   */
+  public record Row(List<Integer> lanes, long frontierMicros, long nextRound) {
+    static final Row UNKNOWN = new Row(List.of(), Micros.BEGINNING, Follow.NOWHERE);
+
+    private Row earlier(Row other) {
+      return !lanes.equals(other.lanes)
+          ? UNKNOWN
+          : new Row(
+              lanes,
+              Math.min(frontierMicros, other.frontierMicros),
+              Backlog.areOfOneRelay(nextRound, other.nextRound)
+                  ? Math.min(nextRound, other.nextRound)
+                  : Follow.NOWHERE);
+    }
+  }
+
+  public static FeedPosition at(long frontierMicros) {
+    return new FeedPosition(frontierMicros, List.of(), ChangeLog.Pending.NONE);
+  }
+
+  public FeedPosition withFrontier(long micros) {
+    return new FeedPosition(micros, rows, changes);
+  }
+
+  /** A position that is nowhere ahead of this one or the other. Both must be of one column. */
+  public FeedPosition earlier(FeedPosition other) {
+    List<Row> both = new ArrayList<>();
+    for (int row = 0; row < Math.min(rows.size(), other.rows.size()); row++) {
+      both.add(rows.get(row).earlier(other.rows.get(row)));
+    }
+    return new FeedPosition(Math.min(frontierMicros, other.frontierMicros), both, changes);
+  }
+
+  /** Where a row with these lanes stands. */
+  Row row(int number, List<Integer> lanes) {
+    return number < rows.size() && rows.get(number).lanes.equals(lanes)
+        ? rows.get(number)
+        : Row.UNKNOWN;
+  }
+
+  public Writer writeTo(Writer out) {
+    out.int64(frontierMicros)
+        .list(
+            rows,
+            (to, row) ->
+                to.list(row.lanes, (list, lane) -> list.varint(lane))
+                    .int64(row.frontierMicros)
+                    .int64(row.nextRound));
+    return changes.writeTo(out);
+  }
+
+  public static FeedPosition read(Reader in) {
+    return new FeedPosition(
+        time(in),
+        in.list(row -> new Row(row.list(Reader::natural), time(row), row.int64())),
+        ChangeLog.Pending.read(in));
+  }
+
+  private static long time(Reader in) {
+    long micros = in.int64();
+    if (!Micros.isTime(micros)) {
+      throw new MalformedException("A feed's position is out of range.");
+    }
+    return micros;
+  }
+}

@@ -1,0 +1,327 @@
+package io.tidemark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.EventCursor;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Size;
+import io.tidemark.host.Topic;
+import io.tidemark.simulator.check.Fleet;
+import io.tidemark.simulator.client.Inquirer;
+import io.tidemark.simulator.client.Merchants;
+import io.tidemark.simulator.client.Producer;
+import io.tidemark.simulator.fault.Dice;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Reader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Whole nodes under load that take on a partition, or fall far behind. They must catch up from
+ * another owner's snapshot, without any relay reading the lanes again. Every answer is checked.
+ */
+class SnapshotTest {
+  private static final long SECOND = Micros.SECOND;
+  private static final int PARTITION = 0;
+
+  /** The place of {@code SNAPSHOT_CHUNK} among the messages of {@link Topic#ARCHIVE}. */
+  private static final int CHUNK = 7;
+
+  private final Dice dice = new Dice(new SplittableRandom(1));
+  private World world;
+  private Fleet fleet;
+  private Merchants merchants;
+  private Producer producer;
+  private int[] owners;
+
+  @Test
+  void aStandInAndThenTheReturningOwnerStartFromSnapshots() {
+    boot(6, Map.of());
+    world.runFor(25 * SECOND);
+    long rereads = count(Counter.FEED_REREADS);
+    world.machine(owners[0]).crash();
+    world.runFor(20 * SECOND);
+    int[] standIns = IntStream.of(fleet.computing(PARTITION)).filter(n -> !owns(n)).toArray();
+    assertThat(standIns).hasSize(1);
+    assertThat(count(standIns[0], Counter.SNAPSHOT_BYTES_COPIED)).isPositive();
+    assertThat(count(Counter.FEED_REREADS)).isEqualTo(rereads);
+
+    assertThat(microsToRestart(owners[0])).isLessThan(3 * SECOND);
+    assertThat(count(owners[0], Counter.SNAPSHOTS_INSTALLED)).isEqualTo(partitionsOf(owners[0]));
+    assertThat(count(Counter.FEED_REREADS)).isEqualTo(rereads);
+    reckon();
+  }
+
+  @Test
+  void aNodeCopiesOnlyWhatItsOwnArchiveLacks() {
+    boot(4, Map.of());
+    world.runFor(40 * SECOND);
+    world.machine(owners[0]).kill();
+    world.runFor(SECOND);
+    microsToRestart(owners[0]);
+    long withArchive = count(owners[0], Counter.SNAPSHOT_BYTES_COPIED);
+
+    loseArchives(owners[0]);
+    microsToRestart(owners[0]);
+    assertThat(withArchive)
+        .isPositive()
+        .isLessThan(count(owners[0], Counter.SNAPSHOT_BYTES_COPIED) / 5);
+    reckon();
+  }
+
+  @Test
+  void aPausedNodeTakesASnapshotOnlyIfItIsBehindTheRelaysBacklog() {
+    boot(6, Map.of());
+    world.runFor(10 * SECOND);
+    assertThat(snapshotsAfterPause(8 * SECOND)).isZero();
+    assertThat(snapshotsAfterPause(22 * SECOND)).isEqualTo(partitionsOf(owners[0]));
+    reckon();
+  }
+
+  @Test
+  void aHealedNodeTakesASnapshot() {
+    boot(6, Map.of());
+    world.runFor(10 * SECOND);
+    long before = count(owners[0], Counter.SNAPSHOTS_INSTALLED);
+    Cancellable cut = world.network().isolate(owners[0]);
+    world.runFor(22 * SECOND);
+    long rereads = count(Counter.FEED_REREADS);
+    cut.cancel();
+    awaitLevel(owners[0], 4 * SECOND);
+    assertThat(count(owners[0], Counter.SNAPSHOTS_INSTALLED) - before)
+        .isEqualTo(partitionsOf(owners[0]));
+    assertThat(count(Counter.FEED_REREADS)).isEqualTo(rereads);
+    reckon();
+  }
+
+  @Test
+  void aSnapshotHasTheEventsOfALongWindowThatIsStillOpen() {
+    boot(4, Map.of("window", "25s"));
+    // Pages of the open window then leave the memory, and the window takes several chunks.
+    world.machines().forEach(machine -> machine.setMemoryBudget(16 << 10));
+    useSmallChunks();
+    world.runFor(20 * SECOND);
+    long rereads = count(Counter.FEED_REREADS);
+    world.machine(owners[0]).crash();
+    assertThat(microsToRestart(owners[0])).isLessThan(4 * SECOND);
+    assertThat(count(Counter.FEED_REREADS)).isEqualTo(rereads);
+    reckon();
+  }
+
+  @Test
+  void aHoldDoesNotKeepARestartedNodeFromGettingReady() {
+    boot(6, Map.of("horizon", "60s"));
+    world.runFor(3 * SECOND);
+    long heldFrom = world.now();
+    int holder = IntStream.range(0, 6).filter(node -> !owns(node)).findFirst().orElseThrow();
+    Cancellable renewing =
+        world
+            .loop()
+            .every(
+                SECOND,
+                () -> fleet.call(holder, node -> node.hold("kafka", heldFrom + SECOND, "t")));
+    fleet.call(holder, node -> node.hold("kafka", heldFrom, "t"));
+    world.runFor(25 * SECOND);
+    assertThat(fleet.status(owners[1]).frontier()).isLessThan(heldFrom + 2 * SECOND);
+    long rereads = count(Counter.FEED_REREADS);
+    world.machine(owners[0]).crash();
+
+    assertThat(microsToRestart(owners[0])).isLessThan(3 * SECOND);
+    assertThat(world.runUntil(() -> fleet.notReady(owners[0]).isEmpty(), 5 * SECOND)).isTrue();
+    assertThat(count(Counter.FEED_REREADS)).isEqualTo(rereads);
+    renewing.cancel();
+    fleet.call(holder, node -> node.liftHold("kafka", "t"));
+    reckon();
+  }
+
+  @Test
+  void wrongEventsFromASourceAreFoundOutAndReadFromTheLanesInstead() {
+    boot(4, Map.of());
+    world.runFor(25 * SECOND);
+    loseArchives(owners[0]);
+    world.network().drop((from, to, message) -> changeAnId(message));
+    microsToRestart(owners[0]);
+
+    long mismatches = count(owners[0], Counter.DIGEST_MISMATCHES);
+    assertThat(mismatches).isPositive();
+    world.machine(owners[0]).host().counters().add(Counter.DIGEST_MISMATCHES, -mismatches);
+    assertThat(count(owners[0], Counter.SNAPSHOTS_INSTALLED)).isZero();
+    reckon();
+  }
+
+  @Test
+  void anotherSourceGoesOnWhereOneHasDied() {
+    boot(6, Map.of());
+    useSmallChunks();
+    world.runFor(25 * SECOND);
+    loseArchives(owners[0]);
+    List<Integer> senders = new ArrayList<>();
+    world
+        .network()
+        .drop(
+            (from, to, message) ->
+                to == owners[0] && isChunkOfPartition(message) && !senders.add(from));
+    world.machine(owners[0]).start();
+    assertThat(world.runUntil(() -> senders.size() == 2, 3 * SECOND)).isTrue();
+    // It is silent, but its lanes keep their majorities.
+    int first = senders.get(0);
+    world.network().drop((from, to, message) -> from == first && isArchiveMessage(message));
+
+    awaitLevel(owners[0], 8 * SECOND);
+    assertThat(senders.get(senders.size() - 1)).isNotEqualTo(first);
+    assertThat(count(owners[0], Counter.SNAPSHOTS_INSTALLED)).isEqualTo(partitionsOf(owners[0]));
+    world.network().heal();
+    reckon();
+  }
+
+  @Test
+  void ownersThatHaveAllLostTheirArchivesReplayTheLanes() {
+    boot(6, Map.of());
+    world.runFor(25 * SECOND);
+    IntStream.of(owners).forEach(this::loseArchives);
+    IntStream.of(owners).forEach(owner -> world.machine(owner).start());
+    awaitLevel(owners[0], 8 * SECOND);
+    assertThat(count(Counter.FEED_REREADS)).isPositive();
+    reckon();
+  }
+
+  @Test
+  @Tag("slow")
+  void anEmptiedNodeIsReadyAsSoonWithAnHourOfHistoryAsWithTwoMinutes() {
+    long shortHistory = microsUntilEmptiedNodeIsReady(120 * SECOND);
+    long longHistory = microsUntilEmptiedNodeIsReady(3_600 * SECOND);
+    assertThat(longHistory).isLessThan(shortHistory * 3 / 2);
+  }
+
+  private long microsUntilEmptiedNodeIsReady(long historyMicros) {
+    boot(3, Map.of("horizon", "30s"), 250 * Micros.MILLI);
+    useSmallChunks();
+    world.runFor(historyMicros);
+    world.machine(0).crash();
+    fleet.excuses().damaged(0);
+    world.machine(0).disk().wipe();
+    long start = world.now();
+    microsToRestart(0);
+    assertThat(world.runUntil(() -> fleet.notReady(0).isEmpty(), 60 * SECOND)).isTrue();
+    assertThat(count(0, Counter.SNAPSHOTS_INSTALLED)).isEqualTo(partitionsOf(0));
+    return world.now() - start;
+  }
+
+  /** Changes the first event's id in a chunk of the partition, and drops no message. */
+  private static boolean changeAnId(byte[] message) {
+    Reader in = new Reader(message);
+    if (isChunkOfPartition(message)) {
+      in.skip(3 + Long.BYTES);
+      int length = in.bool() ? in.natural() : 0;
+      EventCursor event = new EventCursor(message, in.position(), length);
+      if (event.next()) {
+        message[event.idOffset()] ^= 1;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isChunkOfPartition(byte[] message) {
+    return isArchiveMessage(message) && message[1] == CHUNK && message[2] == PARTITION;
+  }
+
+  private static boolean isArchiveMessage(byte[] message) {
+    return message[0] == Topic.ARCHIVE.ordinal();
+  }
+
+  private long snapshotsAfterPause(long micros) {
+    long before = count(owners[0], Counter.SNAPSHOTS_INSTALLED);
+    world.machine(owners[0]).pause();
+    world.runFor(micros);
+    long rereads = count(Counter.FEED_REREADS);
+    world.machine(owners[0]).resume();
+    awaitLevel(owners[0], 4 * SECOND);
+    assertThat(count(Counter.FEED_REREADS)).isEqualTo(rereads);
+    world.runFor(5 * SECOND);
+    return count(owners[0], Counter.SNAPSHOTS_INSTALLED) - before;
+  }
+
+  private void awaitLevel(int node, long limitMicros) {
+    world.runFor(100 * Micros.MILLI);
+    assertThat(
+            world.runUntil(
+                () ->
+                    fleet.status(node).ownerCaughtUp()
+                        && fleet.status(node).frontier() > world.now() - SECOND,
+                limitMicros))
+        .isTrue();
+  }
+
+  /** Starts a node that is down, and runs until it gives finals. */
+  private long microsToRestart(int node) {
+    long start = world.now();
+    int starts = fleet.starts();
+    world.machine(node).start();
+    assertThat(
+            world.runUntil(
+                () -> fleet.starts() > starts && fleet.status(node).ownerCaughtUp(), 30 * SECOND))
+        .isTrue();
+    return world.now() - start;
+  }
+
+  private void loseArchives(int node) {
+    world.machine(node).crash();
+    world.machine(node).disk().lose("finals/");
+  }
+
+  private void useSmallChunks() {
+    world
+        .machines()
+        .forEach(
+            machine ->
+                machine.setTuning(size -> size == Size.ARCHIVE_COPY_BYTES ? 500 : size.usual()));
+  }
+
+  private void boot(int nodes, Map<String, String> overrides) {
+    boot(nodes, overrides, 50 * Micros.MILLI);
+  }
+
+  private void boot(int nodes, Map<String, String> overrides, long batchGapMicros) {
+    Map<String, String> settings = new HashMap<>(Map.of("horizon", "10s", "away_after", "2s"));
+    settings.putAll(overrides);
+    world = new World(1, Cluster.standard(nodes, Settings.of(settings)));
+    fleet = new Fleet(world);
+    fleet.boot(Scenario.AMPLE);
+    owners = world.layout().owners(PARTITION);
+    merchants = new Merchants(world, 40, dice.split());
+    producer = new Producer(fleet, merchants, dice.split());
+    producer.start(batchGapMicros, Micros.NEVER);
+  }
+
+  private long partitionsOf(int node) {
+    return world.layout().partitionsOf(node).length;
+  }
+
+  private boolean owns(int node) {
+    return IntStream.of(owners).anyMatch(owner -> owner == node);
+  }
+
+  private long count(int node, Counter counter) {
+    return world.machine(node).host().counters().get(counter);
+  }
+
+  private long count(Counter counter) {
+    return fleet.count(counters -> counters.get(counter));
+  }
+
+  private void reckon() {
+    producer.stop();
+    new Recovery(fleet).require(merchants, new Inquirer(fleet, merchants, dice.split()), List.of());
+    fleet.reckon();
+  }
+}
