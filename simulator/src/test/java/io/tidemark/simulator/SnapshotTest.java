@@ -3,6 +3,7 @@ package io.tidemark.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.EventCursor;
 import io.tidemark.host.Counter;
@@ -19,8 +20,10 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -106,41 +109,40 @@ class SnapshotTest {
 
   @Test
   void aSnapshotHasTheEventsOfALongWindowThatIsStillOpen() {
-    boot(4, Map.of("window", "25s"));
+    boot(9, Map.of("window", "25s"));
+    int node = nodeThatIsNoRelay();
     // Pages of the open window then leave the memory, and the window takes several chunks.
     world.machines().forEach(machine -> machine.setMemoryBudget(16 << 10));
-    useSmallChunks();
+    shrink(Size.ARCHIVE_COPY_BYTES, 500);
     world.runFor(20 * SECOND);
     long rereads = count(Counter.FEED_REREADS);
-    world.machine(owners[0]).crash();
-    assertThat(microsToRestart(owners[0])).isLessThan(4 * SECOND);
+    world.machine(node).crash();
+    assertThat(microsToRestart(node)).isLessThan(4 * SECOND);
     assertThat(count(Counter.FEED_REREADS)).isEqualTo(rereads);
     reckon();
   }
 
   @Test
   void aHoldDoesNotKeepARestartedNodeFromGettingReady() {
-    boot(6, Map.of("horizon", "60s"));
+    boot(9, Map.of("horizon", "60s"));
+    int node = nodeThatIsNoRelay();
+    int holder = (node + 1) % 9;
     world.runFor(3 * SECOND);
     long heldFrom = world.now();
-    int holder = IntStream.range(0, 6).filter(node -> !owns(node)).findFirst().orElseThrow();
-    Cancellable renewing =
-        world
-            .loop()
-            .every(
-                SECOND,
-                () -> fleet.call(holder, node -> node.hold("kafka", heldFrom + SECOND, "t")));
-    fleet.call(holder, node -> node.hold("kafka", heldFrom, "t"));
+    Runnable hold = () -> fleet.call(holder, service -> service.hold("kafka", heldFrom, "token"));
+    hold.run();
+    Cancellable renewing = world.loop().every(SECOND, hold);
+    // The hold is then older than the relays' backlog.
     world.runFor(25 * SECOND);
-    assertThat(fleet.status(owners[1]).frontier()).isLessThan(heldFrom + 2 * SECOND);
+    assertThat(fleet.status(node).frontier()).isLessThan(heldFrom + SECOND);
     long rereads = count(Counter.FEED_REREADS);
-    world.machine(owners[0]).crash();
+    world.machine(node).crash();
 
-    assertThat(microsToRestart(owners[0])).isLessThan(3 * SECOND);
-    assertThat(world.runUntil(() -> fleet.notReady(owners[0]).isEmpty(), 5 * SECOND)).isTrue();
+    assertThat(microsToRestart(node)).isLessThan(3 * SECOND);
+    assertThat(world.runUntil(() -> fleet.notReady(node).isEmpty(), 5 * SECOND)).isTrue();
     assertThat(count(Counter.FEED_REREADS)).isEqualTo(rereads);
     renewing.cancel();
-    fleet.call(holder, node -> node.liftHold("kafka", "t"));
+    fleet.call(holder, service -> service.liftHold("kafka", "token"));
     reckon();
   }
 
@@ -162,7 +164,7 @@ class SnapshotTest {
   @Test
   void anotherSourceGoesOnWhereOneHasDied() {
     boot(6, Map.of());
-    useSmallChunks();
+    shrink(Size.ARCHIVE_COPY_BYTES, 500);
     world.runFor(25 * SECOND);
     loseArchives(owners[0]);
     List<Integer> senders = new ArrayList<>();
@@ -205,7 +207,7 @@ class SnapshotTest {
 
   private long microsUntilEmptiedNodeIsReady(long historyMicros) {
     boot(3, Map.of("horizon", "30s"), 250 * Micros.MILLI);
-    useSmallChunks();
+    shrink(Size.ARCHIVE_COPY_BYTES, 500);
     world.runFor(historyMicros);
     world.machine(0).crash();
     fleet.excuses().damaged(0);
@@ -242,7 +244,10 @@ class SnapshotTest {
   private long snapshotsAfterPause(long micros) {
     long before = count(owners[0], Counter.SNAPSHOTS_INSTALLED);
     world.machine(owners[0]).pause();
+    // Its connections break, or else all that it misses would wait for it there.
+    Cancellable cut = world.network().isolate(owners[0]);
     world.runFor(micros);
+    cut.cancel();
     long rereads = count(Counter.FEED_REREADS);
     world.machine(owners[0]).resume();
     awaitLevel(owners[0], 4 * SECOND);
@@ -279,12 +284,25 @@ class SnapshotTest {
     world.machine(node).disk().lose("finals/");
   }
 
-  private void useSmallChunks() {
+  private void shrink(Size small, int value) {
     world
         .machines()
-        .forEach(
-            machine ->
-                machine.setTuning(size -> size == Size.ARCHIVE_COPY_BYTES ? 500 : size.usual()));
+        .forEach(machine -> machine.setTuning(size -> size == small ? value : size.usual()));
+  }
+
+  /** A relay that restarts has no backlog, so its owners would read the lanes for that reason. */
+  private int nodeThatIsNoRelay() {
+    Layout layout = world.layout();
+    Set<Integer> relays = new HashSet<>();
+    for (int row = 0; row < layout.rows(); row++) {
+      for (int column = 0; column < layout.columns(); column++) {
+        relays.add(layout.relays(row, column)[0]);
+      }
+    }
+    return IntStream.of(layout.members())
+        .filter(node -> !relays.contains(node) && partitionsOf(node) > 0)
+        .findFirst()
+        .orElseThrow();
   }
 
   private void boot(int nodes, Map<String, String> overrides) {
