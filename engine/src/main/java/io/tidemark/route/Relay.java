@@ -1,6 +1,7 @@
 package io.tidemark.route;
 
 import io.tidemark.clock.Clock;
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.gossip.Liveness;
 import io.tidemark.gossip.Progress;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Passes one row's events on to one column's owners, with the row's lowest frontier. It keeps
@@ -166,11 +168,29 @@ final class Relay implements Merge.Drain {
       }
     }
     strained =
-        strainedOwners.values().stream()
-            .anyMatch(owners -> owners.size() > host.layout().cluster().replicas() / 2);
+        strainedOwners.entrySet().stream()
+            .anyMatch(owners -> needsRelief(owners.getKey(), owners.getValue()));
     if (stored.size() == host.layout().column(column).size()) {
       progress.columnStored(column, Collections.min(stored.values()));
     }
+  }
+
+  /**
+   * Whether most of a partition's owners are strained. Nodes in their slow start are expected to
+   * be, so most of the other nodes that compute the partition must be strained too.
+   */
+  private boolean needsRelief(int partition, Set<Integer> strainedOwners) {
+    Layout layout = host.layout();
+    if (strainedOwners.size() <= layout.cluster().replicas() / 2) {
+      return false;
+    }
+    long warmAndStrained =
+        strainedOwners.stream().filter(node -> !liveness.isStarting(node)).count();
+    long warmAndWell =
+        IntStream.of(layout.owners(partition, liveness))
+            .filter(node -> !liveness.isStarting(node) && !strainedOwners.contains(node))
+            .count();
+    return warmAndWell == 0 || warmAndStrained > warmAndWell;
   }
 
   Merge merge(PartitionSet partitions, long from, Merge.Drain drain) {

@@ -1,14 +1,18 @@
 package io.tidemark.simulator;
 
+import io.tidemark.clock.SimulatedClock;
 import io.tidemark.cluster.Change;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.simulator.check.Excuses;
 import io.tidemark.simulator.check.Fleet;
 import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.SimulatedNetwork;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** The one thing that goes wrong in an otherwise calm run, so that its cost can be measured. */
@@ -19,6 +23,17 @@ enum Strike {
   PAUSE,
   /** All that the node sends takes 200 ms longer. */
   SLOW,
+  /** The process dies, and starts again with an empty disk. */
+  WIPE,
+  /** The process dies, and starts again with its disk as it was 10 s earlier. */
+  ROLLBACK,
+  /** The node's clock is 3 s ahead. */
+  CLOCK_JUMP,
+  CLOCK_FREEZE,
+  /** The node's clock runs a tenth too slowly. */
+  CLOCK_DRIFT,
+  /** The node's clock declares 200 ms either way. */
+  CLOCK_WIDEN,
   REGION_CUT,
   /** No node fails, but 0.05% of all packets are lost, and TCP sends them again. */
   PACKET_LOSS,
@@ -31,6 +46,10 @@ enum Strike {
   NO_PRODUCERS;
 
   private static final long SLOWNESS_MICROS = 200 * Micros.MILLI;
+  private static final long BACKUP_AGE_MICROS = 10 * Micros.SECOND;
+  private static final long JUMP_MICROS = 3 * Micros.SECOND;
+  private static final int DRIFT_PPM = -100_000;
+  private static final long WIDE_BOUND_MICROS = 200 * Micros.MILLI;
   private static final double LOST_SHARE = 0.0005;
   private static final int FURTHER_LOSSES = 4;
   private static final long LOSS_GAP_MICROS = 12 * Micros.SECOND;
@@ -47,6 +66,24 @@ enum Strike {
       case POWER_CUT -> machine.crash();
       case PAUSE -> machine.pause();
       case SLOW -> network.slowSending(victim, SLOWNESS_MICROS);
+      case WIPE -> damage(fleet, machine, SimulatedDisk::wipe);
+      case ROLLBACK -> {
+        SimulatedDisk backup = machine.disk().snapshot();
+        world.runFor(BACKUP_AGE_MICROS);
+        damage(fleet, machine, disk -> disk.rollBackTo(backup));
+      }
+      case CLOCK_JUMP -> {
+        return misset(fleet, machine, clock -> clock.jump(JUMP_MICROS));
+      }
+      case CLOCK_FREEZE -> {
+        return misset(fleet, machine, SimulatedClock::freeze);
+      }
+      case CLOCK_DRIFT -> {
+        return misset(fleet, machine, clock -> clock.drift(DRIFT_PPM));
+      }
+      case CLOCK_WIDEN -> {
+        return misset(fleet, machine, clock -> clock.widen(WIDE_BOUND_MICROS));
+      }
       case REGION_CUT -> network.isolate(region);
       case PACKET_LOSS -> network.losePackets(LOST_SHARE);
       case REGION_KILL, ATTRITION ->
@@ -75,9 +112,28 @@ enum Strike {
   /** Whether a client that sits on that node suffers the fault itself. */
   boolean hits(Cluster cluster, int victim, int node) {
     return switch (this) {
-      case KILL, POWER_CUT, PAUSE, SLOW -> node == victim;
+      case KILL, POWER_CUT, PAUSE, SLOW, WIPE, ROLLBACK -> node == victim;
+      case CLOCK_JUMP, CLOCK_FREEZE, CLOCK_DRIFT, CLOCK_WIDEN -> false;
       case REGION_CUT -> cluster.region(node) == cluster.region(victim);
       case PACKET_LOSS, REGION_KILL, ATTRITION, ADD_NODES, NO_PRODUCERS -> false;
+    };
+  }
+
+  private static void damage(Fleet fleet, Machine machine, Consumer<SimulatedDisk> how) {
+    machine.kill();
+    fleet.excuses().damaged(machine.node());
+    how.accept(machine.disk());
+  }
+
+  /** Returns what puts the clock right again. */
+  private static Runnable misset(Fleet fleet, Machine machine, Consumer<SimulatedClock> how) {
+    fleet.excuses().clocksLie(Excuses.Liars.MINORITY);
+    fleet.excuses().lied(machine.node());
+    fleet.clocksChanged();
+    how.accept(machine.clock());
+    return () -> {
+      machine.clock().reset();
+      fleet.excuses().clockMended(machine.node(), fleet.world().now());
     };
   }
 

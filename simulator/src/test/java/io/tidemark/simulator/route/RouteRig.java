@@ -11,6 +11,7 @@ import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.gossip.Gossip;
 import io.tidemark.gossip.Progress;
+import io.tidemark.gossip.SlowStart;
 import io.tidemark.host.Topic;
 import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.Activity;
@@ -55,9 +56,16 @@ final class RouteRig {
           CheckedClock clock = new CheckedClock(host, seats);
           ChangeLog changes = new ChangeLog(host);
           Gossip gossip = new Gossip(host, seats, clock, progress, changes);
+          SlowStart slowStart =
+              new SlowStart(
+                  host, gossip.liveness(), () -> sinks[host.self()].stuckAt == Micros.NEVER);
           Lanes lanes =
               new FencedLanes(
-                  host, Journal.open(host), () -> World.EPOCH, gossip.liveness(), lane -> false);
+                  host,
+                  Journal.open(host),
+                  () -> World.EPOCH,
+                  gossip.liveness(),
+                  slowStart::defers);
           Activity activity = new Activity(host);
           Routes routes =
               new Routes(host, clock, lanes, progress, gossip.liveness(), activity, changes);

@@ -190,6 +190,24 @@ class RoutesTest {
   }
 
   @Test
+  void ownersInTheirSlowStartSlowNobodyWhileAWarmOneKeepsUp() {
+    start(8, 12);
+    int[] owners = rig.world.layout().owners(0);
+    rig.world.network().isolate(owners[0], owners[1]);
+    rig.world.runFor(5 * SECOND);
+    rig.world.network().heal();
+    rig.world.runFor(SECOND);
+    rig.sinks[owners[0]].stuckAt = rig.world.now();
+    rig.sinks[owners[1]].stuckAt = rig.world.now();
+    rig.world.runFor(5 * SECOND);
+    assertThat(rig.routesOf).noneMatch(Routes::ownersStrained);
+
+    rig.sinks[owners[2]].stuckAt = rig.world.now();
+    rig.world.runFor(2 * SECOND);
+    assertThat(rig.routesOf).anyMatch(Routes::ownersStrained);
+  }
+
+  @Test
   void anOwnerThatWasCutOffForSomeSecondsCatchesUpFromTheBacklogs() {
     start(9, 24);
     long before = total(Counter.FEED_REREADS);
