@@ -14,6 +14,7 @@ import io.tidemark.result.Stage;
 import io.tidemark.simulator.check.Fleet;
 import io.tidemark.simulator.client.HeavyLoad;
 import io.tidemark.simulator.client.Merchants;
+import io.tidemark.simulator.client.ProvisionalWatcher;
 import io.tidemark.simulator.client.Subscriber;
 import io.tidemark.simulator.fault.Dice;
 import io.tidemark.simulator.log.SimulatedLog;
@@ -56,6 +57,7 @@ final class CalmRun {
   /** Long enough for the stand-ins that were asked during the start to be let go. */
   private static final long WARM_UP = 2_500 * Micros.MILLI;
 
+  private static final int WATCHED_KEYS_PER_REGION = 20;
   private static final int WINDOWS = 3;
   static final int WINDOWS_OF_FAULT = 4;
   private static final int CALM_WINDOWS_UNDER_LOAD = 5;
@@ -345,8 +347,20 @@ final class CalmRun {
     LongSummaryStatistics single = authorizationLags.longStream().summaryStatistics();
     figures.put("authorization_final_ms_mean", single.getAverage() / 1e3);
     figures.put("authorization_final_ms_max", single.getMax() / 1e3);
+    if (absence == Absence.NOTHING && !restart) {
+      putProvisionalLags(figures);
+    }
     fleet.reckon();
     return figures;
+  }
+
+  private void putProvisionalLags(Map<String, Double> figures) {
+    int[] readers = IntStream.range(0, Math.min(size, Regions.STANDARD.names().size())).toArray();
+    long[] lags =
+        ProvisionalWatcher.measure(
+            fleet, readers, WATCHED_KEYS_PER_REGION, () -> world.random().nextInt(size));
+    figures.put("provisional_ms_p50", lags[lags.length / 2] / 1e3);
+    figures.put("provisional_ms_p99", lags[lags.length * 99 / 100] / 1e3);
   }
 
   /** Stops the node at a random moment of a window, and returns the end of the window before. */
