@@ -31,7 +31,7 @@ times overloaded machine. Without the polls, the medians were 0.06 to 0.19 s.
    (for changes, or for an id that has not come) pause for longer the more their token's idle polls read. So their work in a second
    has a bound that depends neither on their number nor on the rate of events.
 
-The price is that a token with over about 1,000 idle polls on one partition hears of provisional changes later: after 0.4 s with 10,000.
+The price is that a token with over about 1,000 idle polls on one partition hears of provisional changes later: after 0.5 s with 10,000.
 
 ## What else grew
 

@@ -212,7 +212,10 @@ public final class TidemarkClient implements AutoCloseable {
         loop, () -> new Subscription(reads, interest, from, new GuardedListener(listener)));
   }
 
-  /** Connects ahead to this region's nodes, and to the nearest owner of each partition. */
+  /**
+   * Connects ahead to this region's nodes, and to the owners that reads and subscriptions ask
+   * first.
+   */
   public CompletableFuture<Void> warmUp() {
     return onLoop(
         () ->
@@ -220,7 +223,11 @@ public final class TidemarkClient implements AutoCloseable {
                 Stream.concat(
                         Arrays.stream(layout().nodesIn(nodes.region())).mapToObj(nodes::forSending),
                         IntStream.range(0, layout().partitions())
-                            .map(reads::nearestOwner)
+                            .flatMap(
+                                partition ->
+                                    IntStream.of(
+                                        reads.nearestOwner(partition),
+                                        reads.soonestOwner(partition)))
                             .mapToObj(nodes::forReading))
                     .map(link -> link.connection().welcome().exceptionally(unreachable -> null))
                     .toArray(CompletableFuture<?>[]::new)));

@@ -54,17 +54,6 @@ public final class FrontierSteps {
     return offsetMicros + length - (offsetMicros - settings.paced(LAST_EARLY_STEP_MICROS)) % length;
   }
 
-  /**
-   * Whether a frontier that moves so reaches a window's end or an early step, for which finals
-   * wait.
-   */
-  public static boolean releasesFinals(Layout layout, long from, long to) {
-    Settings settings = layout.settings();
-    return settings.endsWindow(from, to)
-        || passes(layout, from, to)
-            && from - settings.windowOf(from) < settings.paced(LAST_EARLY_STEP_MICROS);
-  }
-
   /** Whether a frontier that moves from one time to the other reaches a step. */
   public static boolean passes(Layout layout, long from, long to) {
     return to > from && to >= after(layout, from);

@@ -20,7 +20,8 @@ final class Groups {
 
   /**
    * @param repeats how many of the owners share a region with another
-   * @param first how long the worst-placed subscriber waits for its first owner's final
+   * @param first how long the worst-placed subscriber waits for its first owner's news, if that
+   *     just misses a poll. Counting that round trip keeps an owner near every reader
    * @param second the same for its second, which counts when the first is late
    */
   private record Cost(long repeats, long first, long second) implements Comparable<Cost> {
@@ -50,15 +51,7 @@ final class Groups {
     this.nodesByRegion = nodesByRegion;
     regions =
         IntStream.range(0, nodesByRegion.length).filter(r -> nodesByRegion[r].length > 0).toArray();
-    fedAfter = new long[nodesByRegion.length];
-    for (int source : regions) {
-      int[] lane = holders[nodesByRegion[source][0]];
-      int saver = cluster.region(lane[lane.length / 2]);
-      for (int region : regions) {
-        fedAfter[region] =
-            Math.max(fedAfter[region], oneWay(source, saver) + oneWay(saver, region));
-      }
-    }
+    fedAfter = new FeedPaths(cluster, nodesByRegion).fedAfterMicros(holders);
   }
 
   static int[][] form(Cluster cluster, int[][] nodesByRegion, int[][] holders) {
@@ -169,14 +162,13 @@ final class Groups {
     long second = 0;
     for (int subscriber : regions) {
       long[] waits =
-          mix.stream().mapToLong(r -> fedAfter[r] + oneWay(r, subscriber)).sorted().toArray();
+          mix.stream()
+              .mapToLong(r -> fedAfter[r] + cluster.regions().roundTrip(r, subscriber))
+              .sorted()
+              .toArray();
       first = Math.max(first, waits[0]);
       second = Math.max(second, waits[Math.min(1, waits.length - 1)]);
     }
     return new Cost(mix.size() - mix.stream().distinct().count(), first, second);
-  }
-
-  private long oneWay(int from, int to) {
-    return cluster.regions().roundTrip(from, to) / 2;
   }
 }

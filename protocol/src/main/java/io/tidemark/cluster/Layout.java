@@ -36,6 +36,7 @@ public final class Layout {
   private final Cluster cluster;
   private final int[][] nodesByRegion;
   private final int[][] regionsByDistance;
+  private final long[] fedAfterMicros;
   private final int[][] rowsOfNode;
   private final int[][] lanesHeld;
   private final int[][] partitionsOwned;
@@ -53,6 +54,7 @@ public final class Layout {
     nodesByRegion = Tables.activeByRegion(cluster, tables.members());
     regionsByDistance = new int[nodesByRegion.length][];
     Arrays.setAll(regionsByDistance, cluster.regions()::byDistanceFrom);
+    fedAfterMicros = new FeedPaths(cluster, nodesByRegion).fedAfterMicros(tables.holders());
     rowsOfNode = invert(tables.rows());
     lanesHeld = invert(tables.holders());
     partitionsOwned = invert(tables.owners());
@@ -179,7 +181,8 @@ public final class Layout {
 
   /**
    * A lane has its home node's number. Its holders when all are well: the home, unless that has
-   * left, and then the others, nearest first. None if the node was removed while it was joining.
+   * left, and then the others, with the one that feeds the relays first. None if the node was
+   * removed while it was joining.
    */
   public int[] holders(int lane) {
     return tables.holders()[lane];
@@ -208,8 +211,8 @@ public final class Layout {
   }
 
   /**
-   * Of up to three holders, the nearest follower is asked first: it knows that an entry is saved
-   * half a round trip before the leader does.
+   * Of up to three holders, the first follower is asked first. It knows that an entry is saved
+   * after half a round trip, and the leader only after a whole one.
    */
   public static int[] orderSpeakers(int[] holders) {
     int[] order = holders.clone();
@@ -257,6 +260,11 @@ public final class Layout {
   /** The same, with a stand-in for each that is not available, as far as there are nodes left. */
   public int[] owners(int partition, Availability available) {
     return withStandIns(owners(partition), available, absent -> absent);
+  }
+
+  /** How long after a window's end a node hears from the farthest lane, by distance alone. */
+  public long fedAfterMicros(int node) {
+    return fedAfterMicros[cluster.region(node)];
   }
 
   /** The partitions that a node computes when all are well, in order. There may be none. */

@@ -25,6 +25,7 @@ final class Rebalancer {
   private final int[][] owners;
   private Cluster cluster;
   private int[] active;
+  private FeedPaths paths;
   private int[] lanesHeld;
   private int[] partitionsOwned;
 
@@ -112,6 +113,7 @@ final class Rebalancer {
 
   private void count() {
     active = IntStream.range(0, cluster.size()).filter(this::isActive).toArray();
+    paths = new FeedPaths(cluster, Tables.activeByRegion(cluster, members));
     lanesHeld = new int[cluster.size()];
     holders.forEach(nodes -> IntStream.of(nodes).forEach(node -> lanesHeld[node]++));
     partitionsOwned = new int[cluster.size()];
@@ -170,6 +172,9 @@ final class Rebalancer {
               .orElseThrow();
       holders.set(lane, with(chosen, best));
       lanesHeld[best]++;
+    }
+    if (holders.get(lane)[0] == lane) {
+      holders.set(lane, paths.withSpeakerSecond(holders.get(lane)));
     }
   }
 

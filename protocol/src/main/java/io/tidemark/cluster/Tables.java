@@ -45,6 +45,7 @@ record Tables(
     int[][] holders =
         IntStream.range(0, size)
             .mapToObj(lane -> nearest(cluster, nodesByRegion, lane))
+            .map(new FeedPaths(cluster, nodesByRegion)::withSpeakerSecond)
             .toArray(int[][]::new);
     int[][] groups = Groups.form(cluster, nodesByRegion, holders);
     int perGroup = ceilDiv(cluster.settings().partitions(), groups.length);

@@ -69,7 +69,7 @@ final class Read implements Cancellable {
   /** Adds the owners that have no leg yet, to be asked next. Returns whether there were any. */
   private boolean addLegs() {
     List<Leg> fresh =
-        reads.owners(query.partition(), races ? suspects::isResting : suspects::contains).stream()
+        reads.owners(query, races ? suspects::isResting : suspects::contains).stream()
             .filter(node -> legs.stream().noneMatch(leg -> leg.node == node))
             .map(node -> new Leg(node))
             .toList();

@@ -10,9 +10,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
- * Gets a query answered by whichever of its partition's owners can: the nearest first, and the
+ * Gets a query answered by whichever of its partition's owners can: the quickest first, and the
  * others as soon as that one fails or falls silent. Use it only on its loop.
  */
 public final class Reads {
@@ -66,9 +67,14 @@ public final class Reads {
     return layout.get();
   }
 
-  /** The owner that is asked first while all are well. */
+  /** The owner that is asked first while all are well, but by a subscription. */
   public int nearestOwner(int partition) {
-    return owners(partition, node -> false).get(0);
+    return owners(partition, node -> false, this::roundTrip).get(0);
+  }
+
+  /** The owner that a subscription asks first for finals, while all are well. */
+  public int soonestOwner(int partition) {
+    return owners(partition, node -> false, this::finalArrivesMicros).get(0);
   }
 
   Asker asker() {
@@ -92,13 +98,30 @@ public final class Reads {
     return node == self ? 0 : cluster.regions().roundTrip(region, cluster.region(node));
   }
 
-  /** A partition's owners and stand-ins, nearest first, but with those to be avoided at the end. */
-  List<Integer> owners(int partition, Predicate<Integer> avoided) {
+  /**
+   * The owners and stand-ins that could answer, quickest first, but with those to be avoided at the
+   * end. A subscription waits for news from all regions, which may reach the nearest owner last.
+   */
+  List<Integer> owners(Query query, Predicate<Integer> avoided) {
+    ToLongFunction<Integer> waitMicros = this::roundTrip;
+    if (query instanceof Query.Finals) {
+      waitMicros = this::finalArrivesMicros;
+    } else if (query instanceof Query.Changes) {
+      // A change may just miss one poll, and then waits for the next to arrive.
+      waitMicros = node -> finalArrivesMicros(node) + roundTrip(node) / 2;
+    }
+    return owners(query.partition(), avoided, waitMicros);
+  }
+
+  private long finalArrivesMicros(int owner) {
+    return layout().fedAfterMicros(owner) + roundTrip(owner) / 2;
+  }
+
+  private List<Integer> owners(
+      int partition, Predicate<Integer> avoided, ToLongFunction<Integer> waitMicros) {
     return directory
         .owners(partition)
-        .sorted(
-            Comparator.<Integer, Boolean>comparing(avoided::test)
-                .thenComparingLong(this::roundTrip))
+        .sorted(Comparator.<Integer, Boolean>comparing(avoided::test).thenComparingLong(waitMicros))
         .toList();
   }
 }

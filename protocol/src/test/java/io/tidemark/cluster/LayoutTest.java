@@ -2,6 +2,7 @@ package io.tidemark.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.query.Reads;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 import java.util.ArrayList;
@@ -77,7 +78,32 @@ class LayoutTest {
     assertThat(
             Arrays.stream(new Layout(cluster).holders(cluster.numberOf("tokyo-1")))
                 .mapToObj(cluster::name))
-        .containsExactly("tokyo-1", "singapore-1", "us-west-1");
+        .containsExactly("tokyo-1", "us-west-1", "singapore-1");
+  }
+
+  /** With an owner in every region, it would be 162 ms. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 12, 48, 400})
+  void distanceDelaysNoRegionsFinalsByMoreThan173Millis(int nodes) {
+    Cluster cluster = Cluster.standard(nodes, Settings.DEFAULTS);
+    Layout layout = new Layout(cluster);
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      for (int reader = 0; reader < 6; reader++) {
+        int owner = Reads.at(reader, () -> layout, null, null).soonestOwner(partition);
+        assertThat(layout.fedAfterMicros(owner) + cluster.roundTrip(reader, owner) / 2)
+            .isLessThanOrEqualTo(173_000);
+      }
+    }
+  }
+
+  @Test
+  void aNewLaneIsFedToTheRelaysFromTheSameRegionAsItsNeighbours() {
+    Layout layout = grow(new Layout(Cluster.standard(12, Settings.DEFAULTS)), 6);
+    Cluster cluster = layout.cluster();
+    for (int lane = 0; lane < 18; lane++) {
+      assertThat(cluster.region(layout.speakers(lane)[0]))
+          .isEqualTo(List.of(1, 0, 3, 2, 5, 1).get(cluster.region(lane)));
+    }
   }
 
   @Test

@@ -59,7 +59,7 @@ final class Leader implements Role {
       urgentWindowEnd = settings.windowOf(entry.frontier());
       host.reached(Milestone.PROMISED, urgentWindowEnd);
     }
-    if (FrontierSteps.releasesFinals(host.layout(), before, entry.frontier())
+    if (FrontierSteps.passes(host.layout(), before, entry.frontier())
         || clock.now() - appendedAt > LULL_MICROS) {
       urgent = replica.log.last();
     }
@@ -73,7 +73,7 @@ final class Leader implements Role {
     }
   }
 
-  /** Tells the follower that feeds the relays. While the home leads, that is the nearest. */
+  /** Tells the follower that feeds the relays. While the home leads, that is the second holder. */
   private void announceSync() {
     urgent = 0;
     if (urgentWindowEnd != 0) {

@@ -17,7 +17,7 @@ import java.util.TreeSet;
  */
 final class FolderFormat {
   /** Raise this with every change to what any file of a data folder holds or means. */
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   private static final String PREFIX = "format-";
   private static final String PATH = Folder.NAME + "/" + PREFIX + VERSION;

@@ -122,7 +122,7 @@ final class ChangeAnswers {
   private void finish(
       Question question, List<ResultBlock> blocks, long token, long version, long rows) {
     if (blocks.isEmpty() && !question.waitIsOver) {
-      desk.sleepIdle(question, PAUSE_MICROS, rows, desk.version, version);
+      desk.sleepIdle(question, rows, desk.version, version);
     } else {
       question.answer(new Answer.Changes(self, blocks, token));
     }

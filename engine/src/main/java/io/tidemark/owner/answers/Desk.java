@@ -48,7 +48,7 @@ public final class Desk {
    * What one idle poll, and each row that it reads, add to the pause between the rechecks of its
    * queue's idle polls. Both are over ten times what the work takes.
    */
-  private static final long RECHECK_MICROS_PER_POLL = 40;
+  private static final long RECHECK_MICROS_PER_POLL = 50;
 
   private static final long RECHECK_MICROS_PER_ROW = 1;
 
@@ -308,13 +308,12 @@ public final class Desk {
    *
    * @param rows how many rows it reads each time
    */
-  void sleepIdle(Question question, long leastPauseMicros, long rows, Watermark mark, long seen) {
+  void sleepIdle(Question question, long rows, Watermark mark, long seen) {
     question.recheckMicros = RECHECK_MICROS_PER_POLL + rows * RECHECK_MICROS_PER_ROW;
     question.queue.recheckRoundMicros += question.recheckMicros;
     question.sleep =
         station.loop.schedule(
-            Math.max(leastPauseMicros, question.queue.recheckRoundMicros),
-            () -> sleepUntil(question, mark, seen + 1));
+            question.queue.recheckRoundMicros, () -> sleepUntil(question, mark, seen + 1));
   }
 
   /** Like {@link #sleepIdle}, but with a cheap test of whether a full attempt is worthwhile. */
@@ -327,7 +326,7 @@ public final class Desk {
             sleepIdleUntil(question, mark, mark.value(), hasNews);
           }
         };
-    sleepIdle(question, 0, 0, mark, seen);
+    sleepIdle(question, 0, mark, seen);
   }
 
   /** Returns true, having answered, if there is no such window or this owner does not have it. */
