@@ -22,7 +22,7 @@ public final class FrontierSteps {
 
   /** After a window's end. Its pairs wait for {@code within} and half of its widest stamp. */
   private static final long[] EARLY_STEPS_MICROS = {
-    25 * Micros.MILLI, 40 * Micros.MILLI, 60 * Micros.MILLI
+    25 * Micros.MILLI, 40 * Micros.MILLI, 55 * Micros.MILLI, 70 * Micros.MILLI
   };
 
   private static final long LAST_EARLY_STEP_MICROS =
