@@ -206,6 +206,9 @@ public final class Ingest {
     if (laneObstacle() != null) {
       return laneObstacle();
     }
+    if (writer.isBackedUp() && home.isCutOff()) {
+      return LaneWriter.NOT_LEADING;
+    }
     if (home.promised() > now.own().latest()) {
       return new Receipt.Refused(
           Refusal.CLOCK_UNTRUSTED,
@@ -218,8 +221,9 @@ public final class Ingest {
     return lanes.diskFull() ? DISK_FULL : null;
   }
 
+  /** Entries that wait because the other holders are silent are no sign of too much load. */
   private boolean isBackedUp() {
-    return writer.isBackedUp() || lanes.diskBackedUp();
+    return writer.isBackedUp() && !home.isCutOff() || lanes.diskBackedUp();
   }
 
   /**

@@ -70,6 +70,9 @@ public interface Lane {
   /** Whether this copy learns of commits much later than it should, if at all. */
   boolean lags();
 
+  /** Whether this node leads, but the reports of a quorum of holders are overdue. */
+  boolean isCutOff();
+
   /** Calls the listener whenever {@link #committed} has grown. */
   void onCommit(Runnable listener);
 

@@ -11,6 +11,7 @@ import io.tidemark.simulator.check.Fleet;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Cancellable;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -79,6 +80,22 @@ class SlowStartTest {
     assertThat(
             world.runUntil(() -> IntStream.range(0, 12).allMatch(this::leadsOwnLane), 4 * SECOND))
         .isTrue();
+  }
+
+  @Test
+  void aStandInKeepsItsPlaceUntilTheNodeThatItStandsInForIsReady() {
+    boot(12);
+    int[] usual = world.layout().holders(0);
+    killUntilReplaced(usual[1]);
+    killUntilReplaced(usual[2]);
+    int[] replaced = fleet.ledger().holders(0);
+    startWithStalls(usual[1]);
+    world.machine(usual[2]).start();
+    assertThat(
+            world.runUntil(() -> !Arrays.equals(fleet.ledger().holders(0), replaced), 8 * SECOND))
+        .isTrue();
+    world.runFor(SECOND);
+    assertThat(fleet.ledger().holders(0)).containsExactly(0, replaced[1], usual[2]);
   }
 
   @Tag("slow")

@@ -254,6 +254,12 @@ final class FencedLane implements Lane {
   }
 
   @Override
+  public boolean isCutOff() {
+    return role instanceof Leader leader
+        && !leader.hearsQuorum(REPORT_PERIOD_MICROS + AwakeClock.TICK);
+  }
+
+  @Override
   public void onCommit(Runnable listener) {
     replica.onCommit(listener);
   }

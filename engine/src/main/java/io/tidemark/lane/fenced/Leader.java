@@ -154,16 +154,24 @@ final class Leader implements Role {
 
   /**
    * Whether it hears no quorum, has long been unable to commit, or lags while others don't. If all
-   * lag, the cause is load, and an election would only add to it.
+   * lag, the cause is load, and an election would only add to it. If the others lack a quorum of
+   * their own, nobody else could be elected, so it bears with them for as long as with a commit.
    */
   boolean isFailing(long longestWait) {
-    long limit = patience.contact();
+    boolean replaceable =
+        withoutThisNode(peer -> peer.silence() < peer.roundTrip() + 2 * patience.contact());
+    long limit = replaceable ? patience.contact() : patience.commit();
     boolean deaf = !withQuorum(peer -> peer.silence() < peer.roundTrip() + limit);
     boolean lags =
         !withQuorum(peer -> peer.inTouch(limit))
             && withoutThisNode(
                 peer -> peer.lastKnown() != null && peer.lastKnown().is(Report.PROMPT));
     return clock.now() - since > limit && (deaf || lags || longestWait > patience.commit());
+  }
+
+  /** Whether a quorum has answered within that time. */
+  boolean hearsQuorum(long withinMicros) {
+    return withQuorum(peer -> peer.silence() < withinMicros);
   }
 
   /** Whether it has led for long, and a quorum of others would know the time. */

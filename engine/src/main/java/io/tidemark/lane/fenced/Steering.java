@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,14 +97,25 @@ final class Steering {
     }
     Cluster cluster = host.layout().cluster();
     List<Integer> regions = next.stream().map(cluster::region).toList();
+    // A holder stays on in the place of a wanted node of its region that is not ready.
+    List<Integer> wantedRegions = wanted.stream().map(cluster::region).toList();
+    ToIntFunction<Integer> place =
+        node -> {
+          int index =
+              wanted.contains(node)
+                  ? wanted.indexOf(node)
+                  : wantedRegions.indexOf(cluster.region(node));
+          return index < 0 ? wanted.size() : index;
+        };
     present.stream()
         .filter(node -> !wanted.contains(node))
         .sorted(
             Comparator.comparing(this::isAbsent)
-                .thenComparing(node -> regions.contains(cluster.region(node))))
+                .thenComparing(node -> regions.contains(cluster.region(node)))
+                .thenComparingInt(place))
         .limit(Math.max(0, places - next.size()))
         .forEach(next::add);
-    return List.copyOf(next);
+    return next.stream().sorted(Comparator.comparingInt(place)).toList();
   }
 
   /** The leader's own contact with a holder is better evidence than the failure detector's. */

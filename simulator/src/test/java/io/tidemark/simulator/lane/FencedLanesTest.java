@@ -85,6 +85,15 @@ class FencedLanesTest {
   }
 
   @Test
+  void aLeaderOutwaitsTheStallOfItsOnlyFollower() {
+    world.machine(2).crash();
+    world.runFor(2 * SECOND);
+    world.machine(1).pause();
+    assertThat(world.runUntil(() -> !rig.lane(0, 0).leads(), 1_500 * MILLI)).isFalse();
+    assertThat(world.runUntil(() -> !rig.lane(0, 0).leads(), 2 * SECOND)).isTrue();
+  }
+
+  @Test
   void aLaggingHomeGetsItsLaneBackOnlyWhenItIsWell() {
     world.network().slow(0, SECOND);
     world.runFor(2 * SECOND);
