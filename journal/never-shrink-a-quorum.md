@@ -20,6 +20,7 @@ All four have one cause: **an old configuration comes back to life, because ever
 The price of the first rule is a stall that dee1ede avoided: with a node down and no spare, a second node's restart waits for the
 first, or for `--gone`. The price of the second is three small questions for each lane at each start, and one file of about 50 bytes
 for each lane. They are asked 16 lanes at a time, every 350 ms, because a start that asked all at once would open 400 TLS connections.
+At that pace it still did, so all but the first 48 are now asked [more slowly](failing-over.md).
 By that arithmetic a node of a cluster of 400 is whole about 9 s after its start, and it is ready no later than before.
 
 The plan was one message to each node. We reuse the hello instead, which is one for each lane and voter, so there is no new

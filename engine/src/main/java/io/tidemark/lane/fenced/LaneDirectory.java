@@ -34,10 +34,16 @@ import java.util.stream.IntStream;
 final class LaneDirectory {
   private static final String PATH = "members/lanes";
 
-  /**
-   * So many lanes are asked about in each period, so that a start opens few connections at once.
-   */
+  /** So many lanes are asked about in each period, until {@link #LANES_AT_FULL_PACE} are learnt. */
   private static final int LANES_PER_PERIOD = 16;
+
+  /**
+   * Each lane costs about one connection, which stays open for some seconds. So a large cluster's
+   * other lanes are asked about more slowly, or a start would connect to nearly all nodes at once.
+   */
+  private static final int LANES_AT_FULL_PACE = 48;
+
+  private static final int LATER_LANES_PER_PERIOD = 4;
 
   /** The node's open lanes, which know more than the directory does. */
   interface OpenLanes {
@@ -114,8 +120,10 @@ final class LaneDirectory {
   private void askAboutNextLanes() {
     int lanes = host.layout().cluster().size();
     if (learnt.cardinality() < lanes && openLanes.isKnownAtHome()) {
+      int most =
+          learnt.cardinality() < LANES_AT_FULL_PACE ? LANES_PER_PERIOD : LATER_LANES_PER_PERIOD;
       int asked = 0;
-      for (int seen = 0; seen < lanes && asked < LANES_PER_PERIOD; seen++) {
+      for (int seen = 0; seen < lanes && asked < most; seen++) {
         int lane = nextLane % lanes;
         nextLane = lane + 1;
         if (!learnt.get(lane) && host.layout().holders(lane).length > 0) {
