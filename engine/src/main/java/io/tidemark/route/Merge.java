@@ -282,10 +282,20 @@ final class Merge {
         int[] before = holders;
         holders = mark.holders().length == 0 ? host.layout().holders(lane) : mark.holders();
         holdersAt = host.loop().now();
-        if (!Arrays.equals(holders, before)) {
+        if (!Arrays.equals(holders, before) && mayBeDropped(before)) {
           host.loop().execute(follower::serversChanged);
         }
       }
+    }
+
+    /**
+     * Whether a change of holders may drop the one that was asked first. Until the change is done,
+     * the old holders are listed beside the new. A usual holder that works is never swapped out.
+     */
+    private boolean mayBeDropped(int[] before) {
+      int first = nearestFirst(Layout.orderSpeakers(before))[0];
+      return IntStream.of(holders).noneMatch(node -> node == first)
+          || IntStream.of(host.layout().holders(lane)).noneMatch(node -> node == first);
     }
 
     /** Whether the lane has promised never to save anything again, and all of it has come. */

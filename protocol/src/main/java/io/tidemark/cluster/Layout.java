@@ -40,6 +40,7 @@ public final class Layout {
   private final int[][] rowsOfNode;
   private final int[][] lanesHeld;
   private final int[][] partitionsOwned;
+  private final RelayPlacement relayPlacement;
 
   /** The layout of a new cluster. */
   public Layout(Cluster founding) {
@@ -58,6 +59,7 @@ public final class Layout {
     rowsOfNode = invert(tables.rows());
     lanesHeld = invert(tables.holders());
     partitionsOwned = invert(tables.owners());
+    relayPlacement = new RelayPlacement(this, tables.rows());
   }
 
   /** Why this layout would reject the change, in words for an operator. */
@@ -239,6 +241,16 @@ public final class Layout {
     return holders.get(first <= last ? 0 : 2);
   }
 
+  /** Which of a lane's present holders its relays read from, as far as those have settled. */
+  public int speaker(int lane, List<Integer> holders) {
+    return IntStream.of(RelayPlacement.followersFirst(holders(lane)))
+        .boxed()
+        .flatMap(
+            usual -> holders.stream().filter(node -> cluster.region(node) == cluster.region(usual)))
+        .findFirst()
+        .orElse(holders.get(0));
+  }
+
   /** The lanes that a node holds when all are well. */
   public int[] lanesHeldBy(int node) {
     return lanesHeld[node];
@@ -316,24 +328,9 @@ public final class Layout {
     return relays(row, column, node -> true);
   }
 
-  /**
-   * The relay, then its stand-ins: the speakers of one of the row's lanes, so that in whichever
-   * region the lanes go on, there is a relay beside them.
-   */
+  /** The node that should be the relay, and then those to turn to: see {@link RelayPlacement}. */
   public int[] relays(int row, int column, Availability available) {
-    int[] open = row(row);
-    int[] lanes = open.length > 0 ? open : tables.rows()[row];
-    // A relay that is itself in the column reaches its owners over the connections that feed it.
-    int place =
-        IntStream.range(0, lanes.length)
-            .filter(i -> columnOf(speakers(lanes[i])[0]) == column)
-            .findFirst()
-            .orElse(column % lanes.length);
-    int[] first = orderSpeakers(holders(lanes[place], available));
-    int[] second = orderSpeakers(holders(lanes[(place + 1) % lanes.length], available));
-    return IntStream.concat(IntStream.of(first), IntStream.of(second).limit(1))
-        .distinct()
-        .toArray();
+    return relayPlacement.relays(row, column, available);
   }
 
   /** {@code origin} gives, for an absent node, the node near which a stand-in is looked for. */

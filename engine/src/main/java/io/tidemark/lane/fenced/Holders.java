@@ -7,6 +7,7 @@ import io.tidemark.host.Host;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -243,7 +244,8 @@ final class Holders {
 
   /**
    * Who should lead next, or -1 unless a quorum is adrift: the best log, and among equals the
-   * nearest to home. All who see the same reports choose alike, and vote without being asked.
+   * nearest to home that does not feed the relays. That one learns of a commit half a round trip
+   * sooner as a follower. All who see the same reports choose alike, and vote without being asked.
    */
   int successor(Report own, long slack) {
     Map<Integer, Report> adrift = new LinkedHashMap<>();
@@ -263,8 +265,12 @@ final class Holders {
         ? -1
         : adrift.keySet().stream()
             .filter(node -> adrift.get(node).end().equals(best))
-            .findFirst()
+            .min(Comparator.comparing(this::feedsRelays))
             .orElse(-1);
+  }
+
+  private boolean feedsRelays(int node) {
+    return node != lane && node == host.layout().speaker(lane, configuration().holders());
   }
 
   private boolean isBorn(Peer peer) {

@@ -73,19 +73,14 @@ final class Leader implements Role {
     }
   }
 
-  /** Tells the follower that feeds the relays. While the home leads, that is the second holder. */
+  /** Tells all followers, since relays and their stand-ins read from each of them. */
   private void announceSync() {
     urgent = 0;
     if (urgentWindowEnd != 0) {
       host.reached(Milestone.SYNCED, urgentWindowEnd);
       urgentWindowEnd = 0;
     }
-    List<Integer> order = holders.configuration().holders();
-    for (Pipe pipe : pipes.values()) {
-      if (order.get(0) != holders.self || order.indexOf(pipe.peer.node) == 1) {
-        pipe.announceSync();
-      }
-    }
+    pipes.values().forEach(Pipe::announceSync);
   }
 
   void onReport(Peer from, Report report) {

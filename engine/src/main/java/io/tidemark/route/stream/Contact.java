@@ -55,7 +55,7 @@ final class Contact {
         || regions() < LEAST_REGIONS;
   }
 
-  private boolean isAbroad(int node) {
+  boolean isAbroad(int node) {
     Layout layout = host.layout();
     return node < layout.cluster().size()
         && layout.cluster().region(node) != layout.cluster().region(host.self());

@@ -8,6 +8,7 @@ import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -164,6 +165,14 @@ public final class Follower {
     }
   }
 
+  /** The server that would be asked first if the present ones were late. */
+  OptionalInt nextStandIn() {
+    return IntStream.range(0, servers.length)
+        .filter(rank -> inlets[rank] == null)
+        .map(rank -> servers[rank])
+        .findFirst();
+  }
+
   public void grant() {
     for (Inlet inlet : inlets) {
       if (inlet != null) {
@@ -191,9 +200,8 @@ public final class Follower {
       if (inlet != null && !isLate(inlet, now) && (inlet.isHeard() || !retried[rank])) {
         overdueAt = Math.max(overdueAt, inlet.overdueAt(now));
       }
-      // Silence alone is no reason: the stream may be queued, and a new one would queue behind it.
-      if (inlet != null && inlet.isGone() && inlet.silence(now) > SILENT_AFTER) {
-        reopen(inlet);
+      if (inlet != null && inlet.silence(now) > SILENT_AFTER) {
+        reviewSilent(rank);
       }
     }
     if (now < overdueAt) {
@@ -204,6 +212,16 @@ public final class Follower {
     } else {
       favourite = null;
       widen();
+    }
+  }
+
+  /** Silence alone is no reason to ask again: a new stream would queue behind the old one. */
+  private void reviewSilent(int rank) {
+    if (rank > 0 && !inlets[rank].isHeard() && !streams.mayAsk(servers[rank])) {
+      // It was asked before this node saw that it is itself cut off.
+      close(rank);
+    } else if (inlets[rank].isGone()) {
+      reopen(inlets[rank]);
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * All of a node's streams, in both directions: their messages, and the one timer that minds them.
@@ -23,8 +24,12 @@ public final class Streams {
   static final int CLOSE = 3;
   static final int GONE = 4;
   static final int CLOSING = 5;
+  static final int KEEP_ALIVE = 6;
 
   static final long REVIEW_PERIOD = 50 * Micros.MILLI;
+
+  /** Well within the time after which the transport closes a connection that carries nothing. */
+  private static final long KEEP_ALIVE_PERIOD_MICROS = 3 * Micros.SECOND;
 
   /** What a node does when it is asked for a stream. */
   public interface Server {
@@ -49,6 +54,7 @@ public final class Streams {
     contact = new Contact(host);
     reviewedAt = host.loop().now();
     host.loop().every(REVIEW_PERIOD, this::review);
+    host.loop().every(KEEP_ALIVE_PERIOD_MICROS, this::keepStandInsConnected);
   }
 
   /** Follows a source, with at most {@code windowBytes} on the way from each of its servers. */
@@ -60,7 +66,10 @@ public final class Streams {
 
   public void receive(int from, Reader in) {
     heardAt = from == host.self() ? heardAt : host.loop().now();
-    int type = in.below(CLOSING + 1);
+    int type = in.below(KEEP_ALIVE + 1);
+    if (type == KEEP_ALIVE) {
+      return;
+    }
     long stream = in.int64();
     if (type == FEED || type == GONE || type == CLOSING) {
       Inlet inlet = inlets.get(stream);
@@ -144,6 +153,19 @@ public final class Streams {
     if (!skipped) {
       closeAbandoned(now);
     }
+  }
+
+  /**
+   * A new connection costs two or three round trips before its first message. So the server that
+   * each follower would turn to next is kept connected, if it is far away and not yet in use.
+   */
+  private void keepStandInsConnected() {
+    Set<Integer> inUse = inlets.values().stream().map(Inlet::server).collect(Collectors.toSet());
+    followers.stream()
+        .flatMapToInt(follower -> follower.nextStandIn().stream())
+        .filter(node -> contact.isAbroad(node) && contact.mayAsk(node) && !inUse.contains(node))
+        .distinct()
+        .forEach(node -> host.network().send(node, Topic.ROUTE.message().varint(KEEP_ALIVE)));
   }
 
   private void closeAbandoned(long now) {

@@ -139,7 +139,7 @@ class BrokenLinksTest {
     rig.timeless.add(0);
     world.machines().forEach(Machine::crash);
     world.machines().forEach(Machine::start);
-    assertThat(world.runUntil(rig.lane(1, 0)::leads, 5 * SECOND)).isTrue();
+    assertThat(world.runUntil(rig.lane(2, 0)::leads, 5 * SECOND)).isTrue();
     assertThat(world.runUntil(rig.lane(0, 0)::leads, 5 * SECOND)).isFalse();
     rig.timeless.clear();
     rig.assertRecovers();

@@ -5,11 +5,14 @@ import static io.tidemark.time.Micros.NEVER;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cluster.Layout;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Topic;
 import io.tidemark.route.Routes;
 import io.tidemark.simulator.world.Weather;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -229,6 +232,39 @@ class RoutesTest {
     rig.world.runFor(2 * SECOND);
     assertThat(rig.worstLag(SECOND, 2)).isLessThan(800 * MILLI);
     assertThat(total(Counter.FEED_REREADS) > before).isEqualTo(again);
+  }
+
+  @Test
+  void theHolderThatARelayWouldAskNextIsKeptConnected() {
+    start(10, 48);
+    Layout layout = rig.world.layout();
+    int relay = layout.relays(0, 0)[0];
+    Set<Integer> written = new HashSet<>();
+    rig.world
+        .network()
+        .drop(
+            (from, to, message) -> {
+              if (from == relay && message[0] == Topic.ROUTE.ordinal()) {
+                written.add(to);
+              }
+              return false;
+            });
+    long before = detours();
+    rig.world.runFor(4 * SECOND);
+    assertThat(detours()).isEqualTo(before);
+    assertThat(written).containsAll(Arrays.stream(layout.row(0)).boxed().toList());
+  }
+
+  @Test
+  void swappingHoldersThatNoRelayReadsFromOpensNoStream() {
+    start(11, 24);
+    Arrays.stream(rig.world.layout().nodesIn(2)).forEach(node -> rig.world.machine(node).pause());
+    rig.world.runFor(4 * SECOND);
+    long detours = detours();
+    long swaps = total(Counter.LANE_HOLDER_CHANGES);
+    rig.world.runFor(4 * SECOND);
+    assertThat(total(Counter.LANE_HOLDER_CHANGES) - swaps).isGreaterThanOrEqualTo(12);
+    assertThat(detours()).isEqualTo(detours);
   }
 
   private long detours() {

@@ -1,0 +1,61 @@
+package io.tidemark.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RelayPlacementTest {
+  private final Layout layout = new Layout(Cluster.standard(400, Settings.DEFAULTS));
+  private final Cluster cluster = layout.cluster();
+
+  @Test
+  void everyStandInAlreadyFeedsTheColumnsOwners() {
+    for (int column = 0; column < layout.columns(); column++) {
+      int same = column;
+      int[] feeding =
+          IntStream.range(0, layout.rows()).map(row -> layout.relays(row, same)[0]).toArray();
+      for (int row = 0; row < layout.rows(); row++) {
+        assertThat(feeding).contains(layout.relays(row, column));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void theFirstStandInSurvivesTheRelaysRegionAndStaysOnceThatIsAway(int lost) {
+    Availability available = node -> cluster.region(node) != lost;
+    int[] rowsRelayed = new int[cluster.size()];
+    for (int row = 0; row < layout.rows(); row++) {
+      for (int column = 0; column < layout.columns(); column++) {
+        int[] before = layout.relays(row, column);
+        int relay = layout.relays(row, column, available)[0];
+        assertThat(relay).isEqualTo(available.isAvailable(before[0]) ? before[0] : before[1]);
+        rowsRelayed[relay]++;
+      }
+    }
+    assertThat(IntStream.of(rowsRelayed).max().orElseThrow()).isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void withSingaporeAwayTokyosLanesAreRelayedFromTheirRemainingFollower() {
+    List<String> regions = cluster.regions().names();
+    int tokyoRow = layout.rowOf(cluster.numberOf("tokyo-0"));
+    int relay =
+        layout.relays(tokyoRow, 0, node -> cluster.region(node) != regions.indexOf("singapore"))[0];
+    assertThat(cluster.name(relay)).startsWith("us-west");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {48, 400})
+  void aRelayThatAloneIsAwayIsReplacedInItsRegion(int nodes) {
+    Layout sized = new Layout(Cluster.standard(nodes, Settings.DEFAULTS));
+    int away = sized.relays(0, 0)[0];
+    int[] relays = sized.relays(0, 0, node -> node != away);
+    assertThat(relays).doesNotContain(away);
+    assertThat(sized.cluster().region(relays[0])).isEqualTo(sized.cluster().region(away));
+  }
+}
