@@ -16,6 +16,7 @@ import io.tidemark.event.Refusal;
 import io.tidemark.gossip.Gossip;
 import io.tidemark.gossip.Liveness;
 import io.tidemark.gossip.Progress;
+import io.tidemark.gossip.RegionSilence;
 import io.tidemark.gossip.SlowStart;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
@@ -74,6 +75,7 @@ public final class Node implements Service {
   private final Lanes lanes;
   private final Ingest ingest;
   private final Routes routes;
+  private final RegionSilence regionSilence;
   private final Owner owner;
   private final Queries queries;
   private final Survey survey;
@@ -113,6 +115,7 @@ public final class Node implements Service {
         new Routes(
             PacedHost.of(host), clock, lanes, progress, gossip.liveness(), activity, changes);
 
+    regionSilence = new RegionSilence(host, activity, this::connectionLost);
     ingest = new Ingest(host, clock, lanes, activity, routes::ownersStrained);
     retention = new Retention(host, clock, progress, this::removeBefore);
     owner =
@@ -150,6 +153,7 @@ public final class Node implements Service {
         return;
       }
       routes.heardFrom(from);
+      regionSilence.heardFrom(from);
       switch (topic) {
         case CHANGES -> changes.receive(in);
         case MEMBER_STEPS -> memberSteps.receive(from, in);
