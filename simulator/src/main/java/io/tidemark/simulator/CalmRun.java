@@ -219,6 +219,9 @@ final class CalmRun {
     int calmWindows = world.costs() == null ? 1 : CALM_WINDOWS_UNDER_LOAD;
     long start = boot() + Math.max(history, (calmWindows + 1) * window);
     long from = start - (calmWindows + 2) * window;
+    if (heavyLoad != null) {
+      heavyLoad.batchUntil(from);
+    }
     IntStream.range(0, size).forEach(this::offerLoad);
     world.runFor(from - world.now());
     totals = subscribe(from, Stage.TOTALS_FINAL, node -> true);

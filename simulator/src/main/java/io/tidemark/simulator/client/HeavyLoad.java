@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +27,7 @@ public final class HeavyLoad {
 
   public static final long PERIOD_MICROS = Micros.SECOND / EVENTS_PER_SECOND;
   private static final long RESEND_AFTER_MICROS = 100 * Micros.MILLI;
+  private static final int BATCH_EVENTS = 10;
   private static final int KEYS_PER_NODE = 500;
 
   private final Fleet fleet;
@@ -33,6 +35,7 @@ public final class HeavyLoad {
   private final Dice dice;
   private final List<List<String>> keysByColumn;
   private long sent;
+  private long batchedUntil;
 
   public HeavyLoad(Fleet fleet, Dice dice) {
     this.fleet = fleet;
@@ -46,24 +49,38 @@ public final class HeavyLoad {
     }
   }
 
+  /** Until then, events are sent in batches: the same bytes, in fewer entries and messages. */
+  public void batchUntil(long time) {
+    batchedUntil = time;
+  }
+
   /** Sends the next event of that node's producer. It is to be called once for each period. */
   public void sendNext(int node) {
     long turn = world.now() / PERIOD_MICROS + node;
+    int count = world.now() < batchedUntil ? BATCH_EVENTS : 1;
+    if (turn % count == 0) {
+      List<Event> batch = LongStream.range(turn, turn + count).mapToObj(this::event).toList();
+      send(world.machine(node).isUp() ? node : nearOther(node), batch);
+    }
+  }
+
+  private Event event(long turn) {
     String key = dice.pick(keysByColumn.get((int) (turn % keysByColumn.size())));
     String id = Long.toString(sent++, Character.MAX_RADIX) + Costs.FILLER;
     Event event =
         dice.oneIn(2) ? Event.signal(id, key) : Event.authorization(id, key, dice.below(20_000));
-    send(world.machine(node).isUp() ? node : nearOther(node), event.withSent(world.now()));
+    return event.withSent(world.now());
   }
 
-  private void send(int node, Event event) {
+  /** A node that can't take events refuses all of a batch. */
+  private void send(int node, List<Event> batch) {
     fleet.submit(
         node,
-        List.of(event),
+        batch,
         receipts -> {
           if (receipts.get(0) instanceof Receipt.Refused refused
               && refused.refusal().tryAnotherNode()) {
-            world.loop().schedule(RESEND_AFTER_MICROS, () -> send(nearOther(node), event));
+            world.loop().schedule(RESEND_AFTER_MICROS, () -> send(nearOther(node), batch));
           }
         });
   }

@@ -1,10 +1,20 @@
 package io.tidemark.simulator.world;
 
 import java.util.Arrays;
+import java.util.BitSet;
 
-/** A file's bytes. Whatever lies beyond its size is zero. */
+/**
+ * A file's bytes. Whatever lies beyond its size is zero. They are kept in pages, which images share
+ * until one of them writes there, so that a file in the cache and on the platter takes room once.
+ */
 final class Image {
-  private byte[] bytes = new byte[0];
+  private static final int PAGE = 2 << 10;
+
+  /** Stands for every page that has only zeros. It is never written to. */
+  private static final byte[] ZEROS = new byte[PAGE];
+
+  private byte[][] pages = {};
+  private BitSet owned = new BitSet();
   private int size;
 
   /** All bytes from here on are zero. Searches skip them, as a log is filled with zeros ahead. */
@@ -22,25 +32,46 @@ final class Image {
   }
 
   void read(int position, byte[] into, int offset, int length) {
-    System.arraycopy(bytes, position, into, offset, length);
+    for (int done = 0; done < length; ) {
+      int at = position + done;
+      int part = Math.min(length - done, PAGE - at % PAGE);
+      System.arraycopy(pages[at / PAGE], at % PAGE, into, offset + done, part);
+      done += part;
+    }
   }
 
   void write(int position, byte[] from, int offset, int length) {
     resize(Math.max(size, position + length));
-    System.arraycopy(from, offset, bytes, position, length);
-    for (int end = position + length; end > Math.max(position, zerosFrom); end--) {
-      if (bytes[end - 1] != 0) {
-        zerosFrom = end;
+    for (int done = 0; done < length; ) {
+      int at = position + done;
+      int part = Math.min(length - done, PAGE - at % PAGE);
+      int start = offset + done;
+      boolean onlyZeros = Arrays.equals(from, start, start + part, ZEROS, 0, part);
+      if (!onlyZeros || pages[at / PAGE] != ZEROS) {
+        System.arraycopy(from, start, writable(at / PAGE), at % PAGE, part);
       }
+      for (int end = part; !onlyZeros && end > 0 && at + end > zerosFrom; end--) {
+        if (from[start + end - 1] != 0) {
+          zerosFrom = at + end;
+        }
+      }
+      done += part;
     }
   }
 
   void resize(int newSize) {
     version++;
-    if (newSize > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(newSize, bytes.length * 2));
+    int needed = (newSize + PAGE - 1) / PAGE;
+    if (needed > pages.length) {
+      int had = pages.length;
+      pages = Arrays.copyOf(pages, Math.max(needed, 2 * had));
+      Arrays.fill(pages, had, pages.length, ZEROS);
     } else if (newSize < size) {
-      Arrays.fill(bytes, newSize, size, (byte) 0);
+      Arrays.fill(pages, needed, pages.length, ZEROS);
+      owned.clear(needed, pages.length);
+      if (newSize % PAGE > 0) {
+        Arrays.fill(writable(newSize / PAGE), newSize % PAGE, PAGE, (byte) 0);
+      }
     }
     size = newSize;
     zerosFrom = Math.min(zerosFrom, size);
@@ -49,7 +80,7 @@ final class Image {
   void flip(int position, int mask) {
     if (position < size) {
       version++;
-      bytes[position] ^= (byte) mask;
+      writable(position / PAGE)[position % PAGE] ^= (byte) mask;
       zerosFrom = Math.max(zerosFrom, position + 1);
     }
   }
@@ -57,10 +88,13 @@ final class Image {
   /** Searches from the end, where a log has what was written last, and at most so far back. */
   boolean contains(byte[] wanted, int backBytes) {
     int last = Math.min(size - wanted.length, zerosFrom);
-    for (int at = last; at >= 0 && last - at <= backBytes; at--) {
-      if (bytes[at] == wanted[0]
-          && Arrays.equals(bytes, at, at + wanted.length, wanted, 0, wanted.length)) {
-        return true;
+    int first = Math.max(0, last - backBytes);
+    for (int at = last; at >= first; ) {
+      byte[] page = pages[at / PAGE];
+      for (int start = Math.max(first, at - at % PAGE); at >= start; at--) {
+        if (page[at & PAGE - 1] == wanted[0] && hasAt(at, wanted)) {
+          return true;
+        }
       }
     }
     return false;
@@ -68,7 +102,39 @@ final class Image {
 
   Image copy() {
     Image copy = new Image();
-    copy.write(0, bytes, 0, size);
+    copy.pages = pages.clone();
+    copy.size = size;
+    copy.zerosFrom = zerosFrom;
+    owned = new BitSet();
     return copy;
+  }
+
+  /** Shares the pages that end in that range with the other image, wherever the two are equal. */
+  void share(Image other, int from, int to) {
+    int end = Math.min(to, Math.min(size, other.size)) / PAGE;
+    for (int page = from / PAGE; page < end; page++) {
+      if (Arrays.equals(pages[page], other.pages[page])) {
+        pages[page] = other.pages[page];
+        owned.clear(page);
+        other.owned.clear(page);
+      }
+    }
+  }
+
+  private boolean hasAt(int position, byte[] wanted) {
+    for (int i = 1; i < wanted.length; i++) {
+      if (pages[(position + i) / PAGE][(position + i) % PAGE] != wanted[i]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private byte[] writable(int page) {
+    if (!owned.get(page)) {
+      pages[page] = pages[page].clone();
+      owned.set(page);
+    }
+    return pages[page];
   }
 }

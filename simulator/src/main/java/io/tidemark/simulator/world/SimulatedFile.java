@@ -68,7 +68,12 @@ final class SimulatedFile implements Disk.File {
   @Override
   public void sync() throws IOException {
     disk.beforeSync(this);
-    unsynced.forEach(this::apply);
+    for (Change change : unsynced) {
+      apply(change);
+      if (change.bytes != null) {
+        platter.share(cache, change.position, change.position + change.bytes.length);
+      }
+    }
     unsynced.clear();
   }
 
