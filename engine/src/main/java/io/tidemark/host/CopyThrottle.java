@@ -13,19 +13,23 @@ import java.util.Deque;
  */
 public final class CopyThrottle {
   private final Loop loop;
+  private final Counters counters;
   private final long bytesPerSecond;
   private final Alarm alarm;
   private final Deque<Runnable> waiting = new ArrayDeque<>();
   private long paidUpAt = Micros.BEGINNING;
 
-  public CopyThrottle(Loop loop, long bytesPerSecond) {
-    this.loop = loop;
-    this.bytesPerSecond = bytesPerSecond;
+  public CopyThrottle(Host host) {
+    loop = host.loop();
+    counters = host.counters();
+    long megabyte = host.tuning().get(Size.COPY_MEGABYTE_BYTES);
+    bytesPerSecond = host.layout().settings().copyBytesPerSecond() * megabyte >> 20;
     alarm = new Alarm(loop, this::release);
   }
 
   /** Runs the request in a later turn, once all that was charged is paid for. */
   public void whenAllowed(Runnable request) {
+    counters.add(Counter.COPY_THROTTLE_WAITS, paidUpAt > loop.now() ? 1 : 0);
     waiting.add(request);
     alarm.ringBy(paidUpAt);
   }

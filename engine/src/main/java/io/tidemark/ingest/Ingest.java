@@ -99,6 +99,7 @@ public final class Ingest {
     if (obstacle == null && (isBackedUp() || !throttle.admits(length))) {
       // Not judged one by one: a refusal must cost far less than the work that it sheds.
       host.counters().add(Refusal.OVERLOADED, count);
+      host.counters().add(Counter.EVENTS_THROTTLED, isBackedUp() ? 0 : count);
       done.accept(new Receipts(OVERLOADED, Map.of()));
       return 0;
     }

@@ -60,6 +60,7 @@ final class Throttle {
             / Math.min(nodes, 16)
             / Micros.SECOND;
     tickedAt = loop.now();
+    allowedAt = tickedAt;
     loop.every(PERIOD, this::tick);
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.route;
 
+import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Size;
 import io.tidemark.time.Loop;
@@ -47,7 +48,9 @@ final class Strain {
               || backlogBytes.getAsLong() > host.tuning().get(Size.LONG_OWNER_QUEUE_BYTES);
       long gained = newDone - done - (long) (GAINING * (now - checkedAt));
       gain = Math.max(0, Math.min(MOST_GAIN, (queued ? gain : gain / 2) + gained));
+      boolean wasStrained = strained;
       strained = queued && wasQueued && gain == 0;
+      host.counters().add(Counter.OWNER_STRAINS, strained && !wasStrained ? 1 : 0);
       wasQueued = queued;
       checkedAt = now;
       done = newDone;

@@ -169,7 +169,7 @@ final class CalmRun {
   /** {@code report} is given a table of the phases, and then the slow windows, line by line. */
   static Outcome run(long seed, Plan plan, Consumer<String> report) {
     Costs costs = plan.load == 0 ? null : new Costs(plan.load / HeavyLoad.EVENTS_PER_SECOND);
-    World world = new World(seed, Cluster.standard(plan.nodes, scaled(plan.settings, costs)));
+    World world = new World(seed, Cluster.standard(plan.nodes, plan.settings));
     world.charge(costs);
     if (plan.clocks != Clocks.WIDE) {
       world.machines().forEach(machine -> fit(machine, plan.clocks, new Dice(world.random())));
@@ -183,15 +183,6 @@ final class CalmRun {
             plan.strikes.isEmpty()
                 ? new CalmRun(world).play(plan.absence, victim, plan.restart)
                 : new CalmRun(world).play(plan, victim, report));
-  }
-
-  private static Settings scaled(Settings settings, Costs costs) {
-    if (costs == null) {
-      return settings;
-    }
-    Map<String, String> values = settings.toMap();
-    values.put("copy_mb_per_s", String.valueOf(costs.scaled(settings.copyBytesPerSecond() >> 20)));
-    return Settings.of(values);
   }
 
   /** Returns the end of the first window that is worth measuring. */

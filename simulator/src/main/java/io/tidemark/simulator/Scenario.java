@@ -174,6 +174,11 @@ record Scenario(
         new ClockFaults(dice.pick(List.of("auto", "auto", "auto", "auto", "2", "off"))));
   }
 
+  /** Whether the faults come at random, so that nothing is promised about time until they end. */
+  boolean isChaos() {
+    return !tolerable && sequence == FaultSequence.NONE;
+  }
+
   /** In a third of the seeds, each size has an even chance of being far smaller than usual. */
   Map<Size, Integer> drawSizes(Dice dice) {
     Map<Size, Integer> sizes = new EnumMap<>(Size.class);

@@ -4,6 +4,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Size;
+import io.tidemark.host.Topic;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Reads;
 import io.tidemark.result.KeyFilter;
@@ -18,16 +19,21 @@ import io.tidemark.simulator.fault.BrokenLinks;
 import io.tidemark.simulator.fault.Dice;
 import io.tidemark.simulator.fault.FaultSequence;
 import io.tidemark.simulator.fault.Nemesis;
+import io.tidemark.simulator.fault.Overload;
 import io.tidemark.simulator.fault.Schedule;
 import io.tidemark.simulator.log.SimulatedLog;
 import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.Traffic;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +42,16 @@ import org.slf4j.LoggerFactory;
 final class Trial {
   private static final Logger LOG = LoggerFactory.getLogger(Trial.class);
   private static final long LONGEST_HOLD_UP = 2 * Micros.SECOND;
+
+  private static final int SEEDS_PER_OVERLOAD = 5;
+
+  /** The load controls, by their names in the report. Relief is counted by its messages. */
+  private static final Map<String, Counter> LOAD_CONTROLS =
+      Map.of(
+          "strain", Counter.OWNER_STRAINS,
+          "throttle", Counter.EVENTS_THROTTLED,
+          "credit", Counter.FEED_CREDIT_WAITS,
+          "copy_throttle", Counter.COPY_THROTTLE_WAITS);
 
   private final Scenario scenario;
   private final Settings settings;
@@ -47,8 +63,9 @@ final class Trial {
   private final Nemesis nemesis;
   private final Recovery recovery;
   private final List<Subscriber> subscribers = new ArrayList<>();
+  private final Optional<Overload> overload;
 
-  private Trial(Scenario scenario, World world, Dice dice) {
+  private Trial(Scenario scenario, World world, Dice dice, Dice overloadDice) {
     this.scenario = scenario;
     this.settings = scenario.cluster().settings();
     this.world = world;
@@ -58,6 +75,10 @@ final class Trial {
     inquirer = new Inquirer(fleet, merchants, dice.split());
     nemesis = new Nemesis(fleet, dice.split());
     recovery = new Recovery(fleet);
+    overload =
+        scenario.isChaos() && overloadDice.oneIn(SEEDS_PER_OVERLOAD)
+            ? Optional.of(new Overload(fleet, merchants, overloadDice))
+            : Optional.empty();
   }
 
   static Outcome run(long seed, int nodes) {
@@ -65,7 +86,8 @@ final class Trial {
     Scenario scenario = Scenario.draw(dice, nodes);
     World world = new World(dice.random().nextLong(), scenario.cluster());
     SimulatedLog.follow(world);
-    return Outcome.of(seed, world, new Trial(scenario, world, dice)::play);
+    Dice overloadDice = new Dice(new SplittableRandom(~seed));
+    return Outcome.of(seed, world, new Trial(scenario, world, dice, overloadDice)::play);
   }
 
   private Map<String, Double> play() {
@@ -87,6 +109,7 @@ final class Trial {
     } else {
       addRoamingSubscriber();
       new Schedule(world, nemesis, dice.split()).chaos(scenario.faults(), scenario.duration());
+      overload.ifPresent(flood -> flood.schedule(scenario.duration()));
       if (dice.oneIn(3)) {
         BrokenLinks.schedule(fleet, dice, scenario.duration());
       }
@@ -106,6 +129,7 @@ final class Trial {
       world.network().makePathsAsymmetric();
     }
     Map<Size, Integer> sizes = scenario.drawSizes(dice.split());
+    overload.map(Overload::sizes).ifPresent(sizes::putAll);
     LOG.info("Sizes that differ from the usual: {}", sizes);
     for (Machine machine : world.machines()) {
       long bound = dice.pick(1, 20, 100, 100, 100) * Micros.MILLI;
@@ -159,18 +183,34 @@ final class Trial {
     subscribers.forEach(Subscriber::close);
     fleet.reckon();
     double seconds = (double) (world.now() - World.EPOCH - world.skippedMicros()) / Micros.SECOND;
-    long messages =
-        IntStream.range(0, fleet.size())
-            .mapToLong(n -> world.network().traffic(n).messages())
-            .sum();
-    return Map.of(
-        "messages_per_node_s", messages / seconds / fleet.size(),
-        "simulated_s_per_seed", seconds,
-        "faults_per_seed", (double) nemesis.strikes(),
-        "snapshots_per_seed",
-            (double) fleet.count(counters -> counters.get(Counter.SNAPSHOTS_INSTALLED)),
-        "saved_per_seed", (double) fleet.receipts().savedCopies(),
-        "answers_per_seed", (double) fleet.answers().size());
+    Map<String, Double> figures =
+        new HashMap<>(
+            Map.of(
+                "messages_per_node_s", sent(Traffic::messages) / seconds / fleet.size(),
+                "simulated_s_per_seed", seconds,
+                "faults_per_seed", (double) nemesis.strikes(),
+                "saved_per_seed", (double) fleet.receipts().savedCopies(),
+                "answers_per_seed", (double) fleet.answers().size()));
+    figures.put(
+        "snapshots_per_seed", (double) fleet.count(all -> all.get(Counter.SNAPSHOTS_INSTALLED)));
+    figures.put("overload_pct", percent(overload.isPresent()));
+    figures.put("relief_pct", percent(sent(traffic -> traffic.messages(Topic.RELIEF)) > 0));
+    LOAD_CONTROLS.forEach(
+        (name, counter) ->
+            figures.put(name + "_pct", percent(fleet.count(all -> all.get(counter)) > 0)));
+    return figures;
+  }
+
+  private long sent(ToLongFunction<Traffic> count) {
+    return IntStream.range(0, fleet.size())
+        .mapToObj(world.network()::traffic)
+        .mapToLong(count)
+        .sum();
+  }
+
+  /** Its mean over the seeds is the share of them in which something happened. */
+  private static double percent(boolean happened) {
+    return happened ? 100 : 0;
   }
 
   private Reads anyReads() {

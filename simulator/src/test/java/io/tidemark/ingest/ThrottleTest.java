@@ -8,6 +8,8 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Tuning;
 import io.tidemark.simulator.world.World;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +66,34 @@ class ThrottleTest {
     offer(0.9, 8 * SECOND);
     offer(0.9, 10 * SECOND);
     assertThat(refused).isZero();
+  }
+
+  @Test
+  void aLimitStartsWithoutDebtWhateverTheLoopsClockReads() {
+    Loop before = new ShiftedLoop(world.loop(), -2 * World.EPOCH);
+    Throttle shifted = new Throttle(before, 6, Tuning.USUAL, () -> congested ? "A queue" : null);
+    shifted.admits(10_000_000);
+    congested = true;
+    world.runFor(200 * MILLI);
+
+    assertThat(shifted.admits(1)).isTrue();
+  }
+
+  private record ShiftedLoop(Loop real, long shiftMicros) implements Loop {
+    @Override
+    public long now() {
+      return real.now() + shiftMicros;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      real.execute(task);
+    }
+
+    @Override
+    public Cancellable schedule(long delayMicros, Runnable task) {
+      return real.schedule(delayMicros, task);
+    }
   }
 
   /** Offers so many times the full capacity, and counts afresh. */

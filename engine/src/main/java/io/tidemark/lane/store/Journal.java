@@ -96,7 +96,7 @@ public final class Journal implements LaneStore {
     cache =
         new EntryCache(
             Math.min(host.tuning().get(Size.JOURNAL_CACHE_BYTES), host.memoryBudget() / 8));
-    copyThrottle = new CopyThrottle(host.loop(), host.layout().settings().copyBytesPerSecond());
+    copyThrottle = new CopyThrottle(host);
     policy = new CopyPolicy(host);
     HistoryFiles files = new HistoryFiles(host, copies, upkeep);
     redundant.forEach(files::delete);

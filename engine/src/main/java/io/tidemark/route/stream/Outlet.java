@@ -1,5 +1,6 @@
 package io.tidemark.route.stream;
 
+import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Writer;
@@ -55,6 +56,9 @@ public final class Outlet {
     byte[] message = Arrays.copyOf(head.array(), head.size() + sections.size());
     System.arraycopy(sections.array(), 0, message, head.size(), sections.size());
     sentBytes += sections.size();
+    if (sections.size() > 0 && !hasCredit()) {
+      host.counters().add(Counter.FEED_CREDIT_WAITS, 1);
+    }
     host.network().send(follower, message, sections.size());
   }
 

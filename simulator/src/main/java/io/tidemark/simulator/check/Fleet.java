@@ -13,6 +13,7 @@ import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
 import io.tidemark.lane.store.BeyondRepairException;
+import io.tidemark.lane.store.UnusableFolderException;
 import io.tidemark.node.Node;
 import io.tidemark.node.Service;
 import io.tidemark.node.Status;
@@ -41,6 +42,7 @@ import org.slf4j.LoggerFactory;
 public final class Fleet {
   private static final Logger LOG = LoggerFactory.getLogger(Fleet.class);
   private static final long CLIENT_DELAY = Micros.MILLI;
+  private static final long FEW_RECORDS_BYTES = 512;
 
   /** How often a node that has lost data is asked whether it has got it back. */
   public static final long LOOK_AGAIN = 250 * Micros.MILLI;
@@ -408,6 +410,11 @@ public final class Fleet {
           error.getMessage());
       return;
     }
+    if (starting && cause instanceof UnusableFolderException && mayHaveNothingReadable(node)) {
+      LOG.info("An operator moves the folder of node {} away", node);
+      world.machine(node).disk().wipe();
+      return;
+    }
     for (Throwable link = cause; link != null; link = link.getCause()) {
       if (link instanceof SimulatedDisk.Failure
           || link instanceof BeyondRepairException && excuses.isCorrupt(node)) {
@@ -415,5 +422,13 @@ public final class Fleet {
       }
     }
     throw new Violation(Promise.NO_HALTS, "node " + node + " halted: " + reason, cause);
+  }
+
+  /** A few flipped bytes can hit every record only of logs that have hardly begun. */
+  private boolean mayHaveNothingReadable(int node) {
+    SimulatedDisk disk = world.machine(node).disk();
+    long logBytes =
+        disk.paths().stream().filter(path -> path.endsWith(".log")).mapToLong(disk::size).sum();
+    return excuses.isCorrupt(node) && logBytes <= FEW_RECORDS_BYTES;
   }
 }

@@ -5,6 +5,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.simulator.fault.Dice;
+import io.tidemark.simulator.world.Costs;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
@@ -23,6 +24,7 @@ public final class Merchants {
   private final Dice dice;
   private final List<String> keys;
   private final List<Event> invented = new ArrayList<>();
+  private int heavyEvents;
   private Stamp lastStamp = new Stamp(0, 0);
 
   public Merchants(World world, int count, Dice dice) {
@@ -44,6 +46,12 @@ public final class Merchants {
         dice.oneIn(2) ? Event.signal(id, key()) : Event.authorization(id, key(), amount());
     invented.add(event.withDevice(dice.pick(DEVICES)).withSent(world.now()));
     return invented.get(invented.size() - 1);
+  }
+
+  /** An event that stands for many. No signal has its key, so that it is cheap to check. */
+  public Event heavy(int keyCount) {
+    String id = "h" + heavyEvents++ + Costs.FILLER;
+    return Event.authorization(id, "h" + dice.below(keyCount), amount()).withSent(world.now());
   }
 
   /** An event whose own stamp starts at or after {@code from}. */

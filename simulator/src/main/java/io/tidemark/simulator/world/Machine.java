@@ -37,6 +37,7 @@ public final class Machine {
   private long lateness = USUAL_LATENESS;
   private final long[] used = new long[Usage.values().length];
   private long longestWaitMicros;
+  private int slowdown = 1;
 
   Machine(World world, int node, SplittableRandom random) {
     this.world = world;
@@ -89,6 +90,15 @@ public final class Machine {
   /** How busy the machine is: timers and tasks run up to this late. */
   public void setLateness(long micros) {
     lateness = micros;
+  }
+
+  /** Its work takes this many times as long, as when other guests take its cores. */
+  public void setSlowdown(int times) {
+    slowdown = times;
+  }
+
+  int slowdown() {
+    return slowdown;
   }
 
   public void install(Program program) {

@@ -125,7 +125,7 @@ final class Processor {
       busy.removeIf(thread -> thread.busyUntil <= now && thread.queue.isEmpty() || thread == this);
       busy.add(this);
       crowding = Math.max(1, (double) busy.size() / Costs.CORES);
-      slowdown = Costs.slowdown(workedNanos);
+      slowdown = Costs.slowdown(workedNanos) * machine.slowdown();
       elapsedNanos = 0;
       current = this;
       try {

@@ -81,7 +81,7 @@ final class OwnerRig implements Clock {
                   Feed::new,
                   new Liveness(host),
                   progress,
-                  new CopyThrottle(host.loop(), settings.copyBytesPerSecond()),
+                  new CopyThrottle(host),
                   () -> Micros.NEVER);
           return (from, message) -> {};
         });
