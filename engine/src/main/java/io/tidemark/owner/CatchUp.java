@@ -90,6 +90,15 @@ final class CatchUp {
     return Optional.ofNullable(fetches.get(partition));
   }
 
+  /** The lowest frontier among the shards that are open, or {@code NEVER}. */
+  long frontierMicros() {
+    return crew.shards().stream()
+        .flatMap(shard -> fetch(shard.partition()).stream())
+        .mapToLong(fetch -> fetch.position().frontierMicros())
+        .min()
+        .orElse(Micros.NEVER);
+  }
+
   private void step() {
     List<SnapshotFetch> running = new ArrayList<>();
     for (ShardHandle shard : crew.shards()) {

@@ -271,8 +271,7 @@ public final class Owner {
     others.forgetOldNews();
     startPlacedPartitions(false);
     for (PartitionGroup group : groups) {
-      if (group.feeds() != Unopened.FEEDS
-          && group.isFarBehind(Math.max(clock.passed(), context.progress().frontier()))) {
+      if (group.isFarBehind(Math.max(clock.passed(), context.progress().frontier()))) {
         // The answers tell whether another owner could give a snapshot.
         group.partitions().forEach(partition -> others.announce(partition, standing(partition)));
       }

@@ -61,7 +61,8 @@ final class PartitionGroup implements Crew.Policy {
   /** Null unless the crew's shards are on their way to having feeds. */
   private CatchUp catchUp;
 
-  private long feedsOpenedAt;
+  /** When the crew was made, or if it had a catch-up, when that ended. */
+  private long startedAt;
 
   /** After a snapshot has failed, the next is put off, for twice as long each time. */
   private long snapshotDueAt = Micros.BEGINNING;
@@ -95,7 +96,7 @@ final class PartitionGroup implements Crew.Policy {
           long neededFrom = neededFrom(List.of(handle.partition()));
           handle.tell(shard -> shard.openExact(cut, neededFrom, idBudget));
         };
-    feedsOpenedAt = host.loop().now();
+    startedAt = host.loop().now();
     exact = new Crew(host, context.opener(), this);
     if (stations.isEmpty()) {
       exact.openWithoutShards(neededFrom(List.of()));
@@ -109,7 +110,7 @@ final class PartitionGroup implements Crew.Policy {
 
   private void started(CatchUp.Outcome outcome, FeedPosition position) {
     catchUp = null;
-    feedsOpenedAt = host.loop().now();
+    startedAt = host.loop().now();
     snapshotBackoffMicros =
         switch (outcome) {
           case INSTALLED, ALONE -> 0;
@@ -162,23 +163,30 @@ final class PartitionGroup implements Crew.Policy {
 
   /** Starts again near the present, if that saves more than it costs. */
   void skipAheadIfFarBehind() {
-    if (exact.feeds() == null) {
-      return;
-    }
     long start = neededFrom(partitions()) - reach.warmUp();
-    boolean known =
-        exact.frontier() > Micros.BEGINNING
-            || host.loop().now() - feedsOpenedAt > settings.paced(FIRST_FRONTIER_MICROS);
-    if (known && start - reach.storePeriod() > exact.frontier()) {
+    if (start - reach.storePeriod() > knownFrontierMicros()) {
       LOG.info(
-          "The feeds of partitions {} are far behind, and skip to {}. Older windows will be copied.",
+          "Partitions {} are far behind, and skip to {}. Older windows will be copied.",
           partitions(),
           start);
       restart(-1, Micros.NEVER);
-    } else if (known && host.loop().now() >= snapshotDueAt && isFarBehindOtherOwners()) {
+    } else if (host.loop().now() >= snapshotDueAt && isFarBehindOtherOwners()) {
       LOG.info("Partitions {} are far behind their other owners, and start again.", partitions());
       restart(-1, Micros.NEVER);
     }
+  }
+
+  /** How far the shards have come, or {@code NEVER} while it is too early to tell. */
+  private long knownFrontierMicros() {
+    if (catchUp != null) {
+      // Its own delays are not held against a catch-up, or it might never get to a replay. It is
+      // far behind only if it began before this node knew how much is stored.
+      return catchUp.frontierMicros() + host.loop().now() - startedAt + Feeds.BACKLOG_MICROS;
+    }
+    boolean known =
+        exact.frontier() > Micros.BEGINNING
+            || host.loop().now() - startedAt > settings.paced(FIRST_FRONTIER_MICROS);
+    return exact.feeds() != null && known ? exact.frontier() : Micros.NEVER;
   }
 
   private boolean isFarBehindOtherOwners() {
@@ -186,9 +194,9 @@ final class PartitionGroup implements Crew.Policy {
         && partitions().stream().map(context.others()::frontier).allMatch(this::isFarBehind);
   }
 
-  /** Whether the relays no longer have in memory what lies between these feeds and a frontier. */
+  /** Whether feeds are open, and further behind a frontier than the relays' backlogs reach. */
   boolean isFarBehind(long frontierMicros) {
-    return frontierMicros - Feeds.BACKLOG_MICROS > exact.frontier();
+    return exact.feeds() != null && frontierMicros - Feeds.BACKLOG_MICROS > exact.frontier();
   }
 
   /** The partition's fetch, while it is copying a snapshot. */

@@ -34,8 +34,11 @@ import org.slf4j.LoggerFactory;
 final class SnapshotFetch {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotFetch.class);
 
-  /** A node is given up after it has left this many requests in a row unanswered. */
+  /** A checker is given up, and a source takes second place, after so many failures in a row. */
   private static final int ATTEMPTS = 2;
+
+  /** The last source is given up later, since a replay would add to whatever makes it slow. */
+  private static final int LAST_SOURCE_ATTEMPTS = 2 * ATTEMPTS;
 
   /** Chunks grow until the copy is this many times as fast as the partition's events come in. */
   private static final int LEAST_SPEED = 4;
@@ -113,11 +116,11 @@ final class SnapshotFetch {
     if (state == State.MISMATCH) {
       return;
     }
-    if (isOverdue(chunkAsked)) {
+    if (isOverdue(chunkAsked, sourceFailures)) {
       sourceFailures.addTo(chunkAsked.node, 1);
       chunkAsked = null;
     }
-    if (isOverdue(digestAsked)) {
+    if (isOverdue(digestAsked, checkerFailures)) {
       checkerFailures.addTo(digestAsked.node, 1);
       digestAsked = null;
     }
@@ -127,11 +130,16 @@ final class SnapshotFetch {
     check();
   }
 
-  /** A long copy has long windows or large chunks, which take longer to digest and to send. */
-  private boolean isOverdue(Asked asked) {
-    return asked != null
-        && host.loop().now() - asked.atMicros
-            > announcePeriodMicros() + (asked.atMicros - startedAtMicros) / LEAST_SPEED;
+  /**
+   * The patience doubles with each failure. It also grows with the copy, since a long one has long
+   * windows or large chunks, which take longer to digest and to send.
+   */
+  private boolean isOverdue(Asked asked, Int2IntOpenHashMap failures) {
+    if (asked == null) {
+      return false;
+    }
+    long patienceMicros = announcePeriodMicros() + (asked.atMicros - startedAtMicros) / LEAST_SPEED;
+    return host.loop().now() - asked.atMicros > patienceMicros << failures.get(asked.node);
   }
 
   /** A shard that is level keeps up with its source while the others of its crew are copied. */
@@ -146,7 +154,10 @@ final class SnapshotFetch {
   }
 
   private void askForChunk() {
-    List<Integer> sources = candidates(sourceFailures);
+    List<Integer> sources = candidates(sourceFailures, ATTEMPTS);
+    if (sources.isEmpty()) {
+      sources = candidates(sourceFailures, LAST_SOURCE_ATTEMPTS);
+    }
     if (!sources.isEmpty()) {
       chunkAsked = asked(sources.contains(source) ? source : sources.get(0));
       host.network()
@@ -165,7 +176,7 @@ final class SnapshotFetch {
     int node = chunkAsked.node;
     chunkAsked = null;
     if (reply.chunk().isEmpty()) {
-      sourceFailures.put(node, ATTEMPTS);
+      sourceFailures.put(node, LAST_SOURCE_ATTEMPTS);
       return;
     }
     SnapshotChunk chunk = reply.chunk().get();
@@ -194,7 +205,7 @@ final class SnapshotFetch {
     long copiedBeforeMicros = cursor.completeBeforeMicros();
     if (checkedBeforeMicros < copiedBeforeMicros) {
       Optional<Integer> checker =
-          candidates(checkerFailures).stream().filter(node -> node != source).findFirst();
+          candidates(checkerFailures, ATTEMPTS).stream().filter(node -> node != source).findFirst();
       if (checker.isPresent()) {
         digestAsked = asked(checker.get());
         host.network()
@@ -259,9 +270,9 @@ final class SnapshotFetch {
     shard.deliver(untilMicros, nodeUsage.get(), false);
   }
 
-  private List<Integer> candidates(Int2IntOpenHashMap failures) {
+  private List<Integer> candidates(Int2IntOpenHashMap failures, int attempts) {
     return others.snapshotSources(shard.partition()).stream()
-        .filter(node -> failures.get((int) node) < ATTEMPTS)
+        .filter(node -> failures.get((int) node) < attempts)
         .toList();
   }
 

@@ -21,6 +21,7 @@ import io.tidemark.simulator.fault.FaultSequence;
 import io.tidemark.simulator.fault.Nemesis;
 import io.tidemark.simulator.fault.Overload;
 import io.tidemark.simulator.fault.Schedule;
+import io.tidemark.simulator.fault.WrongDigests;
 import io.tidemark.simulator.log.SimulatedLog;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.Traffic;
@@ -112,6 +113,9 @@ final class Trial {
       overload.ifPresent(flood -> flood.schedule(scenario.duration()));
       if (dice.oneIn(3)) {
         BrokenLinks.schedule(fleet, dice, scenario.duration());
+      }
+      if (dice.oneIn(8)) {
+        WrongDigests.start(fleet, dice.split(), 8);
       }
       world.runFor(scenario.duration());
     }

@@ -2,6 +2,7 @@ package io.tidemark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cluster.Change;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
@@ -14,6 +15,7 @@ import io.tidemark.simulator.client.Inquirer;
 import io.tidemark.simulator.client.Merchants;
 import io.tidemark.simulator.client.Producer;
 import io.tidemark.simulator.fault.Dice;
+import io.tidemark.simulator.fault.WrongDigests;
 import io.tidemark.simulator.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
@@ -143,6 +145,62 @@ class SnapshotTest {
     assertThat(count(Counter.FEED_REREADS)).isEqualTo(rereads);
     renewing.cancel();
     fleet.call(holder, service -> service.liftHold("kafka", "token"));
+    reckon();
+  }
+
+  @Test
+  void aProposalThatWaitsBehindAHoldComesWithTheSnapshot() {
+    boot(9, Map.of());
+    int node = nodeThatIsNoRelay();
+    int holder = (node + 1) % 9;
+    world.runFor(3 * SECOND);
+    fleet.call(holder, service -> service.hold("kafka", service.promised(), "token"));
+    world.runFor(SECOND);
+    int proposer = (node + 2) % 9;
+    fleet.call(
+        proposer, service -> service.propose(new Change.Leave(List.of(proposer)), any -> {}));
+    world.runFor(3 * SECOND);
+    world.machine(node).crash();
+    microsToRestart(node);
+    assertThat(world.layout().version()).isZero();
+
+    // The node must now judge the proposal itself.
+    world
+        .network()
+        .drop((from, to, message) -> to == node && message[0] == Topic.CHANGES.ordinal());
+    fleet.call(holder, service -> service.liftHold("kafka", "token"));
+    assertThat(world.runUntil(() -> world.machine(node).host().layout().version() > 0, 2 * SECOND))
+        .isTrue();
+  }
+
+  @Test
+  void aWrongCheckerCostsOnlyAReplay() {
+    boot(4, Map.of());
+    world.runFor(10 * SECOND);
+    loseArchives(owners[0]);
+    WrongDigests.start(fleet, dice.split(), 1);
+    microsToRestart(owners[0]);
+
+    assertThat(count(Counter.DIGEST_MISMATCHES)).isPositive();
+    assertThat(count(owners[0], Counter.SNAPSHOTS_INSTALLED)).isZero();
+    reckon();
+  }
+
+  @Test
+  void sourcesThatAreSlowToAnswerAreWaitedFor() {
+    boot(6, Map.of("away_after", "30s"));
+    world.runFor(25 * SECOND);
+    loseArchives(owners[0]);
+    world.network().slowSending(owners[0], 1_500 * Micros.MILLI);
+    world.machine(owners[0]).start();
+    world.runFor(100 * Micros.MILLI);
+
+    assertThat(
+            world.runUntil(
+                () -> count(owners[0], Counter.SNAPSHOTS_INSTALLED) == partitionsOf(owners[0]),
+                20 * SECOND))
+        .isTrue();
+    world.network().heal();
     reckon();
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.simulator.check;
 
+import io.tidemark.host.Counter;
 import io.tidemark.query.Answer;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ public final class Excuses {
   private final BitSet failedSyncs = new BitSet();
   private final Map<Integer, Long> liedUntil = new HashMap<>();
   private final List<Set<Integer>> brokenLinks = new ArrayList<>();
+  private long falsifiedDigests;
   private boolean lossAccepted;
   private final Map<Integer, ShortKeep> shortKeeps = new HashMap<>();
   private boolean membersMayChange;
@@ -33,6 +35,15 @@ public final class Excuses {
   private boolean timeLost;
   private boolean lieTakenForDrift;
   private boolean anySlewedFast;
+
+  public void falsifiedDigest() {
+    falsifiedDigests++;
+  }
+
+  /** How many times the nodes may have raised this alarm. */
+  long allowed(Counter alarm) {
+    return alarm == Counter.DIGEST_MISMATCHES ? falsifiedDigests : 0;
+  }
 
   /** Whether the node's disk has lost synced data, and has not yet got all of it back. */
   public boolean isDamaged(int node) {

@@ -340,7 +340,8 @@ public final class Fleet {
     }
     for (Counter alarm : List.of(Counter.DIGEST_MISMATCHES, Counter.MALFORMED_MESSAGES)) {
       long raised = count(counters -> counters.get(alarm));
-      Promise.NO_ALARMS.require(raised == 0, "the nodes counted %d %s", raised, alarm);
+      Promise.NO_ALARMS.require(
+          raised <= excuses.allowed(alarm), "the nodes counted %d %s", raised, alarm);
     }
   }
 

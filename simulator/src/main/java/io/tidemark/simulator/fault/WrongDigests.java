@@ -1,0 +1,42 @@
+package io.tidemark.simulator.fault;
+
+import io.tidemark.host.Topic;
+import io.tidemark.simulator.check.Fleet;
+import io.tidemark.wire.Reader;
+
+/**
+ * Makes the owners that check snapshots disagree with their sources now and then, so that the
+ * receivers have to throw a snapshot away in the middle of any other fault. It is the checker that
+ * lies, since a wrong source is rightly believed while there is no checker.
+ */
+public final class WrongDigests {
+  /** The place of {@code SNAPSHOT_DIGEST} among the messages of {@link Topic#ARCHIVE}. */
+  private static final int DIGEST = 9;
+
+  private WrongDigests() {}
+
+  /** Falsifies one digest in {@code oneIn}, until the network is healed. */
+  public static void start(Fleet fleet, Dice dice, int oneIn) {
+    fleet
+        .world()
+        .network()
+        .drop(
+            (from, to, message) -> {
+              if (hasDigest(message) && dice.oneIn(oneIn)) {
+                message[message.length - 1] ^= 1;
+                fleet.excuses().falsifiedDigest();
+              }
+              return false;
+            });
+  }
+
+  private static boolean hasDigest(byte[] message) {
+    if (message[0] != Topic.ARCHIVE.ordinal() || message[1] != DIGEST) {
+      return false;
+    }
+    Reader in = new Reader(message, 2, message.length - 2);
+    in.natural();
+    in.skip(Long.BYTES);
+    return in.bool();
+  }
+}
