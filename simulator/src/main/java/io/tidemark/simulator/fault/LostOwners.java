@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,17 +66,17 @@ final class LostOwners {
    * For a while, the node removes finals as it would with the shortest {@code keep}. Then another
    * node may lose its archives, and must not take that removal for its own. At last the node is
    * restarted with the cluster's {@code keep}, and must get its finals back.
+   *
+   * @param later runs a task after a delay, or when all faults are ended if that is sooner
    */
-  Runnable keepLess(int node) {
+  Runnable keepLess(int node, BiConsumer<Long, Runnable> later) {
     Cancellable removing = world.loop().every(Micros.SECOND / 4, () -> fleet.removeOldFinals(node));
     return () -> {
       removing.cancel();
       if (dice.oneIn(2)) {
         deleteArchives(dice.pick(world.layout().members())).run();
       }
-      world
-          .loop()
-          .schedule(dice.below(3) * Micros.SECOND, () -> power.stop(Machine::kill, node).run());
+      later.accept(dice.below(3) * Micros.SECOND, () -> power.stop(Machine::kill, node).run());
     };
   }
 

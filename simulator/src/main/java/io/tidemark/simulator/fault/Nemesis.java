@@ -52,11 +52,16 @@ public final class Nemesis {
           LOG.info("{} of node {} is over", fault, node);
           undo.run();
         };
+    cureAfter(lasting, cure);
+  }
+
+  /** No cure is left for after {@link #heal}, since some of them restart a node. */
+  private void cureAfter(long delayMicros, Runnable cure) {
     cures.add(cure);
     world
         .loop()
         .schedule(
-            lasting,
+            delayMicros,
             () -> {
               if (cures.remove(cure)) {
                 cure.run();
@@ -156,7 +161,7 @@ public final class Nemesis {
       case PLANNED_REGION_RESTART -> power.terminate(fleet, region);
       case REPLACED_MACHINE -> new ReplacedMachine(fleet, damage, dice).start(node);
       case LOST_OWNERS -> new LostOwners(fleet, power, damage, dice).start();
-      case SHORT_KEEP -> new LostOwners(fleet, power, damage, dice).keepLess(node);
+      case SHORT_KEEP -> new LostOwners(fleet, power, damage, dice).keepLess(node, this::cureAfter);
       case LOST_ARCHIVES -> new LostOwners(fleet, power, damage, dice).deleteArchives(node);
       case ATTRITION -> new Attrition(fleet, power, damage, dice).start(node);
     };

@@ -62,6 +62,22 @@ class FaultLimitsTest {
     assertThat(fleet.status(0).whole()).isTrue();
   }
 
+  @Test
+  void noNodeIsRestartedAfterAllFaultsHaveEnded() {
+    start(3);
+    Nemesis nemesis = new Nemesis(fleet, dice);
+    // Each of these ends with a restart, after a delay of 0 to 2 s.
+    IntStream.range(0, 12)
+        .forEach(i -> nemesis.strike(Fault.SHORT_KEEP, i % 3, 60 * Micros.SECOND));
+
+    nemesis.heal();
+    world.runFor(Micros.SECOND / 2);
+    int starts = fleet.starts();
+    world.runFor(3 * Micros.SECOND);
+
+    assertThat(starts).isGreaterThan(3).isEqualTo(fleet.starts());
+  }
+
   private void start(int nodes) {
     world = new World(1, Cluster.standard(nodes, Settings.DEFAULTS));
     fleet = new Fleet(world);
