@@ -317,7 +317,9 @@ inline fenceEarlierProcess(p) {
 
 /*
  * The home lane is not modelled. A poll of it tells a process whether it has been replaced, which
- * holds because its successor does not relearn before it has been admitted there.
+ * holds because its successor does not relearn before it has been admitted there. A process that has
+ * itself not been admitted there passes only once all voters have saved its claim, which makes it the
+ * successor.
  */
 #define isReplaced(p) (p >= NODES)
 #ifdef WITHOUT_HOME_POLL

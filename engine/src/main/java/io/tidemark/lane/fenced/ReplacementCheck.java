@@ -35,13 +35,15 @@ final class ReplacementCheck implements Admission.Guard {
     this.onAnswer = onAnswer;
   }
 
-  /** A process that is still starting claims in all of its lanes at once, but not above a fence. */
+  /**
+   * A process that is still starting claims in all of its lanes at once, but not above a fence. For
+   * that it does not wait to be admitted to its own lane, whose voters may be waiting in the same
+   * way for it. It is enough that they have all saved its claim there.
+   */
   @Override
   public boolean mayOvertake(Incarnation rival) {
-    if (!atHome.admitted()) {
-      return !rival.isFenced();
-    }
-    return !rival.isFenced() && rival.number() <= onOwnDisk.number() || passesAfterSeeing(rival);
+    return !rival.isFenced() && (!atHome.admitted() || rival.number() <= onOwnDisk.number())
+        || passesAfterSeeing(rival);
   }
 
   /**
@@ -62,13 +64,25 @@ final class ReplacementCheck implements Admission.Guard {
     }
     // A voter that is still starting may answer from a disk that has forgotten the replacement.
     IntPredicate knows = node -> poll.hasAnswer(node) && poll.answer(node).admitted();
-    if (home.configuration().isQuorum(knows.or(node -> node == home.self))
-        || home.hasHeardAll(poll::hasAnswer)) {
+    IntPredicate answered = atHome.admitted() ? poll::hasAnswer : this::hasSavedClaim;
+    if (atHome.admitted() && home.configuration().isQuorum(knows.or(node -> node == home.self))
+        || home.maySpeak() && home.hasHeardAll(answered)) {
       closePoll();
       return true;
     }
-    home.configuration().voters().stream().filter(node -> !poll.hasAnswer(node)).forEach(poll::ask);
+    home.configuration().voters().stream().filter(node -> !answered.test(node)).forEach(poll::ask);
     return false;
+  }
+
+  /** As in an admission, the word of a voter's process that has been replaced does not count. */
+  private boolean hasSavedClaim(int voter) {
+    if (!poll.hasAnswer(voter)) {
+      return false;
+    }
+    LaneMembership answer = poll.answer(voter).membership();
+    return answer.incarnationOf(home.self).equals(home.own())
+        && answer.incarnationOf(voter).number()
+            >= home.saved().membership().incarnationOf(voter).number();
   }
 
   private void closePoll() {
