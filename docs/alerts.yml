@@ -34,6 +34,14 @@ groups:
           summary: "No node gives the finals of {{ $value }} partitions."
           description: "`tidemark members list` says which, and what their owners are doing."
 
+      - alert: TidemarkEntriesUnavailable
+        expr: max by (lane) (tidemark_lane_entries_unavailable) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Some finals wait for entries of {{ $labels.lane }}'s lane that no running node has."
+          description: "`tidemark status` says which times they cover, and which nodes to start."
+
       - alert: TidemarkFinalsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(tidemark_time_to_final_seconds_bucket[10m]))) > 2
         for: 10m

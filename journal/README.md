@@ -34,6 +34,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [owner-storage.md](owner-storage.md) | What does an owner store, and what if memory is short? |
 | [archive-age.md](archive-age.md) | Why does a read take no longer after months of history? |
 | [overload.md](overload.md) | What happens when more is sent than the cluster can take? |
+| [replay-stalls.md](replay-stalls.md) | Why did some replays of the lanes never end, and who says so if one can't? |
 | [stalls-and-memory.md](stalls-and-memory.md) | Does memory stay bounded in a long stall, a long run and under a hot merchant? |
 | [stand-in-owners.md](stand-in-owners.md) | How does another node take over a key, and get its history? |
 | [catching-up-under-load.md](catching-up-under-load.md) | Why did catching up stall a busy cluster, and when does it still? |

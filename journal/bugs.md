@@ -121,7 +121,7 @@
 | Once removals had left only three active nodes, no fourth node passed their lane messages on, though a leaving node was still running. With two broken links at one holder, no lane started again after restarts, so finals and the removal waited for good | the simulation, seed 201593 at 05105ea | a leaving node passes them on; `ChangingMembersTest` |
 | With that fix, seed 201593 at 05105ea ends its removal and still reports `RECOVERY`: three nodes are left, both broken links end at one of them, and it can neither check its clock nor hear from the other holders. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among three nodes | the simulation | `BrokenLinks` mends a link when removals leave more broken than the guarantees cover; `FaultLimitsTest` |
 | Owners whose links to another owner were broken computed their archives' gaps from the lanes, range by range, and were not whole within 30 s | the simulation, seeds 216507 and 220368 at 05105ea | both pass at that commit with only "Copy stored finals through another node when a link is broken" added |
-| All three owners of some keys lost their archives, had to replay about 70 s of the lanes, and were not ready within 30 s. The replay never stopped, but ran at only 1 to 2 times real time, because the seed cuts each read of a lane from 1 MiB to 72 bytes and a stream's credit to 25 kB. `ReplayPace` did not hold it back: the seed also fails without any pacing, and passes with reads of the usual size | the simulation, seed 205982 at 05105ea | open: a holder has one read under way for each stream, and the simulation's 30 s take no account of tiny reads. No answer was found wrong before the run stopped |
+| All three owners of some keys lost their archives, had to replay about 70 s of the lanes, and were not ready within 30 s. The replay never stopped, but ran at only 1 to 2 times real time, because the seed cuts each read of a lane from 1 MiB to 72 bytes and a stream's credit to 25 kB. `ReplayPace` did not hold it back: the seed also fails without any pacing, and passes with reads of the usual size | the simulation, seed 205982 at 05105ea | [reads that wait for the disk run as one job](replay-stalls.md#every-read-waited-for-a-turn-of-its-own), which also cures seeds 1012955 and 1018241, and the cause of 3704834259 at dee1ede; `ReplayStallsTest` |
 | `ReplayPace` saves up the allowance that a replay does not use, also while the replay is not paced at all. In one replay the limit was 650 s ahead of the frontier, so the rest of it was not paced. That can only make a replay faster than intended | tracing seed 205982 at 05105ea | on busy lanes the limit stays within 3 s of the frontier; `ReplayPaceTest` |
 | A disk hung while its node's lanes waited for other nodes. Nothing was written for 7 s, so the hang went unnoticed, and the node then began to lead a lane. No answer was wrong | the simulation, seed 202675 at 05105ea | [an idle journal probes its disk with a write](disks-in-trouble.md#a-stalled-node-goes-deaf); `DiskTroubleTest` |
 | A leader that could send but not hear dropped one of its two healthy holders, and then stepped down. The holder that was left was no majority, so finals waited for the cut to end, 4.8 s in one story | the simulation, seeds 202953 and 210626 at 05105ea, where holders are dropped after far less than the usual 30 s | the same as for a slow leader: a holder's silence counts only beyond a quorum's. With it, both seeds pass under the same cuts |
@@ -177,3 +177,8 @@
 | One scrape read its counters at different moments, so `bench` reported more bytes across regions than in all | `RealRunTest`, on a busy machine | the counters are read in one pass |
 | With noise in every file of a data folder, a node started, and deleted or replaced the unreadable files other than its logs | the outside check: promise 85, seed 12 | it refuses to start, and changes nothing; `UnreadableLogsTest` |
 | The plant `start-needs-room` patched a line that had moved into the handling of damaged logs, so a start on a full disk no longer ran it | `PlantsTest` found no seed in 10,000 | it patches a place that every start passes |
+| Three crashes 7 s apart left a busy lane's recent entries on no running node. A partition stalled for good, and every node said that it was ready | an outside review | [a last copy is fetched eight times as fast](replay-stalls.md), and holders report entries that replays wait for; `ReplayStallsTest`, `BackfillTest`, `MetricsTest` |
+| With windows of minutes, a new owner began its replay before the entries that stand-ins had copied, so its windows stayed provisional | an outside review | both take that time from `Reach`; `ReplayStallsTest` |
+| After a power cut during a change of members, a partition's new owners replayed all history | an outside review | each node saves how far the windows are stored; `ChangingMembersTest` |
+| Leaving nodes that voted in each other's lanes restarted, and each fenced its earlier process there. Each then waited to be admitted to its own lane before it claimed in the other's, so all finals stopped for good | the simulation: `RECOVERY` in seed 3011889 | it is enough that the voters of its own lane have saved its claim ([step 20](../docs/lane-protocol.md#learning-every-lane-again)); `ChangingMembersTest` |
+| The simulation's fault `SHORT_KEEP` restarted its node up to 2 s after all faults had been ended. The final checks had by then found the node whole, and took its honest "not yet" for a broken promise | the simulation: `RECOVERY` in seed 3005981 | ending all faults does that restart at once; `FaultLimitsTest` |

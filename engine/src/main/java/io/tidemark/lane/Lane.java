@@ -67,6 +67,12 @@ public interface Lane {
    */
   List<MissingEntries> lost();
 
+  /**
+   * Notes that a reader was turned away, because it needs entries after that one which this copy
+   * lacks. The note lapses unless it is repeated.
+   */
+  void noteAwaited(long after);
+
   /** Whether this copy learns of commits much later than it should, if at all. */
   boolean lags();
 

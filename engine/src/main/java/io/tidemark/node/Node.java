@@ -17,6 +17,7 @@ import io.tidemark.gossip.Gossip;
 import io.tidemark.gossip.Liveness;
 import io.tidemark.gossip.Progress;
 import io.tidemark.gossip.RegionSilence;
+import io.tidemark.gossip.SavedProgress;
 import io.tidemark.gossip.SlowStart;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
@@ -36,6 +37,7 @@ import io.tidemark.lane.store.Ranges;
 import io.tidemark.membership.ChangeLog;
 import io.tidemark.membership.LostHistory;
 import io.tidemark.owner.Owner;
+import io.tidemark.owner.archive.Reach;
 import io.tidemark.query.Asker;
 import io.tidemark.route.Feeds;
 import io.tidemark.route.Routes;
@@ -99,6 +101,7 @@ public final class Node implements Service {
     lostHistory = changes.lostHistory();
     Seats seats = new Seats(host::layout);
     progress = new Progress(host.layout());
+    SavedProgress.keep(host, progress);
     checkedClock = new CheckedClock(host, seats);
     clock = new NarrowedClock(host, checkedClock);
     gossip = new Gossip(host, seats, checkedClock, progress, changes);
@@ -107,7 +110,8 @@ public final class Node implements Service {
     lanes =
         new FencedLanes(
             PacedHost.of(host), store, clock::passed, gossip.liveness(), slowStart::defers);
-    store.takeHints(progress::storedBefore, gossip.liveness()::isAway);
+    Reach reach = new Reach(host.layout().settings());
+    store.takeHints(() -> reach.oldestReplayed(progress.storedBefore()), gossip.liveness()::isAway);
     store.takeGoneNodes(gossip.liveness()::isGone);
     store.takeLostEntries(this::lostEntries);
     Activity activity = new Activity(host);
@@ -260,6 +264,7 @@ public final class Node implements Service {
                         lane.committed(),
                         Arrays.stream(lane.holders()).mapToObj(this::name).toList()))
             .toList(),
+        store.unavailableEntries(),
         ingest.holds().byName());
   }
 
@@ -358,6 +363,9 @@ public final class Node implements Service {
       reasons.add("Its own disk has stopped finishing writes.");
     }
     reasons.addAll(lanes.obstaclesToForcing());
+    store
+        .unavailableEntries()
+        .forEach(entries -> reasons.add(entries.describe(host.layout().cluster())));
     for (Lane lane : lanes.all()) {
       if (lane.stranded()) {
         reasons.add(

@@ -1,6 +1,7 @@
 package io.tidemark.node;
 
 import io.tidemark.ingest.Holds;
+import io.tidemark.lane.UnavailableEntries;
 import io.tidemark.time.Stamp;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.Map;
  * @param clock what the node's own clock claims, trusted or not; null if it knows no bound
  * @param narrowed the part of that which it stamps with; null if its clock is not trusted
  * @param clockJumpMicros how far ahead most clocks have jumped, while that is not believed; else 0
+ * @param unavailableEntries what replays wait for in the lanes that this node holds
  */
 public record Status(
     String node,
@@ -24,6 +26,7 @@ public record Status(
     long now,
     boolean ownerCaughtUp,
     List<LaneStatus> lanes,
+    List<UnavailableEntries> unavailableEntries,
     Map<String, Holds.Hold> holds) {
 
   /**

@@ -32,9 +32,6 @@ final class PartitionGroup implements Crew.Policy {
   private static final long SHORT_LEAD_MICROS = 2 * Micros.SECOND;
   private static final long SPARE_LEAD_MICROS = 10 * Micros.SECOND;
 
-  /** Readers may be this far behind what the other owners have stored, and find no gap. */
-  private static final long READERS_LAG_MICROS = 5 * Micros.SECOND;
-
   /** Feeds from the start of history get this long to show that it is short. */
   private static final long FIRST_FRONTIER_MICROS = 3 * Micros.SECOND;
 
@@ -155,10 +152,7 @@ final class PartitionGroup implements Crew.Policy {
                 .mapToLong(context.others()::storedBefore)
                 .min()
                 .orElse(Micros.BEGINNING));
-    return Math.max(
-        Micros.BEGINNING,
-        settings.windowOf(
-            stored - Math.min(READERS_LAG_MICROS, settings.horizon()) - reach.margin()));
+    return reach.firstComputedWindow(stored);
   }
 
   /** Starts again near the present, if that saves more than it costs. */

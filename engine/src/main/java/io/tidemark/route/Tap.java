@@ -145,6 +145,7 @@ final class Tap implements Outlet.Filler {
       lostAtPosition().ifPresent(this::skip);
     }
     if (isAtGap() || !start.unbroken()) {
+      lane.noteAwaited(position);
       end();
     } else {
       outlet.send(mark());

@@ -6,9 +6,12 @@ import io.tidemark.cluster.Change;
 import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.ClusterSize;
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.Counter;
 import io.tidemark.host.Disk;
+import io.tidemark.host.Topic;
 import io.tidemark.query.Interest;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
@@ -27,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -211,6 +215,71 @@ class ChangingMembersTest {
     world.machines().forEach(Machine::start);
     world.runFor(5 * SECOND);
     reckon();
+  }
+
+  /** While they are alone, each fences its earlier process in the other's lane. */
+  @Test
+  void twoLeavingNodesThatVoteInEachOthersLanesGoOnAfterAPowerCut() {
+    boot(6);
+    List<Integer> leaving = List.of(2, 3);
+    assertThat(world.layout().holders(2)).contains(3);
+    assertThat(world.layout().holders(3)).contains(2);
+    cutPowerOnceAllHaveSaved(new Change.Leave(leaving));
+
+    leaving.forEach(node -> world.machine(node).start());
+    world.runFor(2 * SECOND);
+    world.machines().forEach(Machine::start);
+
+    leaving.forEach(node -> await(node, MemberState.REMOVED));
+    reckon();
+  }
+
+  /**
+   * Half of the partitions get three new owners, none of which has an archive or can ask for one.
+   */
+  @Test
+  @Tag("slow")
+  void aPowerCutDuringAChangeDoesNotMakeNewOwnersReplayAllHistory() {
+    boot(6);
+    world.runFor(200 * SECOND);
+    long allHistory = computedBytes();
+    Layout before = world.layout();
+    cutPowerOnceAllHaveSaved(new Change.Leave(List.of(1, 3, 4)));
+    assertThat(world.layout().owners(7)).doesNotContain(before.owners(7));
+
+    long cutAt = world.now();
+
+    world.machines().forEach(Machine::start);
+    assertThat(world.runUntil(() -> subscriber.completeBefore() > cutAt, 15 * SECOND)).isTrue();
+
+    assertThat(computedBytes()).isLessThan(allHistory / 4);
+    reckon();
+  }
+
+  /** What the running processes have computed since they started. */
+  private long computedBytes() {
+    return world.machines().stream()
+        .mapToLong(machine -> machine.host().counters().get(Counter.EVENT_BYTES_COMPUTED))
+        .sum();
+  }
+
+  /**
+   * The lanes' messages are lost from the moment of the change, so that no lane changes its
+   * holders.
+   */
+  private void cutPowerOnceAllHaveSaved(Change change) {
+    Cancellable frozen =
+        world
+            .network()
+            .drop(
+                (from, to, message) ->
+                    world.layout().version() > 0 && message[0] == Topic.LANE.ordinal());
+    fleet.call(0, node -> node.propose(change, outcome -> {}));
+    assertThat(world.runUntil(() -> world.layout().version() > 0, 15 * SECOND)).isTrue();
+    world.runFor(SECOND);
+    world.machines().forEach(Machine::crash);
+    world.runFor(SECOND);
+    frozen.cancel();
   }
 
   @Test

@@ -105,6 +105,25 @@ class MetricsTest {
   }
 
   @Test
+  void entriesThatNoRunningNodeHasAreCritical(@TempDir Path dir) throws Exception {
+    assertRulesPass(
+        dir,
+        """
+          - interval: 1m
+            input_series:
+              - {series: 'tidemark_frontier_lag_seconds{instance="a"}', values: 0.2x5}
+              - {series: 'tidemark_uptime_seconds{instance="a"}', values: 600+60x5}
+              - {series: 'tidemark_lane_entries_unavailable{instance="a", lane="c"}', values: 6065x5}
+              - {series: 'tidemark_lane_entries_unavailable{instance="b", lane="c"}', values: 6070x5}
+            promql_expr_test:
+              - expr: count by (alertname, lane) (ALERTS{severity="critical", alertstate="firing"})
+                eval_time: 3m
+                exp_samples:
+                  - {labels: '{alertname="TidemarkEntriesUnavailable", lane="c"}', value: 1}
+        """);
+  }
+
+  @Test
   void nothingIsCriticalWhileOneNodeStartsInAHealthyCluster(@TempDir Path dir) throws Exception {
     assertRulesPass(
         dir,

@@ -247,6 +247,11 @@ final class FencedLane implements Lane {
   }
 
   @Override
+  public void noteAwaited(long after) {
+    shared.store().noteAwaited(id, after);
+  }
+
+  @Override
   public boolean lags() {
     Peer leader = holders.owner(log.term());
     return !ownsTerm()
@@ -730,13 +735,12 @@ final class FencedLane implements Lane {
   }
 
   /**
-   * Nobody invites a leaving node back to its own lane. It must be admitted there all the same, or
-   * it could not claim above a fence in the lanes in which it still votes, and those would wait.
+   * Nobody invites a node back to its own lane if it is leaving, or while that lane has no leader.
+   * It must claim there all the same, or it could not claim above a fence in the lanes in which it
+   * still votes, and those would wait.
    */
   private boolean mustClaimUninvited() {
-    return id == host.self()
-        && !admission.admitted()
-        && host.layout().state(id) == MemberState.LEAVING;
+    return id == host.self() && !admission.admitted() && holders.configuration().exists();
   }
 
   private Report report() {

@@ -6,6 +6,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Size;
 import io.tidemark.lane.MissingEntries;
+import io.tidemark.lane.UnavailableEntries;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
@@ -69,6 +70,14 @@ final class Backfill {
     return lane(lane).missingEntries();
   }
 
+  void noteAwaited(int lane, long after) {
+    lane(lane).noteAwaited(after);
+  }
+
+  List<UnavailableEntries> unavailableEntries() {
+    return lanes.values().stream().flatMap(lane -> lane.unavailableEntries().stream()).toList();
+  }
+
   void receive(int hop, Reader in) {
     Envelope envelope = Envelope.read(in);
     Layout layout = host.layout();
@@ -100,7 +109,12 @@ final class Backfill {
           lane.onInventory(
               new Sources.Source(envelope.sender(), hop, in.int64(), Inventory.read(in)));
       case FETCH ->
-          new Answer(hop, envelope, new Range(Envelope.natural(in), Envelope.natural(in))).readOn();
+          new Answer(
+                  hop,
+                  envelope,
+                  new Range(Envelope.natural(in), Envelope.natural(in)),
+                  in.oneOf(CopyUrgency.values()))
+              .readOn();
       case ENTRIES ->
           lane.onEntries(
               envelope.sender(),
@@ -144,7 +158,7 @@ final class Backfill {
     private final JournalLog log;
     private final Range wanted;
     private final List<StoredEntry> entries = new ArrayList<>();
-    private final int mostBytes = host.tuning().get(Size.HISTORY_REPLY_BYTES);
+    private final int mostBytes;
 
     /**
      * As of before the reads: an entry that is read now may be replaced, and its number committed.
@@ -153,7 +167,8 @@ final class Backfill {
 
     private int bytes;
 
-    Answer(int hop, Envelope request, Range wanted) {
+    Answer(int hop, Envelope request, Range wanted, CopyUrgency urgency) {
+      mostBytes = urgency.speed * host.tuning().get(Size.HISTORY_REPLY_BYTES);
       this.hop = hop;
       this.request = request;
       this.wanted = wanted;

@@ -21,6 +21,9 @@ final class ColdReader {
   /** Sound entries in order, and the header of the damaged one that ended them, or null. */
   record Found(List<Entry> entries, Header damaged) {}
 
+  /** A read that has not yet been done, and about how much it will give at most. */
+  record Plan(long mostBytes, Worker.Job<Found> job) {}
+
   private final Disk disk;
   private final Map<Long, List<Header>> indexes = new LinkedHashMap<>();
 
@@ -47,16 +50,15 @@ final class ColdReader {
   }
 
   /** Returns, without blocking, a job that reads from {@code after + 1} on within one segment. */
-  Worker.Job<Found> plan(
-      LaneIndex lane, long after, long upTo, int maxBytes, Predicate<Header> onDisk) {
+  Plan plan(LaneIndex lane, long after, long upTo, int maxBytes, Predicate<Header> onDisk) {
     Header run = lane.floor(after + 1);
     List<Header> listed =
         listed(lane, after, upTo, maxBytes, h -> h.segment() == run.segment() && onDisk.test(h));
     if (!listed.isEmpty()) {
-      return () -> read(listed);
+      return new Plan(listed.stream().mapToLong(Header::length).sum(), () -> read(listed));
     }
     long end = Math.min(upTo, lane.endOfRun(run));
-    return () -> read(lookUp(run, after, end, maxBytes));
+    return new Plan(maxBytes, () -> read(lookUp(run, after, end, maxBytes)));
   }
 
   /** Finds unlisted entries in their segment's summary. */

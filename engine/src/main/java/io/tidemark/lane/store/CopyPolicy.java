@@ -3,6 +3,7 @@ package io.tidemark.lane.store;
 import io.tidemark.host.Host;
 import io.tidemark.host.Size;
 import io.tidemark.time.Micros;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -10,7 +11,7 @@ import java.util.stream.IntStream;
 /** Decides when a node fetches the entries that it lacks. It belongs to the node's loop. */
 final class CopyPolicy {
   private final Host host;
-  private LongSupplier storedBefore = () -> Micros.BEGINNING;
+  private LongSupplier oldestReplayed = () -> Micros.BEGINNING;
   private IntPredicate isAway = node -> false;
   private IntPredicate isGone = node -> false;
   private long expiredBefore = Micros.BEGINNING;
@@ -19,8 +20,8 @@ final class CopyPolicy {
     this.host = host;
   }
 
-  void takeHints(LongSupplier storedBefore, IntPredicate isAway) {
-    this.storedBefore = storedBefore;
+  void takeHints(LongSupplier oldestReplayed, IntPredicate isAway) {
+    this.oldestReplayed = oldestReplayed;
     this.isAway = isAway;
   }
 
@@ -62,15 +63,34 @@ final class CopyPolicy {
   }
 
   /**
-   * Whether an owner that starts now may need that entry. It starts two horizons before the windows
-   * that are stored, which in a stall are far behind a lane that goes on.
+   * Whether an owner that starts now may need that entry. It starts before the windows that are
+   * stored, which in a stall are far behind a lane that goes on.
    */
   boolean isRecent(Boundary entry, Boundary newest) {
+    return !entry.isBefore(recentFrom(newest));
+  }
+
+  /** Until this node knows where owners start, it goes by the lane's own newest entry. */
+  private long recentFrom(Boundary newest) {
     long own = newest.frontier() < Micros.NEVER ? newest.frontier() : newest.reach();
-    long stored = storedBefore.getAsLong();
-    long present = stored == Micros.BEGINNING ? own : stored;
+    long start =
+        knowsWhereOwnersStart()
+            ? oldestReplayed.getAsLong()
+            : own - host.layout().settings().recomputeMicros();
     long margin = host.tuning().get(Size.RECENT_HISTORY_MARGIN_SECONDS) * Micros.SECOND;
-    return !entry.isBefore(present - host.layout().settings().recomputeMicros() - margin);
+    return start - margin;
+  }
+
+  boolean knowsWhereOwnersStart() {
+    return oldestReplayed.getAsLong() != Micros.BEGINNING;
+  }
+
+  /** The lane's proper holders that are away, or if there are none, all members that are. */
+  List<Integer> absentHolders(int lane) {
+    List<Integer> proper = IntStream.of(properHolders(lane)).filter(isAway).boxed().toList();
+    return proper.isEmpty()
+        ? IntStream.of(membersWithDisks()).filter(isAway).boxed().toList()
+        : proper;
   }
 
   /**

@@ -13,7 +13,7 @@ import io.tidemark.wire.Writer;
  * <pre>
  * SURVEY     id:int64
  * INVENTORY  id:int64  {@link Inventory}
- * FETCH      after  upTo
+ * FETCH      after  upTo  urgency
  * ENTRIES    after  committed  (term  bytes)*
  * </pre>
  */

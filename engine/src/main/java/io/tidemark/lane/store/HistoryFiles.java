@@ -30,7 +30,7 @@ final class HistoryFiles {
   private final TreeMap<Integer, LaneCopy> copies;
 
   /** Reads and deletions share a queue, so that no file goes while a read of it is waiting. */
-  private final Worker reading;
+  private final ReadBatcher reading;
 
   private final Worker writing;
   private final Set<HistoryFile> salvaging = new HashSet<>();
@@ -38,7 +38,7 @@ final class HistoryFiles {
   private long scrubPauseMicros = BRISK_PAUSE_MICROS;
 
   /** The map is the journal's own, and gains lanes as they come. */
-  HistoryFiles(Host host, TreeMap<Integer, LaneCopy> copies, Worker reading) {
+  HistoryFiles(Host host, TreeMap<Integer, LaneCopy> copies, ReadBatcher reading) {
     this.host = host;
     this.copies = copies;
     this.reading = reading;
@@ -50,7 +50,8 @@ final class HistoryFiles {
   /** The list is empty if the first entry is damaged, or the disk can't be read just now. */
   void read(
       HistoryFile file, long after, long upTo, int maxBytes, Consumer<List<StoredEntry>> done) {
-    reading.attempt(
+    reading.read(
+        maxBytes,
         () -> file.read(disk, after, upTo, maxBytes),
         entries -> {
           if (entries.isEmpty()) {
@@ -58,7 +59,7 @@ final class HistoryFiles {
           }
           done.accept(entries);
         },
-        error -> done.accept(List.of()));
+        () -> done.accept(List.of()));
   }
 
   /** Calls back with whether the entries are now on the disk, and part of the copy. */

@@ -4,10 +4,10 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.host.CopyThrottle;
 import io.tidemark.host.Host;
 import io.tidemark.host.Size;
-import io.tidemark.host.Worker;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.LaneStart;
 import io.tidemark.lane.MissingEntries;
+import io.tidemark.lane.UnavailableEntries;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
 import java.io.IOException;
@@ -41,7 +41,7 @@ public final class Journal implements LaneStore {
   private static final long PROBE_AFTER_IDLE_MICROS = 2 * Micros.SECOND;
 
   private final Host host;
-  private final Worker upkeep;
+  private final ReadBatcher upkeep;
   private final Appender appender;
   private final EntryCache cache;
   private final CopyPolicy policy;
@@ -91,7 +91,7 @@ public final class Journal implements LaneStore {
     firstSegment = replay.first();
     removalSavedBefore = firstSegment;
     stalls = new StallDetector(host);
-    upkeep = host.worker("journal-upkeep", host.loop());
+    upkeep = new ReadBatcher(host.worker("journal-upkeep", host.loop()));
     appender = new Appender(host, replay, limits, upkeep, this::afterBatch);
     cache =
         new EntryCache(
@@ -180,8 +180,18 @@ public final class Journal implements LaneStore {
   }
 
   @Override
-  public void takeHints(LongSupplier storedBefore, IntPredicate isAway) {
-    policy.takeHints(storedBefore, isAway);
+  public void takeHints(LongSupplier oldestReplayed, IntPredicate isAway) {
+    policy.takeHints(oldestReplayed, isAway);
+  }
+
+  @Override
+  public void noteAwaited(int lane, long after) {
+    backfill.noteAwaited(lane, after);
+  }
+
+  @Override
+  public List<UnavailableEntries> unavailableEntries() {
+    return backfill.unavailableEntries();
   }
 
   @Override

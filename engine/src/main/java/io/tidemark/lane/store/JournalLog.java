@@ -2,7 +2,6 @@ package io.tidemark.lane.store;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
-import io.tidemark.host.Worker;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.MissingEntries;
@@ -26,7 +25,7 @@ final class JournalLog implements LaneLog {
       HistoryFiles files,
       Appender appender,
       EntryCache cache,
-      Worker reading,
+      ReadBatcher reading,
       ColdReader cold,
       Consumer<Header> onDamage,
       LongConsumer onHeadersLost,
@@ -365,10 +364,13 @@ final class JournalLog implements LaneLog {
 
   private void readFromDisk(long after, long upTo, int maxBytes, Consumer<List<Entry>> done) {
     long segment = index.floor(after + 1).segment();
+    ColdReader.Plan plan =
+        shared.cold().plan(index, after, upTo, maxBytes, h -> shared.cache().get(h) == null);
     shared
         .reading()
-        .attempt(
-            shared.cold().plan(index, after, upTo, maxBytes, h -> shared.cache().get(h) == null),
+        .read(
+            plan.mostBytes(),
+            plan.job(),
             found -> {
               if (found.damaged() != null) {
                 shared.onDamage().accept(found.damaged());
@@ -377,7 +379,7 @@ final class JournalLog implements LaneLog {
               }
               done.accept(found.entries());
             },
-            error -> done.accept(List.of()));
+            () -> done.accept(List.of()));
   }
 
   private Header floor(long number) {

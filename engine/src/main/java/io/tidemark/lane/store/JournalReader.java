@@ -256,7 +256,7 @@ public final class JournalReader {
       if (run.type() == Header.Type.ENTRY && !missing.contains(run.segment())) {
         long upTo = index.unbrokenUpTo(number - 1);
         for (Entry entry :
-            cold.plan(index, number - 1, upTo, READ_BYTES, any -> true).run().entries()) {
+            cold.plan(index, number - 1, upTo, READ_BYTES, any -> true).job().run().entries()) {
           entries.add(new StoredEntry(termAt(lane, number + entries.size()), entry));
         }
       }

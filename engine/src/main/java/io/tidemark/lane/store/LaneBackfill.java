@@ -4,6 +4,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Size;
 import io.tidemark.lane.MissingEntries;
+import io.tidemark.lane.UnavailableEntries;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -23,8 +24,8 @@ import org.slf4j.LoggerFactory;
  *   <li>Damaged entries of the journal. Their headers are known, so what comes is checked against
  *       those and written back in place.
  *   <li>Gaps, from the newest to the oldest, into {@link HistoryFile}s. An entry is taken if the
- *       sender knows that it is committed, or if its term shows that. Old ones wait for the
- *       throttle.
+ *       sender knows that it is committed, or if its term shows that. Their {@link CopyUrgency}
+ *       sets the speed.
  * </ol>
  *
  * On a former holder it deletes those files, once every proper holder has the whole lane, or at
@@ -46,7 +47,13 @@ final class LaneBackfill {
 
   private static final long BURST_MICROS = 250 * Micros.MILLI;
 
-  private record Request(int node, Range range, boolean throttled, long deadline) {}
+  /** A reader that was turned away asks again about once a second. */
+  private static final long AWAITED_FOR_MICROS = 3 * ANSWER_LIMIT_MICROS;
+
+  private record Request(int node, Range range, CopyUrgency urgency, long deadline) {}
+
+  /** A reader needs the entries after that one, and last asked for them at that time. */
+  private record Awaited(long after, long atMicros) {}
 
   private enum Permit {
     NONE,
@@ -63,12 +70,14 @@ final class LaneBackfill {
   private final TreeMap<Long, Header> damaged = new TreeMap<>();
   private Request request;
   private FileDraft draft;
+  private Awaited awaited = new Awaited(0, Micros.BEGINNING);
   private Permit permit = Permit.NONE;
   private boolean writing;
   private boolean unavailable;
   private long bytesPerEntry = FIRST_GUESS_BYTES_PER_ENTRY;
   private long paidUpAt = Micros.BEGINNING;
   private long surveyedAt = Micros.BEGINNING;
+  private long refreshedAt = Micros.BEGINNING;
   private long standInSince = Micros.NEVER;
   private long uncommittedDamageSince = Micros.NEVER;
 
@@ -134,6 +143,34 @@ final class LaneBackfill {
     return Optional.of("lacks " + which + ", " + prospect(lacking.get(0)));
   }
 
+  void noteAwaited(long after) {
+    if (after <= awaited.after() || !isAwaited()) {
+      awaited = new Awaited(after, host.loop().now());
+    }
+  }
+
+  private boolean isAwaited() {
+    return host.loop().now() - awaited.atMicros() < paced(AWAITED_FOR_MICROS);
+  }
+
+  /** The span of the gaps that keep a reader waiting, and whose ends no node has offered. */
+  Optional<UnavailableEntries> unavailableEntries() {
+    if (!isAwaited() || !sources.hasSearchedEverywhere() || duty() == Duty.FORMER_HOLDER) {
+      return Optional.empty();
+    }
+    List<Range> gaps =
+        copy.gaps().removeAll(Ranges.of(log.lost())).newestFirst().stream()
+            .filter(gap -> gap.upTo() > awaited.after() && mayBeReplayed(gap))
+            .filter(gap -> sources.newestWithin(new Range(gap.upTo() - 1, gap.upTo())) == null)
+            .toList();
+    if (gaps.isEmpty()) {
+      return Optional.empty();
+    }
+    Range span = new Range(gaps.get(gaps.size() - 1).after(), gaps.get(0).upTo());
+    return Optional.of(
+        new UnavailableEntries(lane, copy.withTimes(span), shared.policy().absentHolders(lane)));
+  }
+
   private String prospect(Range newest) {
     if (shared.diskFull().getAsBoolean()) {
       return "and its disk is too full to copy them";
@@ -156,6 +193,10 @@ final class LaneBackfill {
     }
     watchUncommittedDamage(now);
     advance();
+    if (draft != null && !draft.throttled && now - refreshedAt >= paced(SURVEY_PERIOD_MICROS)) {
+      refreshedAt = now;
+      sources.refresh(holdersOfBothKinds());
+    }
     if (mayHaveFilesToFree() && shared.policy().isAbandoned(lane)) {
       LOG.info("Lane {} has no holders and no events. This node deletes what it copied.", lane);
       deleteCopiedFiles();
@@ -181,12 +222,12 @@ final class LaneBackfill {
             : null;
     boolean useful = mend(after, entries) | extendDraft(after, committed, entries);
     long bytes = entries.stream().mapToLong(StoredEntry::length).sum();
-    if (answered != null && answered.throttled()) {
+    if (answered != null && answered.urgency() == CopyUrgency.OLD) {
       shared.throttle().charge(bytes);
     } else if (answered != null) {
-      paidUpAt =
-          Math.max(paidUpAt, host.loop().now())
-              + bytes * Micros.SECOND / host.tuning().get(Size.LANE_COPY_BYTES_PER_SECOND);
+      long bytesPerSecond =
+          (long) answered.urgency().speed * host.tuning().get(Size.LANE_COPY_BYTES_PER_SECOND);
+      paidUpAt = Math.max(paidUpAt, host.loop().now()) + bytes * Micros.SECOND / bytesPerSecond;
     }
     if (answered != null && !useful) {
       sources.lacks(from, answered.range());
@@ -215,7 +256,7 @@ final class LaneBackfill {
       Sources.Offer offer = sources.newestWithin(range);
       unavailable |= offer == null || offer.range().upTo() < range.upTo();
       if (offer != null) {
-        ask(offer.source(), offer.range(), false);
+        ask(offer.source(), offer.range(), CopyUrgency.RECENT);
         return true;
       }
     }
@@ -237,7 +278,7 @@ final class LaneBackfill {
         && offer.range().after() == draft.rest().after()
         && draft.bytes() < draftBytes()
         && (!outranked || draft.entries.isEmpty())) {
-      ask(offer.source(), offer.range(), draft.throttled);
+      ask(offer.source(), offer.range(), urgency(offer));
       return true;
     }
     FileDraft done = draft;
@@ -265,7 +306,7 @@ final class LaneBackfill {
         long upTo = offer.range().upTo();
         draft =
             new FileDraft(new Range(Math.max(offer.range().after(), upTo - count), upTo), !recent);
-        ask(offer.source(), draft.range, draft.throttled);
+        ask(offer.source(), draft.range, urgency(offer));
         return true;
       }
       if (acceptRemoval(gap)) {
@@ -301,19 +342,41 @@ final class LaneBackfill {
     return false;
   }
 
-  private void ask(Sources.Source source, Range range, boolean throttled) {
-    if (throttled && permit != Permit.GRANTED) {
+  /** For entries of the present draft. */
+  private CopyUrgency urgency(Sources.Offer offer) {
+    if (draft.throttled) {
+      return CopyUrgency.OLD;
+    }
+    long answersSince = host.loop().now() - paced(SURVEY_PERIOD_MICROS + ANSWER_LIMIT_MICROS);
+    return sources.isOnlyOfferSince(offer, answersSince)
+        ? CopyUrgency.LAST_COPY
+        : CopyUrgency.RECENT;
+  }
+
+  private void ask(Sources.Source source, Range range, CopyUrgency urgency) {
+    if (urgency == CopyUrgency.OLD && permit != Permit.GRANTED) {
       if (permit == Permit.NONE) {
         permit = Permit.AWAITED;
         shared.throttle().whenAllowed(this::permitted);
       }
       return;
     }
-    long limit = paced(ANSWER_LIMIT_MICROS) + 2 * sources.roundTrip(source);
-    request = new Request(source.node(), range, throttled, host.loop().now() + limit);
+    // A large reply may take as long as it would at the lane's usual rate.
+    long extraBytes = (urgency.speed - 1L) * host.tuning().get(Size.HISTORY_REPLY_BYTES);
+    long limit =
+        paced(ANSWER_LIMIT_MICROS)
+            + 2 * sources.roundTrip(source)
+            + extraBytes * Micros.SECOND / host.tuning().get(Size.LANE_COPY_BYTES_PER_SECOND);
+    request = new Request(source.node(), range, urgency, host.loop().now() + limit);
     Envelope envelope = new Envelope(Envelope.Kind.FETCH, lane, host.self(), source.node());
     host.network()
-        .send(source.hop(), envelope.message(20).varint(range.after()).varint(range.upTo()));
+        .send(
+            source.hop(),
+            envelope
+                .message(20)
+                .varint(range.after())
+                .varint(range.upTo())
+                .varint(urgency.ordinal()));
   }
 
   private void permitted() {
@@ -442,12 +505,18 @@ final class LaneBackfill {
     return switch (duty()) {
       case PROPER_HOLDER -> true;
       case STAND_IN ->
-          isRecent(gap)
+          mayBeReplayed(gap)
               || shared
                   .policy()
                   .standInCopiesAll(lane, log.holders(), host.loop().now() - standInSince);
       case FORMER_HOLDER -> false;
     };
+  }
+
+  /** While it is not known where owners start, only their requests tell what they need. */
+  private boolean mayBeReplayed(Range gap) {
+    return isRecent(gap)
+        || !shared.policy().knowsWhereOwnersStart() && isAwaited() && gap.upTo() > awaited.after();
   }
 
   private boolean isRecent(Range gap) {

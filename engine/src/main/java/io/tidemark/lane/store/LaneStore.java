@@ -1,8 +1,10 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.host.CopyThrottle;
+import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneStart;
 import io.tidemark.lane.MissingEntries;
+import io.tidemark.lane.UnavailableEntries;
 import io.tidemark.wire.Reader;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -27,9 +29,16 @@ public interface LaneStore {
    * Gives the store what it needs to tell which gaps are urgent. Wrong hints change only when
    * entries are copied.
    *
-   * @param storedBefore the time before which all windows are stored, or {@code BEGINNING}
+   * @param oldestReplayed the earliest time from which an owner may read the lanes, or {@code
+   *     BEGINNING} while that is not known
    */
-  void takeHints(LongSupplier storedBefore, IntPredicate isAway);
+  void takeHints(LongSupplier oldestReplayed, IntPredicate isAway);
+
+  /** As {@link Lane#noteAwaited}. */
+  void noteAwaited(int lane, long after);
+
+  /** At most one range for each lane that this node holds. */
+  List<UnavailableEntries> unavailableEntries();
 
   /** The committed entries of a lane that this disk has not copied, or knows to be damaged. */
   List<MissingEntries> missingEntries(int lane);

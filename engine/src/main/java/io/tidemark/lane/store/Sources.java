@@ -3,6 +3,7 @@ package io.tidemark.lane.store;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
+import io.tidemark.time.Micros;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +29,8 @@ final class Sources {
   private final Host host;
   private final int lane;
   private final Map<Integer, Source> byNode = new TreeMap<>();
+  private final Map<Integer, Long> heardAt = new TreeMap<>();
+  private long firstAskedAt = Micros.NEVER;
   private long survey;
   private int round;
 
@@ -44,9 +47,39 @@ final class Sources {
             && round >= FIRST_WIDE_ROUND
             && (Integer.bitCount(round) == 1 || round % MOST_ROUNDS_BETWEEN_WIDE_ONES == 0);
     int[] between = round == 0 ? new int[0] : goBetweens();
-    survey = host.random().nextLong();
     round++;
-    for (int node : wide ? layout.members() : holders) {
+    ask(wide ? layout.members() : holders, between);
+  }
+
+  /** Asks the holders and all known sources again, to see which of them still answer. */
+  void refresh(int[] holders) {
+    IntStream known = byNode.keySet().stream().mapToInt(node -> node);
+    int[] detours =
+        byNode.values().stream()
+            .filter(one -> one.hop() != one.node())
+            .mapToInt(Source::hop)
+            .toArray();
+    ask(IntStream.concat(IntStream.of(holders), known).distinct().toArray(), detours);
+  }
+
+  /** Whether every member has been asked twice. */
+  boolean hasSearchedEverywhere() {
+    return round > 2 * FIRST_WIDE_ROUND;
+  }
+
+  /** Whether no other node has said since that time that it has the offer's newest entry. */
+  boolean isOnlyOfferSince(Offer offer, long time) {
+    return firstAskedAt <= time
+        && byNode.values().stream()
+            .filter(
+                other -> other.node() != offer.source().node() && heardAt.get(other.node()) >= time)
+            .noneMatch(other -> other.inventory().entries().contains(offer.range().upTo()));
+  }
+
+  private void ask(int[] nodes, int[] between) {
+    survey = host.random().nextLong();
+    firstAskedAt = Math.min(firstAskedAt, host.loop().now());
+    for (int node : nodes) {
       if (isAnotherMember(node)) {
         byte[] message =
             new Envelope(Envelope.Kind.SURVEY, lane, host.self(), node)
@@ -63,11 +96,14 @@ final class Sources {
   /** Nothing is wanted any more. What is known now would be out of date by the next time. */
   void reset() {
     byNode.clear();
+    heardAt.clear();
+    firstAskedAt = Micros.NEVER;
     round = 0;
   }
 
   /** Of the answers to one survey, the first has come the quickest way. */
   void heard(Source source) {
+    heardAt.put(source.node(), host.loop().now());
     Source known = byNode.get(source.node());
     if (known == null || known.survey() != source.survey()) {
       byNode.put(source.node(), source);

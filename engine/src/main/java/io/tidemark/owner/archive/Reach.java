@@ -5,6 +5,9 @@ import io.tidemark.time.Micros;
 
 /** How far in time one event can affect another, under a cluster's settings. */
 public record Reach(Settings settings) {
+  /** Readers may be this far behind what the other owners have stored, and find no gap. */
+  private static final long READERS_LAG_MICROS = 5 * Micros.SECOND;
+
   public long window() {
     return settings.window();
   }
@@ -40,6 +43,17 @@ public record Reach(Settings settings) {
    */
   public long storePeriod() {
     return Math.max(Micros.SECOND, Math.min(settings.horizon(), 10 * Micros.SECOND));
+  }
+
+  /** The first window that a new owner computes, if others have stored all before that time. */
+  public long firstComputedWindow(long storedBefore) {
+    long lag = Math.min(READERS_LAG_MICROS, settings.horizon());
+    return Math.max(Micros.BEGINNING, settings.windowOf(storedBefore - lag - margin()));
+  }
+
+  /** No owner reads the lanes from before this time: one that is further behind skips ahead. */
+  public long oldestReplayed(long storedBefore) {
+    return Math.max(Micros.BEGINNING, firstComputedWindow(storedBefore) - warmUp() - storePeriod());
   }
 
   public long roundUp(long time) {

@@ -10,6 +10,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
+import io.tidemark.host.Size;
 import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.store.Journal;
@@ -106,6 +107,37 @@ class BackfillTest {
     assertThat(missing(standIn)).singleElement().asString().contains("copy_delay");
     world.runFor(8 * SECOND);
     assertWhole(standIn);
+  }
+
+  @Test
+  void aStandInThatDoesNotKnowWhereOwnersStartCopiesWhatAReaderWaitsFor() {
+    replicate(LAST, first, second);
+    standInForThird();
+
+    world.loop().every(SECOND, () -> journals[standIn].noteAwaited(lane, 300));
+    world.runFor(8 * SECOND);
+    assertThat(lacking(standIn)).contains(1L).doesNotContain(301L);
+  }
+
+  @Test
+  void recentEntriesComeFasterOnlyOnceTheirLastSourceButOneIsSilent() {
+    Map<Size, Integer> slow =
+        Map.of(
+            Size.LANE_COPY_BYTES_PER_SECOND,
+            6 * ENTRY_BYTES,
+            Size.HISTORY_REPLY_BYTES,
+            ENTRY_BYTES);
+    world
+        .machines()
+        .forEach(machine -> machine.setTuning(size -> slow.getOrDefault(size, size.usual())));
+    replicate(LAST, first, second);
+    standInForThird();
+
+    world.runFor(5 * SECOND);
+    assertThat(lacking(standIn)).as("after 5 s at 6 entries a second").contains(550L);
+    world.machine(second).crash();
+    world.runFor(5 * SECOND);
+    assertThat(lacking(standIn)).doesNotContain(515L, 550L, 600L);
   }
 
   @Test

@@ -182,6 +182,18 @@ public final class Metrics {
         value ->
             status.copies().partitions().forEach(partition -> value.call(1, partition.toString())));
     labelled(
+        "lane_entries_unavailable",
+        "Entries that some finals wait for, and that no running node has. The lane's holders report it.",
+        "lane",
+        value ->
+            status
+                .unavailableEntries()
+                .forEach(
+                    one ->
+                        value.call(
+                            one.entries().upTo() - one.entries().after(),
+                            engine.name(one.lane()))));
+    labelled(
         "members",
         "Nodes in each state, as known here.",
         "state",

@@ -1,0 +1,69 @@
+package io.tidemark.gossip;
+
+import io.tidemark.host.AtomicFiles;
+import io.tidemark.host.Host;
+import io.tidemark.host.Worker;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps on disk how far each column's windows are stored. Gossip forgets that when all nodes stop
+ * at once, and a partition whose owners have no archive yet would then be computed from the start
+ * of history. A file that is old, missing or damaged only makes such a replay longer.
+ */
+public final class SavedProgress {
+  private static final String PATH = "progress/stored";
+  private static final long PERIOD_MICROS = 10 * Micros.SECOND;
+
+  private final Host host;
+  private final Progress progress;
+  private final Worker worker;
+  private long[] saved;
+  private boolean saving;
+
+  private SavedProgress(Host host, Progress progress) {
+    this.host = host;
+    this.progress = progress;
+    worker = host.worker("progress", host.loop());
+    saved = storedByColumn();
+  }
+
+  /** Blocks while it adds what the disk has to {@code progress}, which it saves from then on. */
+  public static void keep(Host host, Progress progress) throws IOException {
+    List<Long> times =
+        AtomicFiles.readChecked(host.disk(), PATH, in -> in.list(Reader::int64)).orElse(List.of());
+    if (times.size() == host.layout().columns()) {
+      IntStream.range(0, times.size())
+          .forEach(column -> progress.columnStored(column, times.get(column)));
+    }
+    host.loop().every(PERIOD_MICROS, new SavedProgress(host, progress)::saveIfChanged);
+  }
+
+  private long[] storedByColumn() {
+    return IntStream.range(0, host.layout().columns()).mapToLong(progress::storedBefore).toArray();
+  }
+
+  private void saveIfChanged() {
+    long[] stored = storedByColumn();
+    if (saving || Arrays.equals(stored, saved)) {
+      return;
+    }
+    saving = true;
+    Writer content = new Writer().list(Arrays.stream(stored).boxed().toList(), Writer::int64);
+    worker.attempt(
+        () -> {
+          AtomicFiles.replaceChecked(host.disk(), PATH, content);
+          return stored;
+        },
+        written -> {
+          saving = false;
+          saved = written;
+        },
+        failure -> saving = false);
+  }
+}

@@ -1,0 +1,208 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Member;
+import io.tidemark.cluster.Regions;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.host.Size;
+import io.tidemark.node.Status;
+import io.tidemark.query.Interest;
+import io.tidemark.simulator.check.Fleet;
+import io.tidemark.simulator.client.Merchants;
+import io.tidemark.simulator.client.Producer;
+import io.tidemark.simulator.client.Subscriber;
+import io.tidemark.simulator.fault.Dice;
+import io.tidemark.simulator.world.Machine;
+import io.tidemark.simulator.world.World;
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/**
+ * When no owner of a partition has its state, the new owners replay the lanes. They must find the
+ * entries for that, and get through them. All times are simulated, and every answer is checked.
+ */
+@Tag("slow")
+class ReplayStallsTest {
+  /**
+   * The busy lane has a hundredth of 2.2 MB/s, and history is copied at a hundredth of the speed.
+   */
+  private static final Map<Size, Integer> SCALED =
+      Map.of(
+          Size.LANE_COPY_BYTES_PER_SECOND, Size.LANE_COPY_BYTES_PER_SECOND.usual() / 100,
+          Size.HISTORY_REPLY_BYTES, Size.HISTORY_REPLY_BYTES.usual() / 100);
+
+  private static final Map<Size, Integer> SLOW_COPIES =
+      Map.of(Size.LANE_COPY_BYTES_PER_SECOND, 2_000, Size.HISTORY_REPLY_BYTES, 4_000);
+
+  private static final int LANE = 8;
+
+  private final Dice dice = new Dice(new SplittableRandom(1));
+  private World world;
+  private Fleet fleet;
+  private Merchants merchants;
+  private Producer producer;
+  private int sent;
+
+  @Test
+  void theRecentEntriesOfABusyLaneOutliveThreeCrashesSevenSecondsApart() {
+    boot(nineInThreeRegions(Map.of()), SCALED);
+    loadTheLaneFor(75 * SECOND);
+    int[] crashed = crashTheLanesHolders(7 * SECOND);
+
+    long lostAt = loseAllArchives();
+
+    assertFinalsPass(lostAt, 30 * SECOND);
+    assertThat(statuses()).allMatch(status -> status.unavailableEntries().isEmpty());
+    reckonWith(crashed);
+  }
+
+  @Test
+  void aStandInCopiesAllThatAnOwnerOfLongWindowsReplays() {
+    boot(nineInThreeRegions(Map.of("window", "60s", "horizon", "2s")), Map.of());
+    world.runFor(245 * SECOND);
+    int[] crashed = crashTheLanesHolders(12 * SECOND);
+
+    long lostAt = loseAllArchives();
+
+    assertFinalsPass(lostAt, 60 * SECOND);
+    reckonWith(crashed);
+  }
+
+  @Test
+  void theHoldersSayWhichEntriesTheFinalsWaitForAndWhoHasThem() {
+    boot(nineInThreeRegions(Map.of()), SLOW_COPIES);
+    loadTheLaneFor(40 * SECOND);
+    int[] crashed = crashTheLanesHolders(7 * SECOND);
+    long lostAt = loseAllArchives();
+
+    world.runFor(40 * SECOND);
+
+    assertThat(statuses().stream().filter(ReplayStallsTest::holdsTheLane))
+        .hasSize(3)
+        .allSatisfy(
+            status -> {
+              assertThat(status.ready()).isFalse();
+              assertThat(status.notReady())
+                  .anyMatch(
+                      reason ->
+                          reason.matches(
+                              "Some finals wait for entries 1 to \\d+ of london-2's lane, with events from the lane's start to 2027-01-15T08:00:.*Z, which no running node has\\. Start one of \\[london-2, virginia-2, us-west-2\\].*"));
+              assertThat(status.unavailableEntries()).anyMatch(entries -> entries.lane() == LANE);
+            });
+
+    world.machines().forEach(machine -> machine.setTuning(Size::usual));
+    IntStream.of(crashed).forEach(node -> world.machine(node).start());
+    assertFinalsPass(lostAt, 30 * SECOND);
+    reckonWith();
+  }
+
+  /** Each entry then takes a read from the disk, as a large one does with the usual sizes. */
+  @Test
+  void manyReplaysWithSmallReadsDoNotEachWaitForTheirOwnTurnAtTheDisk() {
+    boot(
+        Cluster.standard(13, Settings.DEFAULTS),
+        Map.of(Size.LANE_READ_BYTES, 1, Size.JOURNAL_CACHE_BYTES, 1));
+    world.runFor(65 * SECOND);
+
+    assertFinalsPass(loseAllArchives(), 30 * SECOND);
+    reckonWith();
+  }
+
+  private static boolean holdsTheLane(Status status) {
+    return status.copies().lanes().stream().anyMatch(copy -> copy.lane() == LANE && copy.votes());
+  }
+
+  private static Cluster nineInThreeRegions(Map<String, String> settings) {
+    List<Member> members =
+        IntStream.range(0, 9)
+            .mapToObj(
+                node ->
+                    new Member(Regions.STANDARD.names().get(node % 3) + "-" + node / 3, node % 3))
+            .toList();
+    return new Cluster(members, Regions.STANDARD, Settings.of(settings));
+  }
+
+  private void boot(Cluster cluster, Map<Size, Integer> sizes) {
+    world = new World(1, cluster);
+    for (Machine machine : world.machines()) {
+      machine.setTuning(
+          size ->
+              size == Size.RECENT_HISTORY_MARGIN_SECONDS
+                  ? size.least()
+                  : sizes.getOrDefault(size, size.usual()));
+    }
+    fleet = new Fleet(world);
+    fleet.boot(Scenario.AMPLE / 100);
+    new Recovery(fleet).awaitReady();
+    merchants = new Merchants(world, 20, dice.split());
+    producer = new Producer(fleet, merchants, dice.split());
+    producer.start(100 * MILLI, Micros.NEVER);
+  }
+
+  private void loadTheLaneFor(long micros) {
+    for (long end = world.now() + micros; world.now() < end; world.runFor(20 * MILLI)) {
+      List<Event> batch =
+          IntStream.range(0, 5)
+              .mapToObj(i -> Event.signal("x".repeat(50) + sent++, "busy-" + sent % 400))
+              .toList();
+      fleet.submit(LANE, batch, receipts -> {});
+    }
+    assertThat(fleet.receipts().savedCopies()).isGreaterThan(sent * 9 / 10);
+  }
+
+  private int[] crashTheLanesHolders(long gapMicros) {
+    int[] holders = world.layout().holders(LANE);
+    for (int node : holders) {
+      world.machine(node).crash();
+      world.runFor(gapMicros);
+    }
+    return holders;
+  }
+
+  /** Restarts all running nodes without their archives, and returns the time. */
+  private long loseAllArchives() {
+    for (Machine machine : world.machines().stream().filter(Machine::isUp).toList()) {
+      machine.crash();
+      machine.disk().lose("finals/");
+      machine.start();
+    }
+    return world.now();
+  }
+
+  private void assertFinalsPass(long time, long patienceMicros) {
+    Layout layout = world.layout();
+    Subscriber subscriber =
+        new Subscriber(
+            fleet, Interest.ALL_FINALS, layout.settings().windowOf(time), fleet.reads(0, true));
+    assertThat(world.runUntil(() -> subscriber.completeBefore() > time, patienceMicros))
+        .as("all partitions give finals again")
+        .isTrue();
+    subscriber.close();
+  }
+
+  private List<Status> statuses() {
+    return world.machines().stream()
+        .filter(Machine::isUp)
+        .map(machine -> fleet.status(machine.node()))
+        .toList();
+  }
+
+  private void reckonWith(int... crashed) {
+    IntStream.of(crashed).forEach(node -> world.machine(node).start());
+    producer.stop();
+    new Recovery(fleet).awaitReady();
+    world.runFor(2 * SECOND);
+    fleet.reckon();
+  }
+}
