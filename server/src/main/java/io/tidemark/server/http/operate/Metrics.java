@@ -183,16 +183,14 @@ public final class Metrics {
             status.copies().partitions().forEach(partition -> value.call(1, partition.toString())));
     labelled(
         "lane_entries_unavailable",
-        "Entries that some finals wait for, and that no running node has. The lane's holders report it.",
+        "For each lane that this node holds, the entries that some finals wait for and that no running node has.",
         "lane",
         value ->
             status
-                .unavailableEntries()
+                .copies()
+                .lanes()
                 .forEach(
-                    one ->
-                        value.call(
-                            one.entries().upTo() - one.entries().after(),
-                            engine.name(one.lane()))));
+                    copy -> value.call(unavailableEntries(copy.lane()), engine.name(copy.lane()))));
     labelled(
         "members",
         "Nodes in each state, as known here.",
@@ -203,6 +201,13 @@ public final class Metrics {
                     state ->
                         value.call(
                             engine.layout().nodes(state).length, MembersReport.label(state))));
+  }
+
+  private long unavailableEntries(int lane) {
+    return status.unavailableEntries().stream()
+        .filter(one -> one.lane() == lane)
+        .mapToLong(one -> one.entries().upTo() - one.entries().after())
+        .sum();
   }
 
   private void labelled(
