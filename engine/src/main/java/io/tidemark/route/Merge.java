@@ -134,7 +134,7 @@ final class Merge {
   }
 
   /** The highest frontier of any lane that is not closed. */
-  private long newest() {
+  long newest() {
     long newest = Micros.BEGINNING;
     for (Source source : sources) {
       newest = source.isClosed() ? newest : Math.max(newest, source.frontier);

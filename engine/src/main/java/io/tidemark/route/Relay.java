@@ -123,18 +123,16 @@ final class Relay implements Merge.Drain {
     if (round.madeAt() - talliedAt >= TALLY_PERIOD) {
       talliedAt = round.madeAt();
       tally();
-      if (readsForNobody(round)) {
-        host.loop().execute(this::close);
-      }
     }
   }
 
   /**
-   * Whether all owners are far ahead of this relay, as they are after it was cut off or paused. It
-   * then ends their feeds. They ask again, and get a new relay that starts where they are.
+   * Whether no owner is left, or all are far ahead of this relay, as they are after it was cut off
+   * or paused. It then ends their feeds. They ask again, and get a new relay that starts where they
+   * are.
    */
-  private boolean readsForNobody(Round round) {
-    long reached = Math.max(since, round.newest());
+  private boolean readsForNobody() {
+    long reached = shared.newest() > Micros.BEGINNING ? shared.newest() : since;
     long lookBack = host.layout().settings().paced(LOOK_BACK);
     return feeds.stream().allMatch(feed -> feed.request().from() - lookBack > reached);
   }
@@ -199,7 +197,7 @@ final class Relay implements Merge.Drain {
 
   void remove(OwnerFeed feed) {
     feeds.remove(feed);
-    if (feeds.isEmpty()) {
+    if (readsForNobody()) {
       close();
     }
   }

@@ -44,6 +44,15 @@ class TakeoverTest {
     assertThat(sum(node -> count(node, Counter.FEED_DETOURS))).isGreaterThan(before);
   }
 
+  @Test
+  void theFollowerThatFeedsTheRelaysLeavesTheLeadToTheOther() {
+    int other = world.layout().holders(0)[2];
+    long before = count(other, Counter.LANE_TAKEOVERS);
+    world.machine(0).pause();
+    world.runFor(SECOND);
+    assertThat(count(other, Counter.LANE_TAKEOVERS)).isEqualTo(before + 1);
+  }
+
   private long takeoversAfterAPause() {
     long before = sum(node -> count(node, Counter.LANE_TAKEOVERS));
     world.machine(0).pause();

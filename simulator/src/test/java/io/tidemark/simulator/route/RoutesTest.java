@@ -235,6 +235,7 @@ class RoutesTest {
   }
 
   @Test
+  @Tag("slow")
   void theHolderThatARelayWouldAskNextIsKeptConnected() {
     start(10, 48);
     Layout layout = rig.world.layout();
@@ -256,6 +257,7 @@ class RoutesTest {
   }
 
   @Test
+  @Tag("slow")
   void swappingHoldersThatNoRelayReadsFromOpensNoStream() {
     start(11, 24);
     Arrays.stream(rig.world.layout().nodesIn(2)).forEach(node -> rig.world.machine(node).pause());
@@ -265,6 +267,26 @@ class RoutesTest {
     rig.world.runFor(4 * SECOND);
     assertThat(total(Counter.LANE_HOLDER_CHANGES) - swaps).isGreaterThanOrEqualTo(12);
     assertThat(detours()).isEqualTo(detours);
+  }
+
+  @Test
+  @Tag("slow")
+  void aRelayThatWasCutOffDoesNotReadWhatItsOwnersNoLongerNeed() {
+    start(12, 6);
+    long calm = laneBytesReadIn(4 * SECOND);
+    rig.world.network().isolate(1);
+    rig.world.runFor(40 * SECOND);
+    // As an owner does that has taken a snapshot.
+    rig.reopen(1, rig.world.now() - SECOND);
+    rig.world.network().heal();
+    assertThat(laneBytesReadIn(4 * SECOND)).isLessThan(2 * calm);
+    assertThat(rig.worstLag(SECOND, 1)).isLessThan(800 * MILLI);
+  }
+
+  private long laneBytesReadIn(long micros) {
+    long before = total(Counter.LANE_BYTES_READ);
+    rig.world.runFor(micros);
+    return total(Counter.LANE_BYTES_READ) - before;
   }
 
   private long detours() {
