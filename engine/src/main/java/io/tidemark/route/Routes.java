@@ -25,7 +25,8 @@ import java.util.Map;
 /** A node's three parts in getting events to their owners: lane holder, relay and owner. */
 public final class Routes implements Feeds.Opener {
   /**
-   * One node in each region looks for changes at once; each of the others waits this much longer.
+   * Gossip gets this long to make a scan for changes needless. Then one node in each region scans,
+   * and each of the others waits this much longer.
    */
   private static final long SCAN_STEP_MICROS = 500 * Micros.MILLI;
 
@@ -99,7 +100,7 @@ public final class Routes implements Feeds.Opener {
       return;
     }
     int[] region = host.layout().nodesIn(host.layout().cluster().region(host.self()));
-    if (changeScan == null && stepsWaited++ >= Arrays.binarySearch(region, host.self())) {
+    if (changeScan == null && stepsWaited++ > Arrays.binarySearch(region, host.self())) {
       changeScan = open(PartitionSet.NONE, changes.knownBeforeMicros(), ChangeScan.SINK);
     }
   }
