@@ -321,9 +321,14 @@ final class Merge {
     /**
      * Each holder has its own {@code keep}. So all are asked, and removed entries are skipped only
      * after a while, as few as possible. Should that holder fail, any will do after another while.
+     *
+     * <p>Nor does a node that was cut off start from a stale copy, which may end long ago.
      */
     @Override
     public boolean declines(Mark first) {
+      if (position == Follow.NOWHERE && first.stale() && !streams.mayAsk(host.self())) {
+        return true;
+      }
       long offered = first.position();
       if (first.removedBefore() == Micros.BEGINNING || offered <= position) {
         return false;

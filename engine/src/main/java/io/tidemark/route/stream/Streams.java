@@ -111,7 +111,8 @@ public final class Streams {
     contact.heard(node);
   }
 
-  boolean mayAsk(int standIn) {
+  /** Whether a stand-in is worth asking. It is not while this node is cut off, or just back. */
+  public boolean mayAsk(int standIn) {
     return contact.mayAsk(standIn);
   }
 

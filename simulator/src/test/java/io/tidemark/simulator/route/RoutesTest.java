@@ -276,9 +276,9 @@ class RoutesTest {
     long calm = laneBytesReadIn(4 * SECOND);
     rig.world.network().isolate(1);
     rig.world.runFor(40 * SECOND);
-    // As an owner does that has taken a snapshot.
-    rig.reopen(1, rig.world.now() - SECOND);
     rig.world.network().heal();
+    // As an owner does once it has fetched a snapshot.
+    rig.world.loop().schedule(500 * MILLI, () -> rig.reopen(1, rig.world.now() - SECOND));
     assertThat(laneBytesReadIn(4 * SECOND)).isLessThan(2 * calm);
     assertThat(rig.worstLag(SECOND, 1)).isLessThan(800 * MILLI);
   }
