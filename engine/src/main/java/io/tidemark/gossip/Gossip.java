@@ -5,6 +5,7 @@ import io.tidemark.clock.Readings;
 import io.tidemark.clock.Seats;
 import io.tidemark.host.Host;
 import io.tidemark.host.Topic;
+import io.tidemark.lane.Activity;
 import io.tidemark.membership.ChangeLog;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
@@ -12,9 +13,9 @@ import io.tidemark.wire.Writer;
 import java.util.Set;
 
 /**
- * Swaps {@link Progress}, {@link Liveness} and clock samples with a few random peers, at a rate
- * that does not grow with the cluster. Windows are closed by the frontiers that ride on feeds; this
- * is how a node learns that its own feed or its own clock is off.
+ * Swaps {@link Progress}, {@link Liveness}, {@link Activity} and clock samples with a few random
+ * peers, at a rate that does not grow with the cluster. Windows are closed by the frontiers that
+ * ride on feeds; this is how a node learns that its own feed or its own clock is off.
  */
 public final class Gossip {
   private static final long PERIOD = 200 * Micros.MILLI;
@@ -33,6 +34,7 @@ public final class Gossip {
   private final Progress progress;
 
   private final Liveness liveness;
+  private final Activity activity;
   private final GoneNodes gone;
   private final ChangeLog changes;
   private View view;
@@ -51,6 +53,7 @@ public final class Gossip {
     this.progress = progress;
     this.view = new View(host, seats);
     this.liveness = new Liveness(host);
+    this.activity = new Activity(host);
     this.gone = new GoneNodes(host, liveness);
     this.start = new ClusterStart(host, clock);
     this.run = host.random().nextLong();
@@ -61,6 +64,10 @@ public final class Gossip {
 
   public Liveness liveness() {
     return liveness;
+  }
+
+  public Activity activity() {
+    return activity;
   }
 
   /** Spreads the word that this node is about to stop, starting with a peer in every seat. */
@@ -88,6 +95,7 @@ public final class Gossip {
     changes.mergeSummary(from, in);
     liveness.merge(from, in);
     start.merge(in);
+    activity.merge(in);
     if (type == PING) {
       // Answered even by a node that doubts its clock, or a cold start would deadlock.
       host.network()
@@ -141,6 +149,7 @@ public final class Gossip {
     changes.writeSummary(out);
     liveness.writeTo(out);
     start.writeTo(out);
+    activity.writeTo(out);
     return out;
   }
 }

@@ -26,10 +26,18 @@ public final class Milestones {
     }
   }
 
-  /** The median time from a window's end, given how far the real time is ahead of loop time. */
+  /**
+   * The median time from a window's end, given how far the real time is ahead of loop time. It is
+   * empty for a role that the node has since lost, as when it stood in for a relay while the
+   * cluster started.
+   */
   public synchronized OptionalLong usualDelay(Milestone milestone, long loopToRealTime) {
     TreeMap<Long, Long> times = reachedAt.getOrDefault(milestone, new TreeMap<>());
-    return times.entrySet().stream()
+    TreeMap<Long, Long> promised = reachedAt.get(Milestone.PROMISED);
+    return times
+        .tailMap(promised == null ? Long.MIN_VALUE : promised.firstKey())
+        .entrySet()
+        .stream()
         .mapToLong(time -> time.getValue() + loopToRealTime - time.getKey())
         .sorted()
         .skip(times.size() / 2)

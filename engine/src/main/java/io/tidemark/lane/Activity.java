@@ -2,34 +2,53 @@ package io.tidemark.lane;
 
 import io.tidemark.host.Host;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Reader;
+import io.tidemark.wire.Writer;
 
 /**
- * Whether this node has lately seen events in any of its roles: as a lane's home or holder, as a
- * relay, or as an owner. An idle node skips the {@link FrontierSteps} within a window, to save
- * messages. Finals wait for every lane, so a lane or a row that has no events of its own must keep
- * taking those steps while the cluster around it has some. Used on the node's loop.
+ * Whether this node has lately seen events in any of its roles (as a lane's home or holder, as a
+ * relay, or as an owner), or has gossiped with a node that has. An idle node skips the {@link
+ * FrontierSteps} within a window, to save messages. Finals wait for every lane, so a lane or a row
+ * that has no events of its own must keep taking those steps while the cluster around it has some.
+ * Used on the node's loop.
  */
 public final class Activity {
   private static final long IDLE_AFTER_MICROS = Micros.SECOND;
 
   private final Host host;
-  private long eventsAtMicros;
+  private long seenAtMicros = Micros.BEGINNING;
+  private long heardAtMicros;
 
   public Activity(Host host) {
     this.host = host;
-    eventsAtMicros = host.loop().now();
+    heardAtMicros = host.loop().now();
   }
 
   public void sawEvents() {
-    eventsAtMicros = host.loop().now();
+    seenAtMicros = host.loop().now();
   }
 
-  /** How long ago this node last saw an event, or else started. */
+  /** How long ago this node last saw or heard of events, or else started. */
   public long sinceEventsMicros() {
-    return host.loop().now() - eventsAtMicros;
+    return host.loop().now() - Math.max(seenAtMicros, heardAtMicros);
   }
 
   public boolean isIdle() {
-    return sinceEventsMicros() > host.layout().settings().paced(IDLE_AFTER_MICROS);
+    return sinceEventsMicros() > idleAfterMicros();
+  }
+
+  /** Tells a peer only what this node has seen itself, or the news would go round for ever. */
+  public void writeTo(Writer out) {
+    out.bool(seenAtMicros > host.loop().now() - idleAfterMicros());
+  }
+
+  public void merge(Reader in) {
+    if (in.bool()) {
+      heardAtMicros = host.loop().now();
+    }
+  }
+
+  private long idleAfterMicros() {
+    return host.layout().settings().paced(IDLE_AFTER_MICROS);
   }
 }

@@ -114,7 +114,7 @@ public final class Node implements Service {
     store.takeHints(() -> reach.oldestReplayed(progress.storedBefore()), gossip.liveness()::isAway);
     store.takeGoneNodes(gossip.liveness()::isGone);
     store.takeLostEntries(this::lostEntries);
-    Activity activity = new Activity(host);
+    Activity activity = gossip.activity();
     routes =
         new Routes(
             PacedHost.of(host), clock, lanes, progress, gossip.liveness(), activity, changes);

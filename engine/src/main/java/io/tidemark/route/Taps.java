@@ -67,20 +67,7 @@ final class Taps {
       alarm.ringBy(
           pumpedAt + (rest > 0 ? Lane.IDLE_PERIOD + rest : Pace.longestBatchMicros(host.layout())));
       lane.read(lane.committed() - 1, 1, entries -> entries.forEach(this::promised));
-    } else {
-      // A node that feeds no relay and owns no keys sees events only here.
-      lane.read(lane.committed() - 1, 1, entries -> entries.forEach(this::noteEvents));
     }
-  }
-
-  /** Returns whether this entry has events, or one has had some since the last that was noted. */
-  private boolean noteEvents(Entry entry) {
-    boolean found = entry.reach() > reach || entry.bytes().length > Entry.HEADER_BYTES;
-    if (found) {
-      activity.sawEvents();
-    }
-    reach = Math.max(reach, entry.reach());
-    return found;
   }
 
   private void promised(Entry entry) {
@@ -88,12 +75,14 @@ final class Taps {
       alarm.ringBy(host.loop().now());
       host.reached(Milestone.COMMITTED, host.layout().settings().windowOf(entry.frontier()));
     }
-    if (noteEvents(entry)) {
+    if (entry.reach() > reach || entry.bytes().length > Entry.HEADER_BYTES) {
+      activity.sawEvents();
       alarm.ringBy(pumpedAt + Pace.longestBatchMicros(host.layout()));
     }
     if (rest == 0 && FrontierSteps.passes(host.layout(), frontier, entry.frontier())) {
       alarm.ringBy(host.loop().now());
     }
+    reach = Math.max(reach, entry.reach());
     frontier = Math.max(frontier, entry.frontier());
   }
 

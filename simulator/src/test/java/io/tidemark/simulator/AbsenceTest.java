@@ -3,6 +3,8 @@ package io.tidemark.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.time.Micros;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -17,6 +19,27 @@ class AbsenceTest {
 
     assertThat(away.get("totals_final_ms_mean")).isLessThan(calm.get("totals_final_ms_mean") + 30);
     assertThat(away.get("pairs_final_ms_mean")).isLessThan(calm.get("pairs_final_ms_mean") + 40);
+  }
+
+  /** The new nodes have no producers, own no keys, and hold only each other's lanes. */
+  @Test
+  void nodesThatSeeNoEventsInAnyRoleDoNotDelayPairs() {
+    var plan =
+        new CalmRun.Plan(
+            48,
+            Settings.DEFAULTS,
+            CalmRun.Clocks.EVERYDAY,
+            0,
+            List.of(Strike.ADD_NODES),
+            10,
+            false,
+            Absence.NOTHING,
+            Micros.NEVER);
+    Outcome outcome = CalmRun.run(1, plan, line -> {});
+
+    assertThat(outcome.violation()).isNull();
+    assertThat(outcome.figures().get("add_nodes_ends.pairs_ms"))
+        .isLessThan(outcome.figures().get("calm.pairs_ms") + 20);
   }
 
   private static Map<String, Double> figuresWithout(Absence absence) {

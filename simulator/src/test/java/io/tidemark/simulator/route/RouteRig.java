@@ -66,7 +66,7 @@ final class RouteRig {
                   () -> World.EPOCH,
                   gossip.liveness(),
                   slowStart::defers);
-          Activity activity = new Activity(host);
+          Activity activity = gossip.activity();
           Routes routes =
               new Routes(host, clock, lanes, progress, gossip.liveness(), activity, changes);
           routesOf[host.self()] = routes;
