@@ -182,3 +182,4 @@
 | After a power cut during a change of members, a partition's new owners replayed all history | an outside review | each node saves how far the windows are stored; `ChangingMembersTest` |
 | Leaving nodes that voted in each other's lanes restarted, and each fenced its earlier process there. Each then waited to be admitted to its own lane before it claimed in the other's, so all finals stopped for good | the simulation: `RECOVERY` in seed 3011889 | it is enough that the voters of its own lane have saved its claim ([step 20](../docs/lane-protocol.md#learning-every-lane-again)); `ChangingMembersTest` |
 | The simulation's fault `SHORT_KEEP` restarted its node up to 2 s after all faults had been ended. The final checks had by then found the node whole, and took its honest "not yet" for a broken promise | the simulation: `RECOVERY` in seed 3005981 | ending all faults does that restart at once; `FaultLimitsTest` |
+| A snapshot's patience with a node grew with all the time since the copy began, so each timeout, and above all a pause, made the next wait longer. Nodes were not ready for minutes | the simulation: `RECOVERY` in 3 of 3,000 seeds | it grows only with the time that answered requests took; `SnapshotTest` |

@@ -59,13 +59,16 @@ final class SnapshotFetch {
   private final OtherOwners others;
   private final ShardHandle shard;
   private final Supplier<Usage> nodeUsage;
-  private final long startedAtMicros;
+
   private final Int2IntOpenHashMap sourceFailures = new Int2IntOpenHashMap();
   private final Int2IntOpenHashMap checkerFailures = new Int2IntOpenHashMap();
   private State state = State.COPYING;
   private SnapshotCursor cursor;
   private long checkedBeforeMicros;
   private int chunkBytes;
+
+  /** How long the chunks that have come took in all. Requests that got no answer do not count. */
+  private long copyingMicros;
 
   /** The node that sent the latest chunk, or this one before the first; and its count of bytes. */
   private int source;
@@ -95,7 +98,7 @@ final class SnapshotFetch {
     this.others = others;
     this.shard = shard;
     this.nodeUsage = nodeUsage;
-    this.startedAtMicros = host.loop().now();
+
     this.cursor = SnapshotCursor.at(fromMicros);
     this.checkedBeforeMicros = fromMicros;
     this.chunkBytes = host.tuning().get(Size.ARCHIVE_COPY_BYTES);
@@ -130,16 +133,17 @@ final class SnapshotFetch {
     check();
   }
 
+  private boolean isOverdue(Asked asked, Int2IntOpenHashMap failures) {
+    return asked != null
+        && host.loop().now() - asked.atMicros > patienceMicros() << failures.get(asked.node);
+  }
+
   /**
-   * The patience doubles with each failure. It also grows with the copy, since a long one has long
+   * It doubles with each failure of a node. It also grows with the copy, since a long one has long
    * windows or large chunks, which take longer to digest and to send.
    */
-  private boolean isOverdue(Asked asked, Int2IntOpenHashMap failures) {
-    if (asked == null) {
-      return false;
-    }
-    long patienceMicros = announcePeriodMicros() + (asked.atMicros - startedAtMicros) / LEAST_SPEED;
-    return host.loop().now() - asked.atMicros > patienceMicros << failures.get(asked.node);
+  private long patienceMicros() {
+    return announcePeriodMicros() + copyingMicros / LEAST_SPEED;
   }
 
   /** A shard that is level keeps up with its source while the others of its crew are copied. */
@@ -174,6 +178,8 @@ final class SnapshotFetch {
       return;
     }
     int node = chunkAsked.node;
+    // If it took longer, this node may itself have been paused.
+    copyingMicros += Math.min(host.loop().now() - chunkAsked.atMicros, patienceMicros());
     chunkAsked = null;
     if (reply.chunk().isEmpty()) {
       sourceFailures.put(node, LAST_SOURCE_ATTEMPTS);

@@ -245,6 +245,33 @@ class SnapshotTest {
   }
 
   @Test
+  void aPauseDuringACopyDoesNotMakeANodeWaitLongerForASilentSource() {
+    boot(3, Map.of());
+    world.runFor(5 * SECOND);
+    producer.stop();
+    loseArchives(owners[0]);
+    List<Integer> senders = new ArrayList<>();
+    // The chunks of whichever node is asked first are lost.
+    world
+        .network()
+        .drop(
+            (from, to, message) ->
+                to == owners[0]
+                    && isChunkOfPartition(message)
+                    && senders.add(from)
+                    && from == senders.get(0));
+    world.machine(owners[0]).start();
+    assertThat(world.runUntil(() -> !senders.isEmpty(), 3 * SECOND)).isTrue();
+    world.machine(owners[0]).pause();
+    world.runFor(60 * SECOND);
+    world.machine(owners[0]).resume();
+
+    awaitLevel(owners[0], 8 * SECOND);
+    world.network().heal();
+    reckon();
+  }
+
+  @Test
   void ownersThatHaveAllLostTheirArchivesReplayTheLanes() {
     boot(6, Map.of());
     world.runFor(25 * SECOND);
