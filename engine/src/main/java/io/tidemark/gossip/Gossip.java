@@ -3,6 +3,8 @@ package io.tidemark.gossip;
 import io.tidemark.clock.CheckedClock;
 import io.tidemark.clock.Readings;
 import io.tidemark.clock.Seats;
+import io.tidemark.cluster.Availability;
+import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
 import io.tidemark.host.Topic;
 import io.tidemark.lane.Activity;
@@ -11,6 +13,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Swaps {@link Progress}, {@link Liveness}, {@link Activity} and clock samples with a few random
@@ -70,12 +73,23 @@ public final class Gossip {
     return activity;
   }
 
-  /** Spreads the word that this node is about to stop, starting with a peer in every seat. */
+  /**
+   * Spreads the word that this node is about to stop, starting with a peer in every seat, and with
+   * the nodes that will compute its partitions, since its readers are about to look for those.
+   */
   public void announceShutdown() {
     liveness.announceShutdown();
     for (int pings = seats.count(); pings > 0; pings--) {
       host.network().send(view.next(), message(PING, run, host.loop().now()));
     }
+    Layout layout = host.layout();
+    Availability others =
+        Availability.of(
+            node -> node != host.self() && liveness.isAvailable(node), liveness::hasRoomToStandIn);
+    IntStream.of(layout.partitionsOf(host.self()))
+        .flatMap(partition -> IntStream.of(layout.owners(partition, others)))
+        .distinct()
+        .forEach(node -> host.network().send(node, message(PING, run, host.loop().now())));
   }
 
   /** Takes an operator's word that these nodes are gone: see {@link GoneNodes}. */

@@ -54,6 +54,12 @@ final class OwnerDirectory {
         : Stream.concat(usual, entry.named.stream().filter(layout::isMember)).distinct();
   }
 
+  /** Whether so many of a partition's owners are suspects that some stand-in must be unknown. */
+  boolean lacksStandIn(int partition) {
+    return owners(partition).filter(node -> !reads.suspects().contains(node)).count()
+        < reads.layout().owners(partition).length;
+  }
+
   /** Takes what a node has said. It knows best whether it computes the partition itself. */
   void learn(int partition, int from, List<Integer> owners) {
     Cluster cluster = reads.layout().cluster();

@@ -82,6 +82,14 @@ final class Read implements Cancellable {
     }
     dueAt = loop.now() + dueIn;
     widen();
+    searchIfAnOwnerHasFailed();
+  }
+
+  /** A stand-in is usually beside the owner that failed, and so quicker than the other owners. */
+  private void searchIfAnOwnerHasFailed() {
+    if (query instanceof Query.Finals && reads.directory().lacksStandIn(query.partition())) {
+      startSearch();
+    }
   }
 
   /** Asks one more owner. A suspect is never asked alone, so trying it again costs no time. */
@@ -197,6 +205,7 @@ final class Read implements Cancellable {
     if (leg == legs.get(started - 1)) {
       widen();
     }
+    searchIfAnOwnerHasFailed();
   }
 
   /** Owners remove windows at different times, and one with a new disk never had the old ones. */

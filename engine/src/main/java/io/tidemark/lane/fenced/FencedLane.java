@@ -45,6 +45,11 @@ final class FencedLane implements Lane {
 
   private static final long SEARCH_AFTER_MICROS = Micros.SECOND;
 
+  /** Changes that can wait do not begin while the frontier is this close to a window's end. */
+  private static final long BEFORE_WINDOW_END_MICROS = 400 * Micros.MILLI;
+
+  private static final long AFTER_WINDOW_END_MICROS = 150 * Micros.MILLI;
+
   /** What all of a node's lanes have in common. */
   record Shared(
       Host host,
@@ -120,7 +125,7 @@ final class FencedLane implements Lane {
   private boolean prompt;
   private boolean timeless = true;
   private boolean deferring;
-  private boolean stopping;
+  private long stoppingSince = Micros.NEVER;
   private long warnAt;
 
   /**
@@ -324,8 +329,10 @@ final class FencedLane implements Lane {
 
   /** From now on this node leads only while no other can. */
   void prepareToStop() {
-    stopping = true;
+    stoppingSince = clock.now();
+    steering.prepareToStop();
     if (role instanceof Leader leader) {
+      steering.steer(leader, isWindowEndNear());
       handOverIfDue(leader);
     }
     settle();
@@ -395,7 +402,7 @@ final class FencedLane implements Lane {
       patience.noteElection();
       unconfirmed.abandon();
     } else if (!handOverIfDue(leader)) {
-      steering.steer(leader);
+      steering.steer(leader, isWindowEndNear());
       for (int node : leader.learners()) {
         Peer learner = holders.peer(node);
         if (!learner.inTouch(patience.homeLag())
@@ -407,9 +414,27 @@ final class FencedLane implements Lane {
     }
   }
 
+  /**
+   * A change of leader or of holders holds up commits for a round trip or two, which delays no
+   * final in the middle of a window. No moment is better than another if windows are too short to
+   * have such a middle, or if the frontier does not keep pace with real time.
+   */
+  private boolean isWindowEndNear() {
+    Settings settings = host.layout().settings();
+    long frontier = log.frontierAt(log.last());
+    long behind = shared.passedMicros().getAsLong() - settings.grace() - frontier;
+    long before = settings.paced(BEFORE_WINDOW_END_MICROS);
+    long after = settings.paced(AFTER_WINDOW_END_MICROS);
+    if (Math.abs(behind) > before || settings.window() < 2 * before + after) {
+      return false;
+    }
+    long offset = frontier - settings.windowOf(frontier);
+    return offset < after || offset > settings.window() - before;
+  }
+
   /** The vote follows the last entries down the same way, so the successor can lead on arrival. */
   private boolean handOverIfDue(Leader leader) {
-    int successor = leader.successor(stopping);
+    int successor = leader.successor(stoppingSince, isWindowEndNear());
     if (successor >= 0) {
       long limit = holders.peer(successor).roundTrip() + patience.silence();
       handOver = new HandOver(successor, clock.now() + limit);
@@ -755,7 +780,7 @@ final class FencedLane implements Lane {
             | (prompt ? Report.PROMPT : 0)
             | (timeless ? Report.TIMELESS : 0)
             | (deferring ? Report.DEFERS : 0)
-            | (stopping ? Report.STOPPING : 0)
+            | (stoppingSince != Micros.NEVER ? Report.STOPPING : 0)
             | (saved.blank() ? Report.BLANK : 0)
             | (shared.store().diskFull() ? Report.DISK_FULL : 0);
     return new Report(

@@ -37,6 +37,7 @@ final class Steering {
   private final Holders holders;
   private final Patience patience;
   private final Availability available;
+  private boolean stopping;
 
   Steering(Host host, Holders holders, Patience patience, Availability available) {
     this.host = host;
@@ -45,7 +46,13 @@ final class Steering {
     this.available = available;
   }
 
-  void steer(Leader leader) {
+  /** From now on this node wants a stand-in for itself too. */
+  void prepareToStop() {
+    stopping = true;
+  }
+
+  /** While {@code windowEndIsNear}, only a holder that is absent is replaced. */
+  void steer(Leader leader, boolean windowEndIsNear) {
     Configuration configuration = holders.configuration();
     List<Integer> usual = holders.usual();
     if (configuration.isJoint() || !holders.isVoter()) {
@@ -73,7 +80,11 @@ final class Steering {
         next.equals(usual)
             ? !next.equals(configuration.holders())
             : !Set.copyOf(next).equals(Set.copyOf(configuration.holders()));
-    if (differs && Configuration.isMajority(next, this::isInTouch) && leader.isSettled()) {
+    boolean canWait = windowEndIsNear && configuration.holders().stream().noneMatch(this::isAbsent);
+    if (differs
+        && !canWait
+        && Configuration.isMajority(next, this::isInTouch)
+        && leader.isSettled()) {
       LOG.info(
           "Lane {} changes its holders from {} to {}.",
           host.layout().cluster().name(holders.lane),
@@ -145,7 +156,7 @@ final class Steering {
    */
   private boolean isStopping(int node) {
     if (node == holders.self) {
-      return false;
+      return stopping;
     }
     Peer peer = holders.peer(node);
     return peer.reports(Report.STOPPING)
