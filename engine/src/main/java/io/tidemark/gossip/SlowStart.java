@@ -41,7 +41,7 @@ public final class SlowStart {
 
   private final Host host;
   private final Liveness liveness;
-  private final BooleanSupplier ownerCaughtUp;
+  private final BooleanSupplier caughtUp;
   private final long stepMicros;
 
   /** The nodes that have been seen in their slow start during this one, this node among them. */
@@ -55,11 +55,14 @@ public final class SlowStart {
   private int stepsTaken;
   private boolean over;
 
-  /** {@code ownerCaughtUp} is whether the node gives the finals of its partitions. */
-  public SlowStart(Host host, Liveness liveness, BooleanSupplier ownerCaughtUp) {
+  /**
+   * The steps after the first also wait for {@code caughtUp}: that the node leads its own lane, and
+   * gives the finals of its partitions.
+   */
+  public SlowStart(Host host, Liveness liveness, BooleanSupplier caughtUp) {
     this.host = host;
     this.liveness = liveness;
-    this.ownerCaughtUp = ownerCaughtUp;
+    this.caughtUp = caughtUp;
     stepMicros =
         host.layout().settings().paced(host.layout().settings().awayAfter()) / STEPS_IN_AWAY_AFTER;
     probedAt = host.loop().now();
@@ -104,7 +107,7 @@ public final class SlowStart {
     if (stepsTaken == 0) {
       IntStream.of(host.layout().members()).filter(liveness::isStarting).forEach(cohort::set);
     }
-    boolean unfit = late || stepsTaken > 0 && !ownerCaughtUp.getAsBoolean();
+    boolean unfit = late || stepsTaken > 0 && !caughtUp.getAsBoolean();
     if (unfit && delayMicros < MOST_DELAY_STEPS * stepMicros) {
       delayMicros += Math.max(0, now - Math.max(onTimeSince, turnAt() - stepMicros));
       onTimeSince = now;

@@ -106,7 +106,7 @@ public final class Node implements Service {
     clock = new NarrowedClock(host, checkedClock);
     gossip = new Gossip(host, seats, checkedClock, progress, changes);
     gossip.liveness().countAsAwayWhile(store::isStalled);
-    SlowStart slowStart = new SlowStart(host, gossip.liveness(), () -> owner().caughtUp());
+    SlowStart slowStart = new SlowStart(host, gossip.liveness(), this::leadsAndGivesFinals);
     lanes =
         new FencedLanes(
             PacedHost.of(host), store, clock::passed, gossip.liveness(), slowStart::defers);
@@ -343,6 +343,10 @@ public final class Node implements Service {
 
   public Lanes lanes() {
     return lanes;
+  }
+
+  private boolean leadsAndGivesFinals() {
+    return lanes.get(host.self()).leads() && owner.caughtUp();
   }
 
   private void removeBefore(long time) {

@@ -14,7 +14,7 @@ import io.tidemark.time.Micros;
  *   <li>It refuses new events and questions, tells its followers to open other streams, and tells
  *       all by gossip that it is as good as away.
  *   <li>It waits for the receipts that it owes.
- *   <li>It hands over the lanes that it leads, if possible to a stand-in that has taken its seat.
+ *   <li>It hands over the lanes that it leads.
  *   <li>It goes on voting and feeding its streams for a moment, while stand-ins take its place in
  *       its lanes and as a relay.
  * </ol>

@@ -16,12 +16,13 @@ class PlannedRestartTest {
    */
   @ParameterizedTest
   @ValueSource(ints = {0, 5})
-  void aPlannedRestartAddsUnder50MsToAnyWindowsTotals(int seed) {
+  void aPlannedRestartAddsUnder50MsToAnyWindowsTotalsOrPairs(int seed) {
     Outcome outcome =
         CalmRun.run(
             seed, 12, Settings.DEFAULTS, CalmRun.Clocks.EVERYDAY, null, true, Absence.NOTHING);
 
     assertThat(outcome.violation()).isNull();
     assertThat(outcome.figures().get("restart_totals_added_ms")).isLessThan(50);
+    assertThat(outcome.figures().get("restart_pairs_added_ms")).isLessThan(50);
   }
 }

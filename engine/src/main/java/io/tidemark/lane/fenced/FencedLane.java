@@ -48,7 +48,7 @@ final class FencedLane implements Lane {
   /** Changes that can wait do not begin while the frontier is this close to a window's end. */
   private static final long BEFORE_WINDOW_END_MICROS = 400 * Micros.MILLI;
 
-  private static final long AFTER_WINDOW_END_MICROS = 150 * Micros.MILLI;
+  private static final long AFTER_WINDOW_END_MICROS = 250 * Micros.MILLI;
 
   /** What all of a node's lanes have in common. */
   record Shared(
@@ -125,7 +125,7 @@ final class FencedLane implements Lane {
   private boolean prompt;
   private boolean timeless = true;
   private boolean deferring;
-  private long stoppingSince = Micros.NEVER;
+  private boolean stopping;
   private long warnAt;
 
   /**
@@ -329,10 +329,8 @@ final class FencedLane implements Lane {
 
   /** From now on this node leads only while no other can. */
   void prepareToStop() {
-    stoppingSince = clock.now();
-    steering.prepareToStop();
+    stopping = true;
     if (role instanceof Leader leader) {
-      steering.steer(leader, isWindowEndNear());
       handOverIfDue(leader);
     }
     settle();
@@ -425,7 +423,7 @@ final class FencedLane implements Lane {
     long behind = shared.passedMicros().getAsLong() - settings.grace() - frontier;
     long before = settings.paced(BEFORE_WINDOW_END_MICROS);
     long after = settings.paced(AFTER_WINDOW_END_MICROS);
-    if (Math.abs(behind) > before || settings.window() < 2 * before + after) {
+    if (Math.abs(behind) > before || settings.window() < before + 2 * after) {
       return false;
     }
     long offset = frontier - settings.windowOf(frontier);
@@ -434,7 +432,7 @@ final class FencedLane implements Lane {
 
   /** The vote follows the last entries down the same way, so the successor can lead on arrival. */
   private boolean handOverIfDue(Leader leader) {
-    int successor = leader.successor(stoppingSince, isWindowEndNear());
+    int successor = leader.successor(stopping, isWindowEndNear());
     if (successor >= 0) {
       long limit = holders.peer(successor).roundTrip() + patience.silence();
       handOver = new HandOver(successor, clock.now() + limit);
@@ -780,7 +778,7 @@ final class FencedLane implements Lane {
             | (prompt ? Report.PROMPT : 0)
             | (timeless ? Report.TIMELESS : 0)
             | (deferring ? Report.DEFERS : 0)
-            | (stoppingSince != Micros.NEVER ? Report.STOPPING : 0)
+            | (stopping ? Report.STOPPING : 0)
             | (saved.blank() ? Report.BLANK : 0)
             | (shared.store().diskFull() ? Report.DISK_FULL : 0);
     return new Report(

@@ -17,11 +17,6 @@ final class Leader implements Role {
   /** An entry that came this long after the last is likely to be left alone for as long. */
   private static final long LULL_MICROS = 50 * Micros.MILLI;
 
-  /**
-   * Long enough to seat a learner. It is in real time, whatever the pace, as a shutdown's limit is.
-   */
-  private static final long LEAVE_SEAT_MICROS = 1_500 * Micros.MILLI;
-
   private final Host host;
   private final Replica replica;
   private final Holders holders;
@@ -187,22 +182,17 @@ final class Leader implements Role {
 
   /**
    * At every tick: the holder to hand the lane over to now, or -1. That is the preferred leader,
-   * once it has kept up for a while and wants it; or any that keeps up, if this node holds the lane
-   * no more. A node that is stopping first gives a learner some time to take its seat, since that
-   * is usually the preferred leader.
+   * once it has kept up for a while and wants it; or any that keeps up, if this node is stopping or
+   * holds the lane no more.
    *
-   * @param stoppingSince when this node began to stop, or {@code NEVER}
    * @param windowEndIsNear whether a hand-over that can wait should wait
    */
-  int successor(long stoppingSince, boolean windowEndIsNear) {
+  int successor(boolean stopping, boolean windowEndIsNear) {
     int preferred = preferredLeader();
     if (!couldLead(preferred)) {
       preferredWellSince = clock.now();
     }
-    long stoppingFor = clock.now() - stoppingSince;
-    if (!holders.isVoter()
-        || stoppingFor >= 0 && learners.isEmpty() && !windowEndIsNear
-        || stoppingFor > LEAVE_SEAT_MICROS / host.layout().settings().pace()) {
+    if (stopping && !windowEndIsNear || !holders.isVoter()) {
       return holders.configuration().voters().stream()
           .filter(node -> couldLead(node) && couldLeadAtOnce(node))
           .min(

@@ -37,18 +37,12 @@ final class Steering {
   private final Holders holders;
   private final Patience patience;
   private final Availability available;
-  private boolean stopping;
 
   Steering(Host host, Holders holders, Patience patience, Availability available) {
     this.host = host;
     this.holders = holders;
     this.patience = patience;
     this.available = available;
-  }
-
-  /** From now on this node wants a stand-in for itself too. */
-  void prepareToStop() {
-    stopping = true;
   }
 
   /** While {@code windowEndIsNear}, only a holder that is absent is replaced. */
@@ -156,7 +150,7 @@ final class Steering {
    */
   private boolean isStopping(int node) {
     if (node == holders.self) {
-      return stopping;
+      return false;
     }
     Peer peer = holders.peer(node);
     return peer.reports(Report.STOPPING)
