@@ -25,6 +25,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [shorter-failures.md](shorter-failures.md) | Where did the rest of a failure's time go, and how short can a timeout be without a storm? |
 | [changing-members.md](changing-members.md) | How do all nodes agree on who is a member, without a vote? |
 | [finding-the-members.md](finding-the-members.md) | How does a process, a command or a client find its place in a cluster that changes? |
+| [slow-start.md](slow-start.md) | How do nodes that return or join get their work back without delaying finals? |
 | [planned-restarts.md](planned-restarts.md) | What does SIGTERM cost, and why? |
 | [journal-format.md](journal-format.md) | How do lanes lie on disk, and how is a torn tail told from damage? |
 | [copying-history.md](copying-history.md) | How does a new holder vote at once, and get a lane's past afterwards? |

@@ -183,3 +183,7 @@
 | Leaving nodes that voted in each other's lanes restarted, and each fenced its earlier process there. Each then waited to be admitted to its own lane before it claimed in the other's, so all finals stopped for good | the simulation: `RECOVERY` in seed 3011889 | it is enough that the voters of its own lane have saved its claim ([step 20](../docs/lane-protocol.md#learning-every-lane-again)); `ChangingMembersTest` |
 | The simulation's fault `SHORT_KEEP` restarted its node up to 2 s after all faults had been ended. The final checks had by then found the node whole, and took its honest "not yet" for a broken promise | the simulation: `RECOVERY` in seed 3005981 | ending all faults does that restart at once; `FaultLimitsTest` |
 | A snapshot's patience with a node grew with all the time since the copy began, so each timeout, and above all a pause, made the next wait longer. Nodes were not ready for minutes | the simulation: `RECOVERY` in 3 of 3,000 seeds | it grows only with the time that answered requests took; `SnapshotTest` |
+| The first node of a region to return became the stand-in for all the others | reading `Layout`, while designing the slow start | a node that is back has no room to stand in yet; `SlowStartTest` |
+| A leader stepped down when its only live follower stalled, though nobody else could be elected | the logs of 48 real machines | it waits 3 s; `FencedLanesTest` |
+| A node that got its seat back displaced the stand-in of another node that was not ready yet | the same logs | a stand-in keeps the place of its region's node; `SlowStartTest` |
+| A leader that was cut off refused events as `overloaded`, and throttled itself | a simulated cut under load, at 192 nodes | it says `unavailable`; `CutOffLeaderTest` |

@@ -44,7 +44,7 @@ receipt in doubt. Totals had a median of 291 ms, and the slowest windows took 35
 ## What is left
 
 Pairs still miss the aim for the two Asian nodes. Our guess, which we have not tested, is that their subscribers must go to a far owner until a stand-in has
-caught up on two horizons of ids. Waiting for that would make a shutdown's length depend on the load.
+caught up on two horizons of ids. Waiting for that would make a shutdown's length depend on the load. [Later work](slow-start.md#planned-restarts) found the cause.
 
 ## Wrong guesses
 
