@@ -187,3 +187,6 @@
 | A leader stepped down when its only live follower stalled, though nobody else could be elected | the logs of 48 real machines | it waits 3 s; `FencedLanesTest` |
 | A node that got its seat back displaced the stand-in of another node that was not ready yet | the same logs | a stand-in keeps the place of its region's node; `SlowStartTest` |
 | A leader that was cut off refused events as `overloaded`, and throttled itself | a simulated cut under load, at 192 nodes | it says `unavailable`; `CutOffLeaderTest` |
+| When a cut healed, each stand-in relay that the cut-off node had asked read the lanes again for it | a first version of `RoutesTest` for the backlog | a node that is cut off asks no stand-ins; [relay-backlog.md](relay-backlog.md) |
+| A new relay on a node that had been cut off started at the end of that node's stale copy, and read all that it had missed for nobody | `RoutesTest` | it declines a stale start |
+| Every start in a cluster of 400 connected the node to nearly all others | runs on 400 machines (measured from outside) | `LaneDirectory` asks more slowly; [failing-over.md](failing-over.md) |
