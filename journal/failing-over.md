@@ -23,6 +23,9 @@ takes three round trips, as with TLS. Those for 48 are from `simulate --calm --l
 6. **A silent region.** A follower gives a leader 400 ms, rather than about 160, if it has lately been late or has just sent a window's end.
    One such lane in a region is enough to hold a window up: a cut of us-west cost 882 ms in one seed at 48 nodes. `RegionSilence` treats the silence of two or more
    peers of a region, and of all its other nodes, as lost connections. That seed then took 633 ms.
+7. **The short limit more often.** It now holds until the window's last early step, since pairs wait for that. And a leader gets the long limit only if it
+   spoke again within 800 ms, not after every takeover. Over 12 seeds at 48 nodes, a cut region's slowest pairs went from 692 to 625 ms. With 0.05% of packets
+   lost for 8 s, there were 3 changes of leader in those seeds, against 2 before.
 
 | 400 nodes, Virginia killed | before | after |
 |---|---|---|
@@ -49,5 +52,6 @@ whole after about 31 s instead of 9. It is ready as soon as before.
 
 ## What is left
 
-- A follower that hears only one node of the leader's region still waits 400 ms after a window's end. So at 48 nodes, that window's pairs can take about 900 ms.
+- In those seeds a pause came 8 s after the same region's cut had healed. For three nodes in Singapore and Tokyo it cost 665 to 766 ms, which is
+  over the aim; for the other nine, at most 515. We suspect that the lane's hand-back leaves the long limit in force, but have not shown it.
 - Dials to dead nodes are as they were: at most one for each peer that is in use, every 100 ms to 1 s. The simulator does not charge for them.

@@ -54,6 +54,18 @@ public final class FrontierSteps {
     return offsetMicros + length - (offsetMicros - settings.paced(LAST_EARLY_STEP_MICROS)) % length;
   }
 
+  /**
+   * The first frontier, from this one on, that finals wait for. They do from a window's end until
+   * its last early step.
+   */
+  public static long nextAwaited(Layout layout, long frontier) {
+    Settings settings = layout.settings();
+    long window = settings.windowOf(frontier);
+    return frontier - window < settings.paced(LAST_EARLY_STEP_MICROS)
+        ? frontier
+        : window + settings.window();
+  }
+
   /** Whether a frontier that moves from one time to the other reaches a step. */
   public static boolean passes(Layout layout, long from, long to) {
     return to > from && to >= after(layout, from);

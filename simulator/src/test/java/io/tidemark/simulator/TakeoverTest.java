@@ -37,6 +37,21 @@ class TakeoverTest {
   }
 
   @Test
+  void norIsItBorneJustAfterAWindowsEndWhileItsPairsWait() {
+    world.runFor(1_010 * MILLI);
+    assertThat(takeoversAfterAPause()).isPositive();
+  }
+
+  @Test
+  void aLeaderThatReallyFailedGetsNoLongerLimitAfterItsReturn() {
+    world.machine(0).pause();
+    world.runFor(2 * SECOND);
+    world.machine(0).resume();
+    world.runFor(6_910 * MILLI);
+    assertThat(takeoversAfterAPause()).isPositive();
+  }
+
+  @Test
   void streamsOfAProcessThatHasEndedAreReplacedAtOnce() {
     long before = sum(node -> count(node, Counter.FEED_DETOURS));
     world.machine(0).kill();

@@ -7,6 +7,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.ReplacedException;
 import io.tidemark.lane.Entry;
+import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.Admission.Phase;
@@ -117,7 +118,7 @@ final class FencedLane implements Lane {
 
   private long invitedUntil = Micros.BEGINNING;
   private long leaderSeenAt;
-  private long windowEndDueAt = Micros.BEGINNING;
+  private long awaitedEntryDueAt = Micros.BEGINNING;
   private Report announced;
   private long announcedMembershipAt;
   private List<Integer> storeWasTold = List.of();
@@ -599,6 +600,7 @@ final class FencedLane implements Lane {
     if (!from.take(report)) {
       return;
     }
+    patience.heardReport(from.node, from.node == holders.ownerOf(log.term()));
     if (from.node == handOver.successor() && report.term() >= log.term()) {
       handOver = new HandOver(from.node, Micros.BEGINNING);
     }
@@ -624,8 +626,8 @@ final class FencedLane implements Lane {
     long frontier = log.frontierAt(log.last());
     replica.accept(append);
     noteFrontier(frontier, log.frontierAt(log.last()));
-    patience.heardLeader();
-    takeOverAt = patience.leaderDeadline(windowEndDueAt);
+    patience.heardLeader(from.node);
+    takeOverAt = patience.leaderDeadline(awaitedEntryDueAt);
     waitForLeaderUntil(takeOverAt - Math.min(MOST_NOTICE_MICROS, holders.oneWayToFollower(from)));
     replica.commitWithLeader();
     admission.review();
@@ -640,8 +642,8 @@ final class FencedLane implements Lane {
   private void noteFrontier(long before, long now) {
     Settings settings = host.layout().settings();
     if (now > before && now < Micros.NEVER) {
-      windowEndDueAt =
-          clock.now() + (settings.windowOf(now) + settings.window() - now) / settings.pace();
+      awaitedEntryDueAt =
+          clock.now() + (FrontierSteps.nextAwaited(host.layout(), now) - now) / settings.pace();
     }
   }
 

@@ -6,13 +6,17 @@ import io.tidemark.time.SilenceLimit;
 
 /** A lane's time limits. They stretch while elections are frequent, and shrink again in peace. */
 final class Patience {
+  private static final int NOBODY = -1;
   private static final int FREE_ELECTIONS = 2;
   private static final int MOST_DOUBLINGS = 3;
   private static final long LONGEST_PEACE = 5 * Micros.SECOND;
 
   private final AwakeClock clock;
   private final SilenceLimit leaderSilence = new SilenceLimit(Lane.IDLE_PERIOD);
+  private int leader = NOBODY;
   private long leaderHeardAt = Micros.BEGINNING;
+  private int formerLeader = NOBODY;
+  private long formerLeaderHeardAt = Micros.BEGINNING;
   private int elections;
   private long changedAt;
 
@@ -35,12 +39,34 @@ final class Patience {
     }
   }
 
-  /** Notes a message from the lane's leader. */
-  void heardLeader() {
-    if (leaderHeardAt != Micros.BEGINNING) {
-      leaderSilence.heard(clock.now(), clock.now() - leaderHeardAt);
+  /** Notes entries, or a sign of life, from the lane's leader. */
+  void heardLeader(int node) {
+    if (node == leader) {
+      noteSilenceSince(leaderHeardAt);
+    } else {
+      formerLeader = leader;
+      formerLeaderHeardAt = leaderHeardAt;
     }
+    leader = node;
     leaderHeardAt = clock.now();
+  }
+
+  /** Notes a report. One from a leader that has just been replaced shows that it was only late. */
+  void heardReport(int node, boolean leads) {
+    if (node == formerLeader) {
+      noteSilenceSince(formerLeaderHeardAt);
+      formerLeader = NOBODY;
+    } else if (node == leader && !leads) {
+      noteSilenceSince(leaderHeardAt);
+      leader = NOBODY;
+    }
+  }
+
+  /** A silence that no limit would have borne was a real failure, and no reason to wait longer. */
+  private void noteSilenceSince(long heardAt) {
+    if (clock.now() - heardAt < 2 * silence()) {
+      leaderSilence.heard(clock.now(), clock.now() - heardAt);
+    }
   }
 
   /** How long a leader may be silent. */
@@ -49,13 +75,13 @@ final class Patience {
   }
 
   /**
-   * When to give up on a leader that has just been heard. Silence holds nothing up until the entry
-   * that ends a window is due, so only then is a shorter one enough, for a leader that has been
+   * When to give up on a leader that has just been heard. Silence holds nothing up until an entry
+   * that finals wait for is due, so only then is a shorter one enough, for a leader that has been
    * punctual.
    */
-  long leaderDeadline(long windowEndDueAt) {
+  long leaderDeadline(long awaitedEntryDueAt) {
     long now = clock.now();
-    long overdueAt = windowEndDueAt + stretched(100);
+    long overdueAt = awaitedEntryDueAt + stretched(100);
     return overdueAt < now || elections > FREE_ELECTIONS
         ? now + silence()
         : Math.min(
