@@ -66,12 +66,7 @@ final class Groups {
     int[] left = Arrays.stream(nodesByRegion).mapToInt(nodes -> nodes.length).toArray();
     for (int undealt = cluster.size(); undealt > 0; ) {
       List<Integer> mix = new ArrayList<>();
-      for (int i =
-              undealt < Math.max(cluster.replicas(), regions.length)
-                  ? 1
-                  : Math.max(cluster.replicas(), regions.length);
-          i > 0;
-          i--, undealt--) {
+      for (int i = undealt < cluster.replicas() ? 1 : cluster.replicas(); i > 0; i--, undealt--) {
         int region =
             Arrays.stream(regions)
                 .filter(r -> left[r] > 0)
@@ -121,7 +116,7 @@ final class Groups {
   /** The mixes take turns, so that each column of the grid has nodes in every region. */
   private List<List<Integer>> withoutStragglers() {
     List<List<Integer>> all = new ArrayList<>();
-    mixes.keySet().removeIf(mix -> mix.size() < Math.max(cluster.replicas(), regions.length));
+    mixes.keySet().removeIf(mix -> mix.size() < cluster.replicas());
     while (!mixes.isEmpty()) {
       for (List<Integer> mix : List.copyOf(mixes.keySet())) {
         all.add(mix);
@@ -157,7 +152,7 @@ final class Groups {
   }
 
   private Cost cost(List<Integer> mix) {
-    return mix.size() < Math.max(cluster.replicas(), regions.length)
+    return mix.size() < cluster.replicas()
         ? new Cost(0, 0, 0)
         : costs.computeIfAbsent(mix, this::measure);
   }
