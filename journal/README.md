@@ -16,6 +16,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [gossip-shape.md](gossip-shape.md) | How do frontiers reach every owner without n x n messages? |
 | [distance.md](distance.md) | How is the way from a window's end to a subscriber kept short, also when packets are lost? |
 | [frontier-steps.md](frontier-steps.md) | Why do batches end when the frontier passes a step, and not on a timer? |
+| [the-usual-window.md](the-usual-window.md) | Why did an absent node delay every window's pairs, and what else makes the usual window shorter? |
 | [replication-library.md](replication-library.md) | Which consensus library, and what did it take to use it? |
 | [replication.md](replication.md) | Why did a log for one writer replace that library? |
 | [broken-links.md](broken-links.md) | How does a lane start across a broken link, or while a holder is away? |

@@ -190,3 +190,5 @@
 | When a cut healed, each stand-in relay that the cut-off node had asked read the lanes again for it | a first version of `RoutesTest` for the backlog | a node that is cut off asks no stand-ins; [relay-backlog.md](relay-backlog.md) |
 | A new relay on a node that had been cut off started at the end of that node's stale copy, and read all that it had missed for nobody | `RoutesTest` | it declines a stale start |
 | Every start in a cluster of 400 connected the node to nearly all others | runs on 400 machines (measured from outside) | `LaneDirectory` asks more slowly; [failing-over.md](failing-over.md) |
+| Nodes that had joined, and had no producers, saw no events in any role. Their lanes rested, and every window's pairs were 160 ms later | the simulation, with `--fault ADD_NODES` | [gossip tells whether there are events](the-usual-window.md); `AbsenceTest` |
+| `bench` reported negative times for some stages, because a node went on reporting its delay in a role that it had had only during the start | reading a report | `Milestones` leaves out windows older than the node's last 31; `MilestonesTest` |

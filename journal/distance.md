@@ -4,6 +4,8 @@
 clocks account for 200. Nearly all the rest was distance, which we had taken as given. It was not: a
 few lines of arithmetic on `regions.json` showed three places where we went further than we had to.
 
+[A later round](the-usual-window.md) changed which follower speaks, and which owner is asked first.
+
 ## Three changes
 
 **1. Which regions own a key together.** Groups were formed for balance alone. At 400 nodes that gave

@@ -31,6 +31,7 @@ The first run with timers was the machine's first, on a busier host.
 | steps of 40 ms | 253, 263, 245 | 336, 335, 321 | 284, 291, 299 | 307, 264, 287 | 107, 100, 99 | 13.4, 13.0, 12.4 | 862 to 881 |
 
 A timer remains at each stage, at twice the step, for a frontier that stands still under a hold or in a stall. A lane that has had no
-events for a second takes no steps, so an idle cluster costs what it did, and an idle lane can still delay pairs by up to 100 ms.
+events for a second takes no steps, so an idle cluster costs what it did, and an idle lane could still delay pairs by up to 100 ms. At 400 nodes it
+was far more, and [a lane now rests only in an idle cluster](the-usual-window.md).
 
 **Wrong guess.** That steps of the same length as the old timers would send the same number of messages.

@@ -36,6 +36,7 @@ We took 21, since the busiest of 400 nodes had 79 connections and we want at mos
 sides are chosen, so that one connection serves two nodes. The connections were not counted at that size: the simulation counts
 peers over 3 s, which is less than one turn. Choosing the tightest clocks would narrow more with fewer, but those are the
 likeliest to be wrong, and each would get a connection from its whole region.
+[Later we took the whole region](the-usual-window.md), at 30 messages a second.
 
 ## Keeping it a proof
 
