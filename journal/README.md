@@ -41,6 +41,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [replay-stalls.md](replay-stalls.md) | Why did some replays of the lanes never end, and who says so if one can't? |
 | [stalls-and-memory.md](stalls-and-memory.md) | Does memory stay bounded in a long stall, a long run and under a hot merchant? |
 | [stand-in-owners.md](stand-in-owners.md) | How does another node take over a key, and get its history? |
+| [snapshots.md](snapshots.md) | Why does a new owner copy events from another, and not replay the lanes? |
 | [catching-up-under-load.md](catching-up-under-load.md) | Why did catching up stall a busy cluster, and when does it still? |
 | [reads-by-long-poll.md](reads-by-long-poll.md) | How does a subscriber get each final once while owners fail? |
 | [http.md](http.md) | How can a result stream resume on any node? |

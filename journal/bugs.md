@@ -192,3 +192,5 @@
 | Every start in a cluster of 400 connected the node to nearly all others | runs on 400 machines (measured from outside) | `LaneDirectory` asks more slowly; [failing-over.md](failing-over.md) |
 | Nodes that had joined, and had no producers, saw no events in any role. Their lanes rested, and every window's pairs were 160 ms later | the simulation, with `--fault ADD_NODES` | [gossip tells whether there are events](the-usual-window.md); `AbsenceTest` |
 | `bench` reported negative times for some stages, because a node went on reporting its delay in a role that it had had only during the start | reading a report | `Milestones` leaves out windows older than the node's last 31; `MilestonesTest` |
+| While a producer kept a hold, a restarted node never got ready: `ReplayPace` took the late finals for overload, and replayed more slowly than real time | a restart under a hold of 10 s, from outside | [snapshots](snapshots.md), and no pacing; `SnapshotTest` |
+| The simulation searched for settled events at the very moment at which the end of a short `keep` restarted a node, and took its "catching up" for a failure | the simulation, seed 2286 | the search waits until all nodes are ready |

@@ -1,5 +1,7 @@
 # Catching up under load
 
+This is history. A node now starts from [another owner's snapshot](snapshots.md), and `ReplayPace` is gone.
+
 A node that takes on a partition, or comes back, replays about a minute of all lanes. In simulated time that is
 free. With `--nodes 48 --per-process 4 --rate 500000 --wan` on one 32-core machine, it stalled finals for longer than the
 failure that caused it. All figures here are the slowest window in ms, from **single runs** of that command. No run had a wrong,

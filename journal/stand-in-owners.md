@@ -49,6 +49,8 @@ when all three owners are away. So in that case a stand-in fetches or computes w
 
 ## A catch-up must not hurt
 
+The replays and their pacing in this section have been superseded by [snapshots](snapshots.md).
+
 A partition that a node takes on gets feeds of its own, which are merged with the others only when it is the node's to keep and has caught up.
 It does not ask for back-pressure while another owner gives the finals, and it takes turns with the shards on its thread every 256 KB.
 
