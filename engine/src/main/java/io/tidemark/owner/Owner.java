@@ -271,7 +271,8 @@ public final class Owner {
     others.forgetOldNews();
     startPlacedPartitions(false);
     for (PartitionGroup group : groups) {
-      if (group.isFarBehind(Math.max(clock.passed(), context.progress().frontier()))) {
+      if (group.isFarBehind(
+          Math.max(clock.passed() - settings.grace(), context.progress().frontier()))) {
         // The answers tell whether another owner could give a snapshot.
         group.partitions().forEach(partition -> others.announce(partition, standing(partition)));
       }
