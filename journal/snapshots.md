@@ -50,7 +50,21 @@ rereads for one node of six. A relay now waits a second before it rereads for a 
 
 ## Figures
 
-FIGURES
+Simulated with the cost of work, at 5,000 events/s for each node (`simulate --calm --clocks everyday --load 5000 --seeds 6`). Single runs; the
+400 nodes also had the changes to relays and to the hand-back of work that were made at the same time.
+
+| | slowest totals, ms | windows over 1 s | refused as `overloaded` |
+|---|---|---|---|
+| 48 nodes: the largest region is killed; it returns | 271; 300 | 0 | 0 |
+| 48 nodes: it is cut off; it heals | 388; 273 | 0 | 100 |
+| 400 nodes: it is killed; it returns | 247; 273 | 0 | 0 |
+
+At 400 nodes the kill made the holders look through no more of the lanes than in calm. The return made them look through 14 GB more,
+and we have not found out for whom.
+
+On six real processes under a hold of 10 s, at 30,000 events/s, a node that had been down for 30 s was ready 3.2 s after its start, of which
+its snapshots took 0.5 s. Before, measured from outside, it was not ready after 90 s. In `SnapshotTest` an emptied node is ready after 1.48 s with two
+minutes of history, and after 1.58 s with an hour. A random seed installs about 16 snapshots.
 
 ## Wrong guesses
 
