@@ -65,6 +65,9 @@ final class CalmRun {
   /** A fault's first windows are told apart from those in which the cluster has got used to it. */
   private static final int ONSET_WINDOWS = 10;
 
+  /** Real machines differ in speed by up to a factor of two. The prices are of a usual one. */
+  private static final double FASTEST_MACHINE = 0.7;
+
   /** Half of the heap of a node on a machine with 8 GB. */
   private static final long REAL_MEMORY_BUDGET_BYTES = 2L << 30;
 
@@ -166,7 +169,7 @@ final class CalmRun {
         line -> {});
   }
 
-  /** {@code report} is given a table of the phases, and then the slow windows, line by line. */
+  /** {@code report} is given a table of the phases, with the slow windows below it. */
   static Outcome run(long seed, Plan plan, Consumer<String> report) {
     Costs costs = plan.load == 0 ? null : new Costs(plan.load / HeavyLoad.EVENTS_PER_SECOND);
     World world = new World(seed, Cluster.standard(plan.nodes, plan.settings));
@@ -192,6 +195,7 @@ final class CalmRun {
       fleet.boot(Scenario.AMPLE);
     } else {
       for (Machine machine : world.machines()) {
+        machine.setSlowdown(world.random().nextDouble(FASTEST_MACHINE, 2 * FASTEST_MACHINE));
         machine.setTuning(costs.tuning());
         machine.setMemoryBudget(costs.scaled(REAL_MEMORY_BUDGET_BYTES));
       }
@@ -243,13 +247,15 @@ final class CalmRun {
     for (String name : List.copyOf(figures.keySet())) {
       figures.put(name + "_worst", figures.get(name));
     }
-    report.accept(row("phase", calm.figures(calm).keySet(), calm));
+    List<String> lines = new ArrayList<>();
+    lines.add(row("phase", calm.figures(calm).keySet(), calm));
     for (Phase phase : phases) {
       Map<String, Double> own = phase.figures(calm);
       own.forEach((name, value) -> figures.put(phase.name() + "." + name, value));
-      report.accept(row(phase.name(), own.values().stream().map(Math::round).toList(), calm));
+      lines.add(row(phase.name(), own.values().stream().map(Math::round).toList(), calm));
     }
-    phases.forEach(phase -> slowWindows.explain(phase, plan.explainOverMicros).forEach(report));
+    phases.forEach(phase -> slowWindows.explain(phase, plan.explainOverMicros).forEach(lines::add));
+    report.accept(String.join("\n", lines));
     totals.forEach(Subscriber::close);
     pairs.forEach(Subscriber::close);
     fleet.reckon();

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -193,10 +192,8 @@ public final class Main implements Callable<Integer> {
             restart,
             absence,
             explainOverMillis == null ? Micros.NEVER : explainOverMillis * Micros.MILLI);
-    StringJoiner lines = new StringJoiner("\n", "Seed " + seed + "\n", "\n").setEmptyValue("");
-    Outcome outcome = CalmRun.run(seed, plan, lines::add);
-    spec.commandLine().getErr().printf("%s", lines);
-    return outcome;
+    PrintWriter err = spec.commandLine().getErr();
+    return CalmRun.run(seed, plan, text -> err.printf("Seed %d%n%s%n", seed, text));
   }
 
   private List<Outcome> gather(List<Future<Outcome>> runs)

@@ -123,6 +123,10 @@ final class Phase {
       double nanos = seconds() * 1e9;
       figures.put("cpu_pct", 100 * used(Usage.CPU_NANOS).average().orElseThrow() / nanos);
       figures.put("cpu_pct_max", 100 * used(Usage.CPU_NANOS).max().orElseThrow() / nanos);
+      figures.put(
+          "network_cpu_pct", 100 * used(Usage.NETWORK_CPU_NANOS).average().orElseThrow() / nanos);
+      figures.put(
+          "network_cpu_pct_max", 100 * used(Usage.NETWORK_CPU_NANOS).max().orElseThrow() / nanos);
       List<String> names = List.of("lanes_read_mb", "disk_read_mb", "sent_mb");
       for (int i = 0; i < TRAFFIC.size(); i++) {
         Usage usage = TRAFFIC.get(i);

@@ -13,13 +13,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * Producers whose events each stand for many (see {@link Costs}). Each sends to its own node, and
- * to the nearest other nodes while that one is down or refuses. Keys are spread evenly, and each
- * producer takes the columns in turn, because at a real rate no feed is ever without events.
+ * to the nearest other nodes while that one is down or refuses. Regions and partitions get the same
+ * uneven shares of the events as under everyday.json.
  */
 public final class HeavyLoad {
   /** With one event for each entry, the lanes send about as many messages as real ones do. */
@@ -27,13 +26,15 @@ public final class HeavyLoad {
 
   public static final long PERIOD_MICROS = Micros.SECOND / EVENTS_PER_SECOND;
   private static final long RESEND_AFTER_MICROS = 100 * Micros.MILLI;
-  private static final int BATCH_EVENTS = 10;
+  private static final int PERIODS_PER_BATCH = 10;
+  private static final int MERCHANTS = 1_000_000;
+  private static final double[] REGION_SHARES = {0.26, 0.16, 0.16, 0.16, 0.14, 0.12};
   private static final int KEYS_PER_NODE = 500;
 
   private final Fleet fleet;
   private final World world;
   private final Dice dice;
-  private final List<List<String>> keysByColumn;
+  private final List<List<String>> keysByPartition;
   private long sent;
   private long batchedUntil;
 
@@ -42,10 +43,11 @@ public final class HeavyLoad {
     this.world = fleet.world();
     this.dice = dice;
     Layout layout = world.layout();
-    keysByColumn = Stream.<List<String>>generate(ArrayList::new).limit(layout.columns()).toList();
+    keysByPartition =
+        Stream.<List<String>>generate(ArrayList::new).limit(layout.partitions()).toList();
     for (int merchant = 0; merchant < KEYS_PER_NODE * fleet.size(); merchant++) {
       String key = "m" + merchant;
-      keysByColumn.get(layout.columnOfPartition(layout.partitionOf(key))).add(key);
+      keysByPartition.get(layout.partitionOf(key)).add(key);
     }
   }
 
@@ -56,16 +58,26 @@ public final class HeavyLoad {
 
   /** Sends the next event of that node's producer. It is to be called once for each period. */
   public void sendNext(int node) {
-    long turn = world.now() / PERIOD_MICROS + node;
-    int count = world.now() < batchedUntil ? BATCH_EVENTS : 1;
-    if (turn % count == 0) {
-      List<Event> batch = LongStream.range(turn, turn + count).mapToObj(this::event).toList();
+    int periods = world.now() < batchedUntil ? PERIODS_PER_BATCH : 1;
+    if ((world.now() / PERIOD_MICROS + node) % periods != 0) {
+      return;
+    }
+    double mean =
+        periods * REGION_SHARES[world.layout().cluster().region(node)] * REGION_SHARES.length;
+    List<Event> batch =
+        Stream.generate(this::event).limit((long) (mean + dice.random().nextDouble())).toList();
+    if (!batch.isEmpty()) {
       send(world.machine(node).isUp() ? node : nearOther(node), batch);
     }
   }
 
-  private Event event(long turn) {
-    String key = dice.pick(keysByColumn.get((int) (turn % keysByColumn.size())));
+  /**
+   * A merchant is drawn by Zipf's law, and gives the partition. The key is any of that partition's,
+   * because the check of one key's pairs takes time by the square of its events.
+   */
+  private Event event() {
+    long merchant = (dice.roughly(1, 2 * MERCHANTS) + 1) / 2;
+    String key = dice.pick(keysByPartition.get(world.layout().partitionOf("m" + merchant)));
     String id = Long.toString(sent++, Character.MAX_RADIX) + Costs.FILLER;
     Event event =
         dice.oneIn(2) ? Event.signal(id, key) : Event.authorization(id, key, dice.below(20_000));

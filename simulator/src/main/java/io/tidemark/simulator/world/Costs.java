@@ -39,8 +39,11 @@ public record Costs(int eventWeight) {
   /** For an owner's work on events: their ids, totals and pages. */
   static final double OWNER_BYTE_NANOS = 10;
 
-  /** One gigabit a second. */
-  static final double WIRE_BYTE_NANOS = 8;
+  /** Paid at both ends, in the {@link NetworkCard}. */
+  static final double CARD_MESSAGE_NANOS = 60_000;
+
+  static final double CARD_WAKE_UP_NANOS = 140_000;
+  static final double CARD_BYTE_NANOS = 10;
 
   /** TCP's handshake, and then the greeting. */
   static final int CONNECTION_ROUND_TRIPS = 2;
@@ -53,6 +56,9 @@ public record Costs(int eventWeight) {
 
   /** The work, at full speed, after which a process is warm. */
   static final double WARM_AFTER_NANOS = 3e9;
+
+  /** Even in a warm process, each kind of worker has code that only its own work warms. */
+  static final double WORKER_WARM_AFTER_NANOS = 0.4e9;
 
   /** An event of everyday.json, with its text id. */
   private static final double REAL_EVENT_BYTES = 35;
@@ -102,7 +108,7 @@ public record Costs(int eventWeight) {
     return length - filler + (long) (filler * eventWeight * REAL_EVENT_BYTES / FILLER.length());
   }
 
-  static double slowdown(double workedNanos) {
-    return 1 + (COLD_SLOWDOWN - 1) * Math.max(0, 1 - workedNanos / WARM_AFTER_NANOS);
+  static double slowdown(double workedNanos, double warmAfterNanos) {
+    return 1 + (COLD_SLOWDOWN - 1) * Math.max(0, 1 - workedNanos / warmAfterNanos);
   }
 }

@@ -68,8 +68,8 @@ final class Incarnation implements Host {
     monotonicShift = random.nextLong(-1L << 40, 1L << 40);
     tableHash = new TableHash(monotonicShift);
     processor = new Processor(this, machine, warm);
-    loopThread = processor.newThread();
-    ownerThreads = Stream.generate(processor::newThread).limit(Costs.CORES).toList();
+    loopThread = processor.newLoopThread();
+    ownerThreads = Stream.generate(processor::newLoopThread).limit(Costs.CORES).toList();
     loop = new SimulatedLoop(this, machine, loopThread);
     network =
         (to, message, payloadBytes) -> {

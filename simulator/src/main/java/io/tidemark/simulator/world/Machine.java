@@ -21,6 +21,8 @@ public final class Machine {
    */
   final Layout firstLayout;
 
+  final NetworkCard card = new NetworkCard(this);
+
   private final int node;
   private SimulatedDisk disk;
   private final MonotonicClock monotonic;
@@ -37,7 +39,7 @@ public final class Machine {
   private long lateness = USUAL_LATENESS;
   private final long[] used = new long[Usage.values().length];
   private long longestWaitMicros;
-  private int slowdown = 1;
+  private double slowdown = 1;
 
   Machine(World world, int node, SplittableRandom random) {
     this.world = world;
@@ -93,11 +95,11 @@ public final class Machine {
   }
 
   /** Its work takes this many times as long, as when other guests take its cores. */
-  public void setSlowdown(int times) {
+  public void setSlowdown(double times) {
     slowdown = times;
   }
 
-  int slowdown() {
+  double slowdown() {
     return slowdown;
   }
 

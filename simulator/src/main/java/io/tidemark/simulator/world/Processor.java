@@ -4,7 +4,9 @@ import io.tidemark.host.Counter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One process's threads, and the cores that they share. A task still runs at one instant, but it
@@ -22,9 +24,12 @@ final class Processor {
   /** The threads that were still working when the latest task began. */
   private final List<SimulatedThread> busy = new ArrayList<>();
 
+  private final Map<String, Code> workerCode = new HashMap<>();
+
   private SimulatedThread current;
+  private long compilingUntil;
+  private double coldness;
   private double workedNanos;
-  private double slowdown;
   private double crowding;
   private double elapsedNanos;
   private long laneBytesBilled;
@@ -38,8 +43,14 @@ final class Processor {
     workedNanos = warm ? Costs.WARM_AFTER_NANOS : 0;
   }
 
-  SimulatedThread newThread() {
-    return new SimulatedThread();
+  SimulatedThread newLoopThread() {
+    return new SimulatedThread(new Code(Costs.WORKER_WARM_AFTER_NANOS));
+  }
+
+  /** Workers whose names differ only in a number run the same code. */
+  SimulatedThread newWorkerThread(String name) {
+    return new SimulatedThread(
+        workerCode.computeIfAbsent(name.replaceAll("\\d", ""), unused -> new Code(0)));
   }
 
   /** How long the running task has taken so far. */
@@ -55,8 +66,13 @@ final class Processor {
   void bill(double nanos) {
     if (current != null) {
       workedNanos += nanos;
-      machine.use(Usage.CPU_NANOS, (long) (nanos * slowdown));
-      elapsedNanos += nanos * slowdown * crowding;
+      current.code.workedNanos += nanos;
+      double taken = nanos * machine.slowdown() * coldness;
+      elapsedNanos += taken * crowding;
+      // The compiler works beside the task, for as long as the task loses by being cold.
+      double compiling = taken - taken / coldness;
+      compilingUntil = Math.max(compilingUntil, world.now()) + (long) (compiling / NANOS_PER_MICRO);
+      machine.use(Usage.CPU_NANOS, (long) (taken + compiling));
     }
   }
 
@@ -80,12 +96,26 @@ final class Processor {
             * costs.byteWeight());
   }
 
+  /** What one kind of worker runs. It is compiled as it is used. */
+  private static final class Code {
+    private double workedNanos;
+
+    Code(double workedNanos) {
+      this.workedNanos = workedNanos;
+    }
+  }
+
   /** Runs its tasks one after another, in the order in which they became due. */
   final class SimulatedThread extends Timeline.Task {
     private record Waiting(Runnable task, long since) {}
 
     private final Deque<Waiting> queue = new ArrayDeque<>();
+    private final Code code;
     private long busyUntil;
+
+    private SimulatedThread(Code code) {
+      this.code = code;
+    }
 
     void submit(Runnable task) {
       if (costs == null || current != null) {
@@ -124,8 +154,13 @@ final class Processor {
       long now = world.now();
       busy.removeIf(thread -> thread.busyUntil <= now && thread.queue.isEmpty() || thread == this);
       busy.add(this);
-      crowding = Math.max(1, (double) busy.size() / Costs.CORES);
-      slowdown = Costs.slowdown(workedNanos) * machine.slowdown();
+      int working =
+          busy.size() + (now < compilingUntil ? 1 : 0) + (machine.card.isBusy(now) ? 1 : 0);
+      crowding = Math.max(1, (double) working / Costs.CORES);
+      coldness =
+          Math.max(
+              Costs.slowdown(workedNanos, Costs.WARM_AFTER_NANOS),
+              Costs.slowdown(code.workedNanos, Costs.WORKER_WARM_AFTER_NANOS));
       elapsedNanos = 0;
       current = this;
       try {

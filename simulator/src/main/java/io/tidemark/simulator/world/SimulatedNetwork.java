@@ -41,9 +41,6 @@ public final class SimulatedNetwork {
   /** For each sender: when its connection to each peer was open, or will be. */
   private Int2LongOpenHashMap[] connectedAt = {};
 
-  /** For each sender: when its network card will have sent all that it was given. */
-  private long[] cardFreeAt = {};
-
   private final List<Filter> cuts = new ArrayList<>();
   private long countedSince;
   private long asymmetry;
@@ -74,7 +71,6 @@ public final class SimulatedNetwork {
     traffic = Arrays.copyOf(traffic, cluster.size());
     lastArrivals = Arrays.copyOf(lastArrivals, cluster.size());
     connectedAt = Arrays.copyOf(connectedAt, cluster.size());
-    cardFreeAt = Arrays.copyOf(cardFreeAt, cluster.size());
     for (int node = known; node < cluster.size(); node++) {
       traffic[node] = new Traffic();
       lastArrivals[node] = new Int2LongOpenHashMap();
@@ -189,15 +185,12 @@ public final class SimulatedNetwork {
     world.machine(from).use(Usage.BYTES_SENT, realBytes);
     if (!isConnected(from, to) && world.machine(to).isUp()) {
       processor.bill(Costs.CONNECTION_NANOS);
-      world.machine(from).use(Usage.CONNECTIONS_OPENED, 1);
       long handshake = Costs.CONNECTION_ROUND_TRIPS * (delay(from, to) + delay(to, from));
       connectedAt[from].put(to, world.now() + handshake);
       connectedAt[to].put(from, world.now() + handshake);
     }
-    cardFreeAt[from] =
-        Math.max(cardFreeAt[from], world.now() + processor.elapsedMicros())
-            + (long) (realBytes * Costs.WIRE_BYTE_NANOS / 1_000);
-    return Math.max(cardFreeAt[from], connectedAt[from].get(to));
+    long sentAt = world.machine(from).card.pass(world.now() + processor.elapsedMicros(), realBytes);
+    return Math.max(sentAt, connectedAt[from].get(to));
   }
 
   private boolean isConnected(int one, int other) {
@@ -210,7 +203,6 @@ public final class SimulatedNetwork {
   void closeConnections(int node) {
     connectedAt[node].keySet().forEach(peer -> connectedAt[peer].remove(node));
     connectedAt[node].clear();
-    cardFreeAt[node] = 0;
   }
 
   /** Tells the nodes that this one has written to lately that their connections are lost. */
@@ -270,6 +262,7 @@ public final class SimulatedNetwork {
     private final int to;
     private final byte[] message;
     private final long realBytes;
+    private boolean throughCard = world.costs() == null;
 
     Delivery(int from, int to, byte[] message, long realBytes) {
       this.realBytes = realBytes;
@@ -280,6 +273,11 @@ public final class SimulatedNetwork {
 
     @Override
     void happen() {
+      if (!throughCard) {
+        throughCard = true;
+        world.timeline.at(world.machine(to).card.pass(world.now(), realBytes), this);
+        return;
+      }
       for (Filter cut : cuts) {
         if (cut.matches(from, to, message)) {
           return;

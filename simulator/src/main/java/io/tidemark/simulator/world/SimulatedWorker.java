@@ -23,7 +23,7 @@ final class SimulatedWorker implements Worker {
     this.incarnation = incarnation;
     this.disk = disk;
     this.replyOn = replyOn;
-    thread = incarnation.processor().newThread();
+    thread = incarnation.processor().newWorkerThread(name);
   }
 
   @Override

@@ -2,11 +2,12 @@ package io.tidemark.simulator.world;
 
 /** What a machine has used of something, over all its processes. Bytes are real bytes. */
 public enum Usage {
+  /** By the node's process. */
   CPU_NANOS,
+  NETWORK_CPU_NANOS,
   BYTES_SENT,
   DISK_BYTES_READ,
   DISK_BYTES_WRITTEN,
   /** Read for relays, be it from the disk or from the cache. */
-  LANE_BYTES_READ,
-  CONNECTIONS_OPENED
+  LANE_BYTES_READ
 }
