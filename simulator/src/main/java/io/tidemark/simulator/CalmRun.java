@@ -199,6 +199,7 @@ final class CalmRun {
         machine.setTuning(costs.tuning());
         machine.setMemoryBudget(costs.scaled(REAL_MEMORY_BUDGET_BYTES));
       }
+      world.setWarmingUp(true);
       fleet.boot(costs.scaled(Scenario.AMPLE));
     }
     new Recovery(fleet).awaitReady();
@@ -219,6 +220,7 @@ final class CalmRun {
     }
     IntStream.range(0, size).forEach(this::offerLoad);
     world.runFor(from - world.now());
+    world.setWarmingUp(false);
     totals = subscribe(from, Stage.TOTALS_FINAL, node -> true);
     pairs = subscribe(from, Stage.FINAL, node -> true);
     SlowWindows slowWindows = new SlowWindows(fleet);

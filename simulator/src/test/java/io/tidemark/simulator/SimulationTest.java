@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
@@ -27,6 +28,9 @@ class SimulationTest {
     assertThat(report.get("seeds").asInt()).isEqualTo(200);
     assertThat(report.get("saved_per_seed").asDouble()).isGreaterThan(100);
     assertThat(report.get("faults_per_seed").asDouble()).isGreaterThan(3);
+    for (String control : List.of("strain", "throttle", "credit", "copy_throttle")) {
+      assertThat(report.get(control + "_pct").asDouble()).as(control).isPositive();
+    }
   }
 
   @Test

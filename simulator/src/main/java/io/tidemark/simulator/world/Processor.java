@@ -157,6 +157,9 @@ final class Processor {
       int working =
           busy.size() + (now < compilingUntil ? 1 : 0) + (machine.card.isBusy(now) ? 1 : 0);
       crowding = Math.max(1, (double) working / Costs.CORES);
+      if (world.isWarmingUp()) {
+        code.workedNanos = Costs.WORKER_WARM_AFTER_NANOS;
+      }
       coldness =
           Math.max(
               Costs.slowdown(workedNanos, Costs.WARM_AFTER_NANOS),

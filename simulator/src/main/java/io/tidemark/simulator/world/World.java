@@ -52,6 +52,7 @@ public final class World {
   private BiConsumer<Integer, Layout> adoptionListener = (node, adopted) -> {};
   private MilestoneListener milestoneListener = (node, milestone, windowEnd) -> {};
   private Costs costs;
+  private boolean warmingUp;
   private long trace;
   private int running = -1;
 
@@ -67,6 +68,15 @@ public final class World {
   /** Makes work take time. Call it before any machine starts. */
   public void charge(Costs prices) {
     costs = prices;
+  }
+
+  /** While this is set, code that runs is warm at once, as in a cluster that has run for long. */
+  public void setWarmingUp(boolean warmingUp) {
+    this.warmingUp = warmingUp;
+  }
+
+  boolean isWarmingUp() {
+    return warmingUp;
   }
 
   /** Null while work is free. */

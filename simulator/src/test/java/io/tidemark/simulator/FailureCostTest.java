@@ -1,0 +1,69 @@
+package io.tidemark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Regions;
+import io.tidemark.cluster.Settings;
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/**
+ * What a lost region makes the cluster read and send must grow with what its nodes held, and not
+ * with the cluster. Each node holds the same at any size, so two sizes are compared by lost node.
+ */
+class FailureCostTest {
+  private static final int EVENTS_PER_NODE_SECOND = 5_000;
+
+  /** The larger cluster is three times the smaller, and a replay of all lanes grows as much. */
+  private static final double MOST_GROWTH = 1.5;
+
+  private static final double SLOWEST_WINDOW_MILLIS = 1_000;
+
+  @Test
+  void aLostNodeCostsTheSameInAClusterOfThreeTimesTheSize() {
+    compare(6, 18, Map.of("partitions", "2", "horizon", "4s", "away_after", "1s"), 4);
+  }
+
+  @Test
+  @Tag("slow")
+  void andSoItDoesWithManyRowsAndColumns() {
+    compare(24, 72, Map.of("horizon", "10s"), 14);
+  }
+
+  private static void compare(int small, int large, Map<String, String> settings, int windows) {
+    double few = megabytesPerLostNode(small, Settings.of(settings), windows);
+    double many = megabytesPerLostNode(large, Settings.of(settings), windows);
+
+    assertThat(few).isPositive();
+    assertThat(many).as("against %.0f MB at %d nodes", few, small).isLessThan(MOST_GROWTH * few);
+  }
+
+  /** From the kill until its nodes have been back for as long as they were away. */
+  private static double megabytesPerLostNode(int nodes, Settings settings, int windows) {
+    CalmRun.Plan plan =
+        new CalmRun.Plan(
+            nodes,
+            settings,
+            CalmRun.Clocks.EVERYDAY,
+            EVENTS_PER_NODE_SECOND,
+            List.of(Strike.REGION_KILL),
+            windows,
+            false,
+            Absence.NOTHING,
+            Micros.NEVER);
+    Outcome outcome = CalmRun.run(0, plan, System.out::println);
+
+    assertThat(outcome.violation()).isNull();
+    assertThat(outcome.figures().get("during_ms")).isLessThan(SLOWEST_WINDOW_MILLIS);
+    assertThat(outcome.figures().get("after_ms")).isLessThan(SLOWEST_WINDOW_MILLIS);
+    double megabytes =
+        outcome.figures().entrySet().stream()
+            .filter(figure -> figure.getKey().matches("region_kill.*_mb"))
+            .mapToDouble(Map.Entry::getValue)
+            .sum();
+    return megabytes / (nodes / Regions.STANDARD.names().size());
+  }
+}
