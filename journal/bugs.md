@@ -194,3 +194,5 @@
 | `bench` reported negative times for some stages, because a node went on reporting its delay in a role that it had had only during the start | reading a report | `Milestones` leaves out windows older than the node's last 31; `MilestonesTest` |
 | While a producer kept a hold, a restarted node never got ready: `ReplayPace` took the late finals for overload, and replayed more slowly than real time | a restart under a hold of 10 s, from outside | [snapshots](snapshots.md), and no pacing; `SnapshotTest` |
 | The simulation searched for settled events at the very moment at which the end of a short `keep` restarted a node, and took its "catching up" for a failure | the simulation, seed 2286 | the search waits until all nodes are ready |
+| The intake throttle counted its first allowance from time 0. Where the loop's clock read less than that, it began with a debt of days, and a producer that kept trying was refused for good | the first seeds with an overload, 4 of 300 | it counts from its own start; `ThrottleTest` |
+| The simulation did not know that a start refuses a folder in which nothing is readable, and took that for a halt | seed 159, which flipped bytes in every record of a log of 155 bytes | such a folder is emptied, as the refusal advises, if it was corrupted and has at most 512 bytes of logs |

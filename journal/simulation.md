@@ -100,12 +100,12 @@ each, over three windows. Time to final is until the last region's subscriber ha
 
 The figures from 100 to 4,000 nodes, and their plot, are in [gossip-shape.md](gossip-shape.md).
 
-Computing takes no simulated time, so these times are the protocol's own floor. The run at 1,600 nodes
+Without `--load`, computing takes no simulated time, so these times are the protocol's own floor. The run at 1,600 nodes
 took 336 CPU seconds and 6 GB.
 
 ## What it does not show
 
-- Sockets, TLS, HTTP, real threads and their races, or overload. Credit runs out only where it is drawn tiny.
+- Sockets, TLS, HTTP, or real threads and their races. Work takes time only in [some seeds, and with `--load`](charging-for-work.md).
 - An accepted loss in which committed entries really are lost. Only written stories have that, since every check here rests on one history.
 - The removal of a node that was declared gone, or the command that declares it. Seeds tell each node directly, and then start the lost ones empty.
 - Recovery after a cluster was started with clocks that are far ahead. Its frontiers are then in the future, and
