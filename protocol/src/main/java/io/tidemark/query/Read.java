@@ -145,13 +145,21 @@ final class Read implements Cancellable {
 
   /**
    * A window waits for hundreds of owners, so one of them is often late. A far owner would come too
-   * late if it were asked only then, so for a final that is not due yet, the second stands by.
+   * late if it were asked only then, so for a final that is not due yet, the second stands by. A
+   * suspect does not count as one of the two.
    */
   private long nextAskAt(Leg last) {
     long soonest = loop.now() + reads.roundTrip(last.node);
-    boolean alone = legs.subList(0, started).stream().allMatch(leg -> leg == last || leg.declined);
+    boolean alone =
+        legs.subList(0, started).stream()
+            .allMatch(leg -> leg == last || leg.declined || suspects.contains(leg.node));
     if (races && alone && legs.size() > started && dueAt > soonest) {
-      return Math.max(loop.now(), dueAt + LEEWAY - reads.roundTrip(legs.get(started).node));
+      Leg second =
+          legs.subList(started, legs.size()).stream()
+              .filter(leg -> !suspects.contains(leg.node))
+              .findFirst()
+              .orElse(legs.get(started));
+      return Math.max(loop.now(), dueAt + LEEWAY - reads.roundTrip(second.node));
     }
     return Math.max(dueAt, soonest) + Reads.HEDGE;
   }
@@ -172,6 +180,10 @@ final class Read implements Cancellable {
       legs.subList(0, legs.indexOf(leg)).stream().filter(one -> !one.declined).forEach(Leg::beaten);
       if (races) {
         suspects.succeeded(leg.node);
+        // An owner that stands by is heard out too, or its death would show only when it is needed.
+        legs.subList(legs.indexOf(leg) + 1, started).stream()
+            .filter(Leg::isStandingBy)
+            .forEach(Leg::beaten);
       }
       finish(answer);
       return;
@@ -324,6 +336,11 @@ final class Read implements Cancellable {
         trailing = false;
         withdraw();
       }
+    }
+
+    /** Whether it was asked for a final before that was due, and can still answer in time. */
+    boolean isStandingBy() {
+      return !declined && !done && askedAt < dueAt && loop.now() < dueAt + LEEWAY;
     }
 
     /** Only an owner that is really late becomes a suspect: other reads avoid those too. */

@@ -170,6 +170,25 @@ class ReadsTest {
     assertThat(recorder.lastOwner).isEqualTo(nearest);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theThirdOwnerStandsByOnceEitherOfTheOthersHasFailed(boolean nearestFailsFirst) {
+    start(1);
+    subscribe(ONE_KEY, Position.at(EPOCH));
+    world.runFor(5500 * MILLI);
+    int second =
+        IntStream.range(0, 6)
+            .filter(node -> node != nearest && owners.get(node).asks > 0)
+            .findFirst()
+            .orElseThrow();
+    inflict(Trouble.PAUSED, nearestFailsFirst ? nearest : second);
+    world.runFor(3 * SECOND);
+    inflict(Trouble.PAUSED, nearestFailsFirst ? second : nearest);
+    world.runFor(3 * SECOND);
+
+    assertThat(recorder.delays).hasSize(11).allMatch(delay -> delay < 300 * MILLI);
+  }
+
   @Test
   void aLongStallCostsFewAsksAndItsBacklogIsFetchedOnce() {
     start(1);
