@@ -77,6 +77,22 @@ We looked for periodic work on a node's loop, and found none. With six real node
 None of the 14 latest syncs, commits or relays there fell in a collection on the same node. Most of the late syncs and commits were on two machines that were
 132 and 166% busy, of which their nodes had 24 and 29.
 
+On 400 machines, in one run, the calm median was 226 for totals and 277 for pairs, and 265 and 315 with Virginia away. But 10 of 58 calm windows took over
+260 ms, and the worst 317. One of those waited for a collection of 91 ms. In most of the others a single lane was promised or committed 20 to 120 ms late,
+each time on another node and with no collection there. TCP retransmitted about 45 times a second across the cluster, which may be the cause. **This is not solved.**
+
+**Nor is the cold start.** In that run the windows of the first 23 s under load took 370 to 890 ms. Compiling took the median node from 20% of a core to 58%,
+and one machine after another then ran at 190 to 200% for about 7 s, of which its node had 55 to 90. Most of the longest collections fell in those stretches.
+We tried other JVM flags on six cold nodes that shared four cores, alternately, for 16 s each, on a busy machine. No gain was above the noise, so the flags stay.
+
+| real ms, three runs | totals, median | totals, worst |
+|---|---|---|
+| three threads each for collecting and compiling, as on two cores | 309, 354, 324 | 477, 542, 663 |
+| two each | 337, 291, 327 | 622, 355, 650 |
+| two for collecting, and compilers at the lowest priority | 326, 313, 323 | 523, 555, 441 |
+
+Running made-up events through a node before it is ready was not tried.
+
 ## Wrong guesses
 
 - That every node sees events in some role. Nodes that have just joined own no keys and hold only each other's lanes, so after eight were added
