@@ -57,6 +57,23 @@ node's CPU trebles, the busiest machine is saturated, and events are refused. Bu
 no live node loses its lane, while real lanes changed leaders 1,110 times. Judge bytes and trends here, and confirm times on machines.
 The calm column of *400 before* is also off: 1% of its events are refused, which real machines did not do, and we have not found out why.
 
+The engine of *400 after*, a few commits later, then ran on 400 real machines: 226 / 277 in calm, 265 / 315 with the region away, 855 at the
+kill and 320 at the return. So the model was right that no window takes a second, and half too low at the kill.
+
+### The swap after a region's death
+
+The real 855 ms came six seconds after the kill, when 268 lanes changed holders and 66 snapshots began within two seconds. The median machine of
+the nearest region went from 73% of a core to 136%, and the busiest to 184%. In the model most slow windows wait for one node, which relays the hottest
+partition's column and also stands in as that partition's owner. We tried slower copying, at 400 simulated nodes with a horizon of 12 s, one run each:
+
+| In the 14 s after the kill | Slowest totals | Slowest pairs | Refused |
+|---|---|---|---|
+| As it is | 411 | 414 | 0 |
+| Snapshots at a quarter of the rate | 360 | 538 | 5,200 |
+| Recent lane entries at a quarter too | 434 | 591 | 5,000 |
+
+Neither is a gain, so we changed nothing. Not tried: stand-ins that avoid the relays of their own column, and swaps spread over some seconds.
+
 ## What it leaves out
 
 - Lost packets, TCP's windows and the transport's own queues. Real bursts caused retransmissions, and the test network delayed first packets to a peer by up to seconds.
