@@ -197,3 +197,4 @@
 | The intake throttle counted its first allowance from time 0. Where the loop's clock read less than that, it began with a debt of days, and a producer that kept trying was refused for good | the first seeds with an overload, 4 of 300 | it counts from its own start; `ThrottleTest` |
 | The simulation did not know that a start refuses a folder in which nothing is readable, and took that for a halt | seed 159, which flipped bytes in every record of a log of 155 bytes | such a folder is emptied, as the refusal advises, if it was corrupted and has at most 512 bytes of logs |
 | With one owner dead, a subscriber often had no live owner standing by: it never noticed that its second was dead, and counted a suspect as one of its two. The next death cost 644 ms, and now 338 | the simulation, with `--fault ATTRITION` | an owner that stands by is heard out, and suspects don't count; `ReadsTest` |
+| **Safety, with an accepted loss.** A forced change kept only what the surviving voters had, and made a learner drop 65 more committed entries. The operator is told that the loss begins after the longest copy on any node | the simulation: `LOGS_AGREE` in seed 4009579 | a learner or former holder that is ahead of all voters becomes the first voter; `ForcedChangeTest` |

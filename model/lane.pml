@@ -874,7 +874,10 @@ proctype Node(byte p) {
   /* The operator accepts the loss, and names the absent nodes, or the emptied ones as well. */
   :: d_step { p < 2 && losses == LOSSES && !lossAccepted -> lossAccepted = true; named = (p == 0 -> absent : unsound) }
 
-  /* It forces the lane. The holders are the survivors, itself, and then any other nodes. */
+  /*
+   * It forces the lane. The holders are the survivors, itself, and then any other nodes. Of those, the
+   * code prefers one whose log is ahead of the survivors'. That only loses fewer entries.
+   */
   :: d_step {
        mayForce(p) && alive(p) && hasAskedAll(p) ->
        findSurvivors(p);

@@ -216,10 +216,7 @@ final class ForcedChange {
   private List<Integer> nextVoters(Poll poll) {
     int seats = holders.usual().size();
     return Stream.of(
-            configuration().voters().stream()
-                .filter(node -> hasCopy(poll, node))
-                .sorted(Comparator.comparingLong(node -> -committedOn(poll, node)))
-                .limit(seats - 1),
+            survivors(poll).limit(seats - 1),
             Stream.of(holders.self),
             holders.placed(node -> answers(poll, node)).stream(),
             members().boxed().filter(node -> answers(poll, node)))
@@ -227,6 +224,37 @@ final class ForcedChange {
         .distinct()
         .limit(seats)
         .toList();
+  }
+
+  /**
+   * The voters that have their copies, best first. A learner or a former holder comes before them
+   * if it has committed more than any, since the operator was told that its entries are safe.
+   */
+  private Stream<Integer> survivors(Poll poll) {
+    Comparator<Integer> byCommitted = Comparator.comparingLong(node -> committedOn(poll, node));
+    List<Integer> voters =
+        configuration().voters().stream()
+            .filter(node -> hasCopy(poll, node))
+            .sorted(byCommitted.reversed())
+            .toList();
+    long best = voters.isEmpty() ? 0 : committedOn(poll, voters.get(0));
+    Optional<Integer> ahead =
+        members()
+            .filter(
+                node ->
+                    hasCopy(poll, node)
+                        && isOfThisGeneration(poll, node)
+                        && committedOn(poll, node) > best)
+            .boxed()
+            .max(byCommitted);
+    return Stream.concat(ahead.stream(), voters.stream());
+  }
+
+  /** A copy that has missed a forced change may have entries that the lane went on without. */
+  private boolean isOfThisGeneration(Poll poll, int node) {
+    return node == holders.self
+        || poll.answer(node).membership().configuration().generation()
+            == configuration().generation();
   }
 
   private long committedOn(Poll poll, int node) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.simulator.world.Machine;
 import io.tidemark.simulator.world.SimulatedDisk;
 import io.tidemark.simulator.world.World;
+import io.tidemark.time.Cancellable;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -88,6 +89,43 @@ class ForcedChangeTest {
     assertThat(rig.confirmsWithin(0, 5 * SECOND)).isTrue();
     assertThat(rig.lane(2, 0).loss().keptEntries()).isEqualTo(survived);
     rig.awaitWhole();
+  }
+
+  @Test
+  void aForcedLaneKeepsWhatOnlyALearnerHas() {
+    start(12);
+    world.machine(third).crash();
+    rig.away.add(third);
+    int learner = world.layout().holders(0, node -> node != third)[2];
+    assertThat(
+            world.runUntil(
+                () -> rig.lane(learner, 0) != null && rig.lane(learner, 0).committed() > 0,
+                5 * SECOND))
+        .isTrue();
+    // The leader hears no more of it, and so gives it no seat.
+    Cancellable unheard =
+        world
+            .network()
+            .drop(
+                (from, to, message) ->
+                    LaneRig.isReport(message)
+                        && LaneRig.isAbout(0, message)
+                        && LaneRig.senderOf(message) == learner);
+    world.runFor(500 * MILLI);
+    IntStream.of(0, second).mapToObj(world::machine).forEach(Machine::crash);
+    unheard.cancel();
+    world.machine(third).start();
+    rig.away.remove(third);
+    world.runFor(SECOND);
+    long survived = rig.lane(learner, 0).committed();
+    assertThat(survived).isGreaterThan(rig.lane(third, 0).committed());
+    assertThat(rig.lane(learner, 0).holders()).doesNotContain(learner);
+
+    rig.forgetHistories();
+    acceptLossOf(Set.of(0, second));
+
+    assertThat(rig.confirmsWithin(0, 10 * SECOND)).isTrue();
+    assertThat(rig.lane(third, 0).loss().keptEntries()).isEqualTo(survived);
   }
 
   @Test
