@@ -4,6 +4,7 @@ import io.tidemark.cluster.Tables.Tenure;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,7 @@ final class Rebalancer {
   private final int[][] owners;
   private Cluster cluster;
   private int[] active;
+  private int[] activeRegions;
   private FeedPaths paths;
   private int[] lanesHeld;
   private int[] partitionsOwned;
@@ -113,6 +115,7 @@ final class Rebalancer {
 
   private void count() {
     active = IntStream.range(0, cluster.size()).filter(this::isActive).toArray();
+    activeRegions = IntStream.of(active).map(cluster::region).distinct().toArray();
     paths = new FeedPaths(cluster, Tables.activeByRegion(cluster, members));
     lanesHeld = new int[cluster.size()];
     holders.forEach(nodes -> IntStream.of(nodes).forEach(node -> lanesHeld[node]++));
@@ -160,22 +163,51 @@ final class Rebalancer {
     int home = cluster.region(lane);
     while (holders.get(lane).length < cluster.replicas()) {
       int[] chosen = holders.get(lane);
-      int best =
-          IntStream.of(candidates)
-              .boxed()
-              .filter(node -> !contains(chosen, node))
-              .min(
-                  Comparator.<Integer>comparingLong(node -> sharingRegion(chosen, node))
-                      .thenComparingLong(node -> distance(home, cluster.region(node)))
-                      .thenComparing(node -> !contains(old, node))
-                      .thenComparingInt(node -> lanesHeld[node]))
-              .orElseThrow();
+      int best = bestHolder(home, chosen, old, candidates);
       holders.set(lane, with(chosen, best));
       lanesHeld[best]++;
     }
     if (holders.get(lane)[0] == lane) {
       holders.set(lane, paths.withSpeakerSecond(holders.get(lane)));
     }
+  }
+
+  /**
+   * The candidate in the region with the fewest of the chosen, then the nearest, then one that held
+   * the lane before, then the one with the fewest lanes. Every node runs this on its loop for every
+   * lane and candidate, so regions are ranked only once.
+   */
+  private int bestHolder(int home, int[] chosen, int[] old, int[] candidates) {
+    int[] regionRanks = rankRegions(home, chosen);
+    int best = -1;
+    long bestCost = Long.MAX_VALUE;
+    for (int node : candidates) {
+      long rank = 2L * regionRanks[cluster.region(node)] + (contains(old, node) ? 0 : 1);
+      long cost = rank << Integer.SIZE | lanesHeld[node];
+      if (cost < bestCost && !contains(chosen, node)) {
+        best = node;
+        bestCost = cost;
+      }
+    }
+    return best;
+  }
+
+  /** For each region, how many are a better place for one more holder. */
+  private int[] rankRegions(int home, int[] chosen) {
+    int[] sharing = new int[cluster.regions().names().size()];
+    for (int node : chosen) {
+      sharing[cluster.region(node)]++;
+    }
+    int[] ranks = new int[sharing.length];
+    for (int region = 0; region < ranks.length; region++) {
+      for (int other = 0; other < ranks.length; other++) {
+        boolean nearer = distance(home, other) < distance(home, region);
+        if (sharing[other] < sharing[region] || sharing[other] == sharing[region] && nearer) {
+          ranks[region]++;
+        }
+      }
+    }
+    return ranks;
   }
 
   /** A new node relieves the busiest holders of its region, of the lanes with least history. */
@@ -268,9 +300,7 @@ final class Rebalancer {
 
   /** The longest round trip from any active node to the nearest of these. */
   private long farthestReader(int[] nodes) {
-    return IntStream.of(active)
-        .map(cluster::region)
-        .distinct()
+    return IntStream.of(activeRegions)
         .mapToLong(
             reader ->
                 IntStream.of(nodes)
@@ -290,7 +320,11 @@ final class Rebalancer {
   }
 
   private long regionsOf(int[] nodes) {
-    return IntStream.of(nodes).map(cluster::region).distinct().count();
+    BitSet regions = new BitSet();
+    for (int node : nodes) {
+      regions.set(cluster.region(node));
+    }
+    return regions.cardinality();
   }
 
   private boolean isActive(int node) {
@@ -298,7 +332,12 @@ final class Rebalancer {
   }
 
   private static boolean contains(int[] nodes, int node) {
-    return IntStream.of(nodes).anyMatch(other -> other == node);
+    for (int other : nodes) {
+      if (other == node) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static int[] with(int[] nodes, int node) {
