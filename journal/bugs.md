@@ -198,3 +198,4 @@
 | The simulation did not know that a start refuses a folder in which nothing is readable, and took that for a halt | seed 159, which flipped bytes in every record of a log of 155 bytes | such a folder is emptied, as the refusal advises, if it was corrupted and has at most 512 bytes of logs |
 | With one owner dead, a subscriber often had no live owner standing by: it never noticed that its second was dead, and counted a suspect as one of its two. The next death cost 644 ms, and now 338 | the simulation, with `--fault ATTRITION` | an owner that stands by is heard out, and suspects don't count; `ReadsTest` |
 | **Safety, with an accepted loss.** A forced change kept only what the surviving voters had, and made a learner drop 65 more committed entries. The operator is told that the loss begins after the longest copy on any node | the simulation: `LOGS_AGREE` in seed 4009579 | a learner or former holder that is ahead of all voters becomes the first voter; `ForcedChangeTest` |
+| Nodes that joined opened their feeds before gossip had told them where the present was, and had all lanes read from their start for 3 s. At 400 nodes that took every node to a full core | on 400 virtual machines: a window of 796 ms when eight nodes were added | a node without partitions waits for that news, and starts at the frontier; `FailureCostTest` |

@@ -96,12 +96,23 @@ final class PartitionGroup implements Crew.Policy {
     startedAt = host.loop().now();
     exact = new Crew(host, context.opener(), this);
     if (stations.isEmpty()) {
-      exact.openWithoutShards(neededFrom(List.of()));
+      followPresentOnceKnown();
     } else if (host.loop().now() < snapshotDueAt) {
       exact.open(stations, openShard);
     } else {
       exact.addShards(stations);
       catchUp = new CatchUp(host, context.others(), exact, this::usage, openShard, this::started);
+    }
+  }
+
+  /**
+   * Without shards only the frontier is wanted, and no past event. Feeds that were opened before
+   * gossip has told where that is would have all lanes read from their start. The messages that
+   * check this node's clock also bring that news.
+   */
+  private void followPresentOnceKnown() {
+    if (clock.passed() > Micros.BEGINNING) {
+      exact.openWithoutShards(Math.max(neededFrom(List.of()), context.progress().frontier()));
     }
   }
 
@@ -157,6 +168,11 @@ final class PartitionGroup implements Crew.Policy {
 
   /** Starts again near the present, if that saves more than it costs. */
   void skipAheadIfFarBehind() {
+    if (exact.shards().isEmpty()
+        && (exact.feeds() == null || isFarBehind(context.progress().frontier()))) {
+      restart(-1, Micros.NEVER);
+      return;
+    }
     long start = neededFrom(partitions()) - reach.warmUp();
     if (start - reach.storePeriod() > knownFrontierMicros()) {
       LOG.info(

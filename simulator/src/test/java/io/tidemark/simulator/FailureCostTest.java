@@ -33,6 +33,33 @@ class FailureCostTest {
     compare(24, 72, Map.of("horizon", "10s"), 14);
   }
 
+  /** A joining node owns no partition, and follows the feeds only for their frontier. */
+  @Test
+  void nodesThatJoinHaveNoOldEntriesReadForThem() {
+    Settings settings = Settings.of(Map.of("partitions", "2", "horizon", "4s"));
+    Outcome outcome = run(12, settings, Strike.ADD_NODES, 6);
+
+    assertThat(outcome.violation()).isNull();
+    assertThat(outcome.figures().get("add_nodes.lanes_read_mb"))
+        .as("beyond what is read in calm")
+        .isLessThan(outcome.figures().get("calm.lanes_read_mb"));
+  }
+
+  private static Outcome run(int nodes, Settings settings, Strike strike, int windows) {
+    CalmRun.Plan plan =
+        new CalmRun.Plan(
+            nodes,
+            settings,
+            CalmRun.Clocks.EVERYDAY,
+            EVENTS_PER_NODE_SECOND,
+            List.of(strike),
+            windows,
+            false,
+            Absence.NOTHING,
+            Micros.NEVER);
+    return CalmRun.run(0, plan, System.out::println);
+  }
+
   private static void compare(int small, int large, Map<String, String> settings, int windows) {
     double few = megabytesPerLostNode(small, Settings.of(settings), windows);
     double many = megabytesPerLostNode(large, Settings.of(settings), windows);
@@ -43,18 +70,7 @@ class FailureCostTest {
 
   /** From the kill until its nodes have been back for as long as they were away. */
   private static double megabytesPerLostNode(int nodes, Settings settings, int windows) {
-    CalmRun.Plan plan =
-        new CalmRun.Plan(
-            nodes,
-            settings,
-            CalmRun.Clocks.EVERYDAY,
-            EVENTS_PER_NODE_SECOND,
-            List.of(Strike.REGION_KILL),
-            windows,
-            false,
-            Absence.NOTHING,
-            Micros.NEVER);
-    Outcome outcome = CalmRun.run(0, plan, System.out::println);
+    Outcome outcome = run(nodes, settings, Strike.REGION_KILL, windows);
 
     assertThat(outcome.violation()).isNull();
     assertThat(outcome.figures().get("during_ms")).isLessThan(SLOWEST_WINDOW_MILLIS);
