@@ -24,6 +24,8 @@ public final class JvmFlags {
   /** What a node's heap starts at. It holds 100,000 events a second on six nodes. */
   private static final long START_MIB = 384;
 
+  private static final long MOST_START_MIB = GIB;
+
   private static final Pattern HEAP_LIMIT = Pattern.compile("(?i)-Xmx(\\d+)([mg])\\b");
 
   /** With fewer to a process, an eager compiler would keep them from the nodes. */
@@ -54,7 +56,10 @@ public final class JvmFlags {
     flags.add("-Xmx" + heap + "m");
     flags.addAll(processes > CROWD ? frugal() : fast(processes));
     if (processes <= CROWD) {
-      long start = Math.max(START_MIB * nodes, Math.min(GIB, heap / 16));
+      // A node on its own machine may be given the hottest keys, and a heap that has to grow pauses
+      // for hundreds of milliseconds.
+      long share = processes == 1 ? heap / 4 : heap / 16;
+      long start = Math.max(START_MIB * nodes, Math.min(MOST_START_MIB, share));
       flags.addAll(followingLiveData(Math.min(heap, start)));
       if (processes == 1 || 2 * processes <= Runtime.getRuntime().availableProcessors()) {
         // A virtual machine is slow to give memory that is touched for the first time, and that
