@@ -1,6 +1,7 @@
 """Every fault by name, the clusters that they are tried on, and the promises for which only some faults give evidence."""
 from collections import namedtuple
 
+import catching_up
 import clocks
 import disks
 import gone
@@ -68,6 +69,9 @@ STALE = {"two nodes are gone while a third is cut off": (gone.beside_a_cut_node,
 GONE_OF_THREE = {"one of three is gone after a power cut": (gone.one_of_three,)}
 FORCED = {"accept the loss of two replaced disks": (gone.accept_loss, True)}
 FORCED_EARLY = {"accept a loss before the new machines come": (gone.accept_loss, False)}
+SNAPSHOT = {"repeat events after a snapshot": (catching_up.repeat_after_snapshot,)}
+HOLD = {"restart under a hold": (catching_up.restart_under_a_hold,)}
+UNAVAILABLE = {"a replay needs entries that only dead nodes have": (catching_up.wait_for_entries,)}
 POLLS = {"idle polls": (polls.idle,)}
 
 # A trial's faults are dealt out to as many clusters as it has `parts`, so that those can run side by side.
@@ -76,17 +80,19 @@ Trial = namedtuple("Trial", "nodes settings faults parts rate flood", defaults=(
 LIGHT = {"rate": 500, "flood": 10_000}
 TRIALS = {
     "failures": Trial(6, (), {**LINKS, **ABSENCES, **LOSSES, **CUTS, **LONG_CUT, **FULL, **STALLS, **UPSETS, **BAD_CLOCKS}, parts=3),
-    "members": Trial(6, (), {**ADDS, **REMOVALS, **RACES, **GONE}, parts=2),
-    "machines": Trial(6, ("keep=90d", "clock_faults=2"), {**DISKS, **STOPS, **REPLACEMENTS, **LIES, **MORE_LIES, **JUMPS}, parts=2),
+    "members": Trial(6, (), {**ADDS, **REMOVALS, **RACES, **GONE}, parts=3),
+    "machines": Trial(6, ("keep=90d", "clock_faults=2"), {**DISKS, **STOPS, **REPLACEMENTS, **LIES, **MORE_LIES, **JUMPS, **SNAPSHOT, **HOLD}, parts=2),
     "fleet": Trial(12, (), {**ATTRITION, **DISKS, **STOPS, **LIES}),
     "no-spare": Trial(3, ("keep=90d",), {**NO_SPARE, **DISKS, **REPLACEMENTS, **JUMPS}, parts=2),
     "gone": Trial(6, (), {**HEALTHY, **ONLY_COPIES, **FORCED, **HALF}, parts=2, **LIGHT),
     "stalls": Trial(3, (), {**GONE_OF_THREE, **FORCED, **FORCED_EARLY, **UNREADABLE, **POLLS}, **LIGHT),
     "stale": Trial(9, ("partitions=9",), STALE, **LIGHT),
+    "replay": Trial(9, ("partitions=9", "horizon=3s"), UNAVAILABLE, **LIGHT),
     "backup": Trial(6, (), RESTORE, **LIGHT),
     "growth": Trial(3, (), RESTORE_GROWN, **LIGHT),
     "keep": Trial(3, ("horizon=3s",), KEEP),
 }
+TOGETHER = [("replay", "keep"), ("backup", "growth")]  # short trials that share a part, and run one after the other
 FAULTS = {name: fault for trial in TRIALS.values() for name, fault in trial.faults.items()}
 SHORT = ["pause a region", "cut a region", "a node's clock an hour ahead", "roll a disk back", "lose a lane's quorum",
          "kill all and lose a disk"]
@@ -98,5 +104,5 @@ NEEDS = {
     19: CUTS, 20: STALLS, 21: BAD_CLOCKS | JUMPS, 25: FULL, 28: LINKS, 29: ABSENCES, 61: LONG_CUT, 62: ATTRITION, 65: REPLACEMENTS,
     66: STOPS, 67: ADDS, 68: REMOVALS, 69: RACES, 70: GONE | GONE_OF_THREE, 71: JUMPS, 73: LIES, 74: MORE_LIES, 75: DISKS,
     79: NO_SPARE, 80: RESTORE | RESTORE_GROWN, 81: HEALTHY, 82: ONLY_COPIES, 83: FORCED | FORCED_EARLY, 84: HALF, 85: UNREADABLE, 86: KEEP,
-    87: POLLS, 88: STALLS | NO_SPARE | GONE | GONE_OF_THREE | FORCED | FORCED_EARLY, 92: STALE,
+    87: POLLS, 88: STALLS | NO_SPARE | GONE | GONE_OF_THREE | FORCED | FORCED_EARLY, 92: STALE, 93: SNAPSHOT, 94: HOLD, 95: UNAVAILABLE,
 }

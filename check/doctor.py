@@ -202,6 +202,13 @@ FORGERIES = [
     (88, "reported a lag that is no number", *ruins("lag", seconds="NaN")),
     (88, "raised no alert in a stall", *fails("alert fires")),
     (92, "followed a node that was cut off", *fails("loses nothing by a stale node")),
+    (93, "replayed the lanes beside a healthy owner", *fails("starts from a snapshot")),
+    (93, "counted a repeat after a snapshot", "result", lambda line: line.get("caught_up"), add(("body", "totals", "count"), 1)),
+    (94, "waited for a hold to end", *fails("ready under a hold")),
+    (94, "missed an event at a hold's edge", "result", lambda line: line.get("under_hold"), add(("body", "totals", "count"), -1)),
+    (95, "waited for entries without a word", *fails("names what finals wait for")),
+    (95, "went on waiting for entries that were back", *fails("has the entries again")),
+    (96, "found a snapshot that differs", *ruins("mismatches", count="1.0")),
 ]
 
 

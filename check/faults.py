@@ -42,6 +42,8 @@ class Faults:
         self.all_whole()
         if self.linger:
             self.settle()
+        for node in self.cluster.names:
+            self.client.note("mismatches", fault=name, node=node, count=self.cluster.sample(node, "tidemark_digest_mismatches_total"))
         self.client.note("fault", name=name, began=self.began)
 
     def all_whole(self):

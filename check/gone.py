@@ -13,6 +13,8 @@ from faults import PATIENCE, STALL
 
 LONGEST = 3 * PATIENCE  # seconds for one command
 BETWEEN_LOSSES = 2  # seconds; long enough for the third holder to have all that was saved, and too short for a stand-in to be called
+RECENT = 109  # seconds of a lane's past that stand-ins copy at once with the default settings, by docs/history.md
+BEYOND_RECENT = 45  # seconds; that span ends at the stored windows, which lag, and stand-ins round it up to whole files
 TIME = r"\d{4}-\d\d-\d\dT[\d:.]+Z"
 
 
@@ -81,14 +83,19 @@ def kill_in_turn(faults, victims, away=()):
         await_stand_ins(faults, [*away, *victims[: at + 1]])
 
 
+def dispensable_holders(faults):
+    """{a lane's home: its holders}, for the lanes without whose holders most regions still have a node."""
+    regions = faults.cluster.regions().values()
+    return {home: holders for home, holders in faults.holders().items() if 2 * sum(set(nodes) <= set(holders) for nodes in regions) < len(regions)}
+
+
 def beside_a_cut_node(faults):
     """A holder is cut off, and the other two die in turn and are truly gone. The lane runs on stand-ins, but the first does not know it.
 
     The operator reaches that node too. The command may refuse while the cut lasts, but the node must not take the lane back to its own past.
     """
-    cluster, before, regions = faults.cluster, faults.cluster.nodes(), faults.cluster.regions().values()
-    lanes = [holders for holders in faults.holders().values() if 2 * sum(set(nodes) <= set(holders) for nodes in regions) < len(regions)]
-    cut, *victims = faults.random.sample(faults.random.choice(lanes), 3)
+    cluster, before = faults.cluster, faults.cluster.nodes()
+    cut, *victims = faults.random.sample(faults.random.choice(list(dispensable_holders(faults).values())), 3)
     rest = faults.others(victims)
     faults.control(cluster.names, "cut", nodes=[cut])
     await_stand_ins(faults, [cut])
@@ -127,8 +134,7 @@ def only_copies(faults):
     victims = faults.holders()[home]
     if not (saved := faults.save([home])):
         raise Trouble(f"{home} saves nothing, so its lane has no past to lose.")
-    # Stand-ins copy the last two horizons and 30 s at once. The wait counts from this event, since the home may have just been added.
-    time.sleep(3 * faults.rules.horizon / web.SECOND + 30)
+    time.sleep(RECENT + BEYOND_RECENT)  # from this event on, since the home may have just been added
     kill_in_turn(faults, victims)
     code, said = declare(faults, victims)
     faults.saw("guards history", code == 1 and names_as_at_risk(said, home, saved[1], faults.rules.window), [home, saved, victims, code, said[-600:]])

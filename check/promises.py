@@ -554,6 +554,38 @@ def stale_nodes_force_nothing(history):
     yield from members_agree(history, catalogue.STALE)
 
 
+def own_finals(history, mark):
+    """The answers with this mark, which must be right finals that the node that was asked has computed itself."""
+    asked = [line for line in history.of["result"] if line.get(mark)]
+    for line in asked:
+        own = line["status"] == 200 and is_final(line["body"]) and line["body"]["computed_by"] == line["node"]
+        yield own and history.truth.agrees(line["body"]), (line, history.truth.result(line["key"], line["window"]))
+    yield bool(asked), "The node computed none of the keys."
+
+
+@promise(93, "An owner that is new or far behind takes a snapshot, gives the same finals, and counts no repeat of what it missed")
+def snapshots_are_whole(history):
+    yield from seen(history, "starts from a snapshot")
+    yield from own_finals(history, "caught_up")
+
+
+@promise(94, "A node that restarts under a hold gets ready, and counts what is saved at the hold's edge")
+def holds_delay_no_start(history):
+    yield from seen(history, "ready under a hold")
+    yield from own_finals(history, "under_hold")
+
+
+@promise(95, "When finals wait for entries that no running node has, status and the alert say so, until a node with them is back")
+def waits_for_entries_openly(history):
+    return seen(history, "names what finals wait for", "has the entries again")
+
+
+@promise(96, "No owner finds that another's finals or snapshot differ from its own")
+def owners_raise_no_alarm(history):
+    """A loss that is accepted could raise that alarm, but here none loses an event."""
+    return ((line["count"] is not None and float(line["count"]) == 0, line) for line in history.of["mismatches"])
+
+
 def delays(history):
     """{fault: the longest time from a window's end until a subscriber had all its finals}, for single failures."""
     had = defaultdict(dict)

@@ -89,6 +89,16 @@ On the first versions of the fixes, these checks found four more things:
 **Side by side.** The whole check took an hour. Its trials are now dealt out to 22 parts that run at once, at the rates of the run
 below, and one trial keeps the heaviest load.
 
+## Snapshots, holds and entries that no running node has
+
+Promises 93 to 96 came from the new pages. This time the writer had also read parts of the engine, to review its tests, and took from there the wording of one
+message and the name of the folder `progress`. The faults of `members` are now dealt out to three clusters, with two or three removals each, and four short trials share two parts.
+
+| promise | where the check was wrong | what replaced it |
+|---|---|---|
+| 95 | Its first version restarted three nodes of six, which can't check their clocks, and so never began to replay | It has a cluster of nine, in which most regions keep a node |
+| 82 | It let its event age for 120 s, since stand-ins used to copy the last 90 s at once. They now copy 109 s, rounded up to whole files. With seed 21 the refusal ended 2 s before the event, and an audit of the three survivors found the event, and lacked entries in just the two lanes that were named | The event ages for the documented 109 s and 45 s more. The refusal must cover it as before |
+
 ## The latest run
 
 This was `check/run --seed 12`, on the commit "Make strict again what a second reader found weaker, and clarify the guarantees", with each of
