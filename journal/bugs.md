@@ -188,12 +188,12 @@
 | A node that got its seat back displaced the stand-in of another node that was not ready yet | the same logs | a stand-in keeps the place of its region's node; `SlowStartTest` |
 | A leader that was cut off refused events as `overloaded`, and throttled itself | a simulated cut under load, at 192 nodes | it says `unavailable`; `CutOffLeaderTest` |
 | When a cut healed, each stand-in relay that the cut-off node had asked read the lanes again for it | a first version of `RoutesTest` for the backlog | a node that is cut off asks no stand-ins; [relay-backlog.md](relay-backlog.md) |
-| A new relay on a node that had been cut off started at the end of that node's stale copy, and read all that it had missed for nobody | `RoutesTest` | it declines a stale start |
+| A new relay on a node that had been cut off started at the end of that node's stale copy, and read all that it had missed for nobody | `RoutesTest` | it declines a stale start, but only in the first 15 s of a cut and just after it. No test needs that ([the review](tests-and-luck.md)) |
 | Every start in a cluster of 400 connected the node to nearly all others | runs on 400 machines (measured from outside) | `LaneDirectory` asks more slowly; [failing-over.md](failing-over.md) |
 | Nodes that had joined, and had no producers, saw no events in any role. Their lanes rested, and every window's pairs were 160 ms later | the simulation, with `--fault ADD_NODES` | [gossip tells whether there are events](the-usual-window.md); `AbsenceTest` |
 | `bench` reported negative times for some stages, because a node went on reporting its delay in a role that it had had only during the start | reading a report | `Milestones` leaves out windows older than the node's last 31; `MilestonesTest` |
 | While a producer kept a hold, a restarted node never got ready: `ReplayPace` took the late finals for overload, and replayed more slowly than real time | a restart under a hold of 10 s, from outside | [snapshots](snapshots.md), and no pacing; `SnapshotTest` |
-| The simulation searched for settled events at the very moment at which the end of a short `keep` restarted a node, and took its "catching up" for a failure | the simulation, seed 2286 | the search waits until all nodes are ready |
+| The simulation searched for settled events at the very moment at which the end of a short `keep` restarted a node, and took its "catching up" for a failure | the simulation, seed 2286 | ending all faults does that restart at once, as for seed 3005981 |
 | The intake throttle counted its first allowance from time 0. Where the loop's clock read less than that, it began with a debt of days, and a producer that kept trying was refused for good | the first seeds with an overload, 4 of 300 | it counts from its own start; `ThrottleTest` |
 | The simulation did not know that a start refuses a folder in which nothing is readable, and took that for a halt | seed 159, which flipped bytes in every record of a log of 155 bytes | such a folder is emptied, as the refusal advises, if it was corrupted and has at most 512 bytes of logs |
 | With one owner dead, a subscriber often had no live owner standing by: it never noticed that its second was dead, and counted a suspect as one of its two. The next death cost 644 ms, and now 338 | the simulation, with `--fault ATTRITION` | an owner that stands by is heard out, and suspects don't count; `ReadsTest` |

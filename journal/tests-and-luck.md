@@ -172,3 +172,39 @@ and the nodes run for a while after it. Without the rule, the old window is then
 **A plant that had gone blunt.** `start-needs-room` replaced a line that every start ran. That line then moved into the handling of damaged
 logs. The patch still applied, so the quick tests passed, but no start on a sound, full disk reached it, and the slow search found no seed
 in 10,000. The same bug is now planted where every start passes, with the same fault and promise, and seed 69 finds it.
+
+## A review of the tests that changed with snapshots, the backlog and the slow start
+
+Someone who wrote none of them read every change to an existing test, plant, excuse or check of the simulation from "Keep lanes without events in step, lead
+them from the best holder, and take the whole region as witnesses" to "Bring the start of a replay after a power cut up to date". Four were weaker than their reasons needed.
+
+**A test was changed until it passed.** `RoutesTest.aRelayThatWasCutOffDoesNotReadWhatItsOwnersNoLongerNeed` allows twice the calm reading after a cut of 40 s. At first
+its owner skipped to the present just before the cut ended. That failed, and "Start no relay from a stale copy on a node that was cut off" both changed the
+engine and moved the skip to 500 ms after the cut. We tried nine moments.
+
+| The owner skips | Bytes read, as a multiple of calm |
+|---|---|
+| just before the cut ends | 6.3 |
+| 100 or 200 ms after | 2.03 and 2.01 |
+| 300, 500, 700 or 900 ms after | under 2 |
+| 1.2 or 2 s after, when relays have stopped waiting for it | 7.2 and 9.0 |
+
+The first order can't happen to a real owner, which needs a link to fetch a snapshot, so it was right to replace it. But one chosen moment is not as strict.
+`SnapshotTest.theEndOfALongCutDoesNotDoubleWhatIsReadFromTheLanes` now has the same cut and limits on whole nodes, which choose the moment themselves, and cuts each of the six in turn.
+They read 0.96 to 1.85 times the calm. All six cases fail if relays do not wait for an owner to turn to a snapshot.
+
+**This stays open:** both tests pass without that commit's change to the engine, so nothing tests it. It also stops acting 15 s into a cut, because it asks whether the node may use a stand-in of
+its own region. Making it act for the whole cut brought the first order from 6.3 to 2.2, and changed little for whole nodes, so we left it. It costs reading, and no answer.
+
+| Change | As strict? | What was done |
+|---|---|---|
+| `Recovery` waits for readiness again before its searches | **No.** It would excuse a node that falls back after it has recovered, and the next row had removed its cause | The wait is gone |
+| The short `keep` ends with all other faults | Yes. Its restart still happens, and no fault outlasts the healing | |
+| `NO_ALARMS` allows one mismatch for each digest that `WrongDigests` falsified | **No.** A digest that was lost on its way to one node excused an alarm on any other | It excuses only its receiver. A lost digest still leaves room there, but finals are also compared with the oracle |
+| `Fleet` empties a corrupt folder with hardly any logs that a start refuses | **No.** It took any refusal, also one for another format or other settings | Only the refusal that nothing can be read |
+| `StreamPositionsTest.aLaterLossDoesNotMakeUpForMissingEntries`, the plant `feed-rejoined-across-a-loss` and `ReplayPaceTest` are deleted | Yes. Their code is gone. Seeds still accept losses, and `feed-joined-beyond-the-backlog` plants a bug in the new way to rejoin | |
+| `StandInOwnersTest` has no lower limit for a catch-up, and slows a stand-in by small chunks | Yes. Pacing is gone, and the upper limit fell from 12 s to 4 s. A stand-in that had caught up would fail the second test | |
+| `BrokenLinksTest` and `LayoutTest` expect another node | Yes. Each still names exactly one, by the new placement | |
+| `RouteRig` owes a sink only the events from its start on | Yes. All older tests start at the beginning | |
+| `PlannedRestartTest` also limits pairs; `NarrowedClockTest` requires that its witness is misled; runs with a strike have their answers checked; `SimulationTest` requires the load controls to act | Stricter | |
+| "Age the chosen lane before its only copies are called gone, and require the refusal to cover a saved event", and "Make a plant and a test of a raised keep able to fail again" | Stricter, by the reading of another person, who wrote neither | |

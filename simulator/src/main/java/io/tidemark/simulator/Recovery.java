@@ -71,8 +71,6 @@ final class Recovery {
         "subscribers to catch up",
         () -> subscribers.stream().map(Subscriber::completeBefore).filter(w -> w < end).toList());
     if (world.layout().settings().keep() == 0) {
-      // The end of a short keep restarts its node up to 2 s after the healing.
-      awaitReady();
       awaitAll("to be found", settledEvents(end), inquirer::findSettled);
     }
   }

@@ -30,6 +30,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Whole nodes under load that take on a partition, or fall far behind. They must catch up from
@@ -107,6 +109,28 @@ class SnapshotTest {
         .isEqualTo(partitionsOf(owners[0]));
     assertThat(count(Counter.FEED_REREADS)).isEqualTo(rereads);
     reckon();
+  }
+
+  /** Whole nodes decide for themselves when to drop their feeds, so the test need not. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  @Tag("slow")
+  void theEndOfALongCutDoesNotDoubleWhatIsReadFromTheLanes(int node) {
+    boot(6, Map.of("horizon", "30s", "away_after", "5s"), 10 * Micros.MILLI);
+    world.runFor(8 * SECOND);
+    long calm = laneBytesReadIn(4 * SECOND);
+    Cancellable cut = world.network().isolate(node);
+    world.runFor(40 * SECOND);
+    cut.cancel();
+    assertThat(laneBytesReadIn(4 * SECOND)).isLessThan(2 * calm);
+    assertThat(fleet.status(node).frontier()).isGreaterThan(world.now() - 800 * Micros.MILLI);
+    reckon();
+  }
+
+  private long laneBytesReadIn(long micros) {
+    long before = count(Counter.LANE_BYTES_READ);
+    world.runFor(micros);
+    return count(Counter.LANE_BYTES_READ) - before;
   }
 
   @Test

@@ -25,7 +25,7 @@ public final class Excuses {
   private final BitSet failedSyncs = new BitSet();
   private final Map<Integer, Long> liedUntil = new HashMap<>();
   private final List<Set<Integer>> brokenLinks = new ArrayList<>();
-  private long falsifiedDigests;
+  private final Map<Integer, Long> falsifiedDigests = new HashMap<>();
   private boolean lossAccepted;
   private final Map<Integer, ShortKeep> shortKeeps = new HashMap<>();
   private boolean membersMayChange;
@@ -36,13 +36,13 @@ public final class Excuses {
   private boolean lieTakenForDrift;
   private boolean anySlewedFast;
 
-  public void falsifiedDigest() {
-    falsifiedDigests++;
+  public void falsifiedDigest(int receiver) {
+    falsifiedDigests.merge(receiver, 1L, Long::sum);
   }
 
-  /** How many times the nodes may have raised this alarm. */
-  long allowed(Counter alarm) {
-    return alarm == Counter.DIGEST_MISMATCHES ? falsifiedDigests : 0;
+  /** How many times that node may have raised this alarm. */
+  long allowed(Counter alarm, int node) {
+    return alarm == Counter.DIGEST_MISMATCHES ? falsifiedDigests.getOrDefault(node, 0L) : 0;
   }
 
   /** Whether the node's disk has lost synced data, and has not yet got all of it back. */

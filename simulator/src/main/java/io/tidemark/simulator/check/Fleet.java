@@ -339,9 +339,17 @@ public final class Fleet {
           process.self());
     }
     for (Counter alarm : List.of(Counter.DIGEST_MISMATCHES, Counter.MALFORMED_MESSAGES)) {
-      long raised = count(counters -> counters.get(alarm));
-      Promise.NO_ALARMS.require(
-          raised <= excuses.allowed(alarm), "the nodes counted %d %s", raised, alarm);
+      Map<Integer, Long> raised = new HashMap<>();
+      processes.forEach(
+          process -> raised.merge(process.self(), process.counters().get(alarm), Long::sum));
+      raised.forEach(
+          (node, times) ->
+              Promise.NO_ALARMS.require(
+                  times <= excuses.allowed(alarm, node),
+                  "node %d counted %d %s",
+                  node,
+                  times,
+                  alarm));
     }
   }
 
@@ -411,7 +419,7 @@ public final class Fleet {
           error.getMessage());
       return;
     }
-    if (starting && cause instanceof UnusableFolderException && mayHaveNothingReadable(node)) {
+    if (starting && saysThatNothingIsReadable(cause) && mayHaveNothingReadable(node)) {
       LOG.info("An operator moves the folder of node {} away", node);
       world.machine(node).disk().wipe();
       return;
@@ -423,6 +431,12 @@ public final class Fleet {
       }
     }
     throw new Violation(Promise.NO_HALTS, "node " + node + " halted: " + reason, cause);
+  }
+
+  /** Flipped bytes excuse no other refusal, such as one for another format or other settings. */
+  private static boolean saysThatNothingIsReadable(Throwable cause) {
+    return cause instanceof UnusableFolderException
+        && cause.getMessage().startsWith("Neither lanes/cluster nor any record");
   }
 
   /** A few flipped bytes can hit every record only of logs that have hardly begun. */

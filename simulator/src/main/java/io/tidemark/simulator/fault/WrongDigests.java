@@ -24,7 +24,7 @@ public final class WrongDigests {
             (from, to, message) -> {
               if (hasDigest(message) && dice.oneIn(oneIn)) {
                 message[message.length - 1] ^= 1;
-                fleet.excuses().falsifiedDigest();
+                fleet.excuses().falsifiedDigest(to);
               }
               return false;
             });
