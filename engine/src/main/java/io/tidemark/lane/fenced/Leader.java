@@ -36,6 +36,8 @@ final class Leader implements Role {
   /** An entry whose sync the followers should hear of at once, and not with the next. Or 0. */
   private long urgent;
 
+  private boolean urgentForFinals;
+
   private long urgentWindowEnd;
 
   Leader(Host host, Replica replica, Holders holders, AwakeClock clock, Patience patience) {
@@ -62,6 +64,7 @@ final class Leader implements Role {
     if (FrontierSteps.passes(host.layout(), before, entry.frontier())
         || clock.now() - appendedAt > LULL_MICROS) {
       urgent = replica.log.last();
+      urgentForFinals |= FrontierSteps.nextAwaited(host.layout(), before) <= entry.frontier();
     }
     appendedAt = clock.now();
   }
@@ -73,14 +76,23 @@ final class Leader implements Role {
     }
   }
 
-  /** Tells all followers, since relays and their stand-ins read from each of them. */
+  /**
+   * Tells the follower that feeds the relays. If finals wait for the entry it tells all followers,
+   * since the relays' stand-ins read from the others.
+   */
   private void announceSync() {
     urgent = 0;
     if (urgentWindowEnd != 0) {
       host.reached(Milestone.SYNCED, urgentWindowEnd);
       urgentWindowEnd = 0;
     }
-    pipes.values().forEach(Pipe::announceSync);
+    int speaker = host.layout().speaker(holders.lane, holders.configuration().holders());
+    for (Pipe pipe : pipes.values()) {
+      if (urgentForFinals || pipe.peer.node == speaker || speaker == holders.self) {
+        pipe.announceSync();
+      }
+    }
+    urgentForFinals = false;
   }
 
   void onReport(Peer from, Report report) {
