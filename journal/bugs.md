@@ -199,3 +199,5 @@
 | With one owner dead, a subscriber often had no live owner standing by: it never noticed that its second was dead, and counted a suspect as one of its two. The next death cost 644 ms, and now 338 | the simulation, with `--fault ATTRITION` | an owner that stands by is heard out, and suspects don't count; `ReadsTest` |
 | **Safety, with an accepted loss.** A forced change kept only what the surviving voters had, and made a learner drop 65 more committed entries. The operator is told that the loss begins after the longest copy on any node | the simulation: `LOGS_AGREE` in seed 4009579 | a learner or former holder that is ahead of all voters becomes the first voter; `ForcedChangeTest` |
 | Nodes that joined opened their feeds before gossip had told them where the present was, and had all lanes read from their start for 3 s. At 400 nodes that took every node to a full core | on 400 virtual machines: a window of 796 ms when eight nodes were added | a node without partitions waits for that news, and starts at the frontier; `FailureCostTest` |
+| After a flood, replays filled the network cards, so streams were late and every stand-in was asked. Each sent the whole backlog, which kept them late: 86% of the feeds' bytes were duplicates, and lanes lost their leaders for over 30 s | the simulation: `RECOVERY` in seed 6007736 | the stand-ins below a stream that is on time and sends a backlog are let go at once (1.75 MB of duplicates became 49 KB); `RoutesTest` |
+| **Open.** A flood left 7 s of messages queued on a slowed machine's network card, and 35 s after healing the queue was 10 s, so that node was not ready. The card drains at only half a second per second under the usual messages, and snapshot chunks and feeds refill it. A fetch drops a late chunk and asks again, for each partition | the simulation: `RECOVERY` in seed 6000800 | not fixed. Fewer duplicate feeds, taking late chunks, and having that node refuse snapshots were each tried, and were not enough. Nothing sheds messages for a node whose card is seconds behind |

@@ -243,7 +243,11 @@ public final class Follower {
     }
   }
 
-  /** Lets the stand-ins go that rank below a stream which has done well for a while. */
+  /**
+   * Lets the stand-ins go that rank below a stream which has done well for a while. One that is
+   * sending a backlog does not wait that long: each stand-in would send all of it too, and the
+   * queues that this builds make more streams late.
+   */
   private void settle(long now) {
     Mark best = best();
     for (int rank = 0; best != null && rank < inlets.length; rank++) {
@@ -255,7 +259,8 @@ public final class Follower {
         if (inlet != favourite) {
           favourite = inlet;
           favouriteSince = now;
-        } else if (now - favouriteSince > PROBATION / host.layout().settings().pace()) {
+        } else if (inlet.isSendingBacklog(now)
+            || now - favouriteSince > PROBATION / host.layout().settings().pace()) {
           closeFrom(rank + 1);
         }
         return;

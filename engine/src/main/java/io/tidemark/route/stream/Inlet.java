@@ -47,6 +47,7 @@ final class Inlet {
   private long heardAt;
   private long freshAt;
   private long soundAt;
+  private long backlogAt = Micros.BEGINNING;
 
   Inlet(Host host, Follower follower, Follower.Listener listener, int server, long windowBytes) {
     this.host = host;
@@ -109,8 +110,10 @@ final class Inlet {
       silenceLimit.heard(now, now - freshAt);
     }
     heardAt = now;
+    boolean isBacklog = hasEvents && !newer.current();
+    backlogAt = isBacklog ? now : backlogAt;
     // A backlog queues on the way, which is no fault of the sender.
-    freshAt = hasEvents && !newer.current() ? now : sentAt + quickest + newer.rest();
+    freshAt = isBacklog ? now : sentAt + quickest + newer.rest();
     if (!newer.stale()) {
       soundAt = freshAt;
     }
@@ -161,6 +164,11 @@ final class Inlet {
   /** When it is worth asking another server as well, unless a message comes first. */
   long overdueAt(long now) {
     return freshAt + (isHeard() ? silenceLimit.micros(now, Follower.PATIENCE) : Follower.PATIENCE);
+  }
+
+  /** Whether the server has just sent events, and has more waiting. */
+  boolean isSendingBacklog(long now) {
+    return !mark.current() && now - backlogAt < Follower.PATIENCE;
   }
 
   boolean isGone() {

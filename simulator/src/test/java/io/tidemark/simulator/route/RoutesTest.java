@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Counter;
+import io.tidemark.host.Size;
 import io.tidemark.host.Topic;
 import io.tidemark.route.Routes;
 import io.tidemark.simulator.world.Weather;
@@ -281,6 +282,33 @@ class RoutesTest {
     rig.world.loop().schedule(500 * MILLI, () -> rig.reopen(1, rig.world.now() - SECOND));
     assertThat(laneBytesReadIn(4 * SECOND)).isLessThan(2 * calm);
     assertThat(rig.worstLag(SECOND, 1)).isLessThan(800 * MILLI);
+  }
+
+  @Test
+  @Tag("slow")
+  void standInsThatWereAskedInAShortDelayDoNotAllSendTheBacklog() {
+    long undisturbed = laneBytesReadInAReplay(0);
+    assertThat(rig.broken).isEmpty();
+    assertThat(laneBytesReadInAReplay(500 * MILLI)).isLessThan(undisturbed * 11 / 8);
+  }
+
+  /** Node 2 replays 26 s in many small messages, and what it sends at first is this much late. */
+  private long laneBytesReadInAReplay(long delayMicros) {
+    start(9, 6);
+    rig.world.runFor(20 * SECOND);
+    Set<Size> small = Set.of(Size.STREAM_CREDIT_BYTES, Size.LANE_READ_BYTES);
+    rig.world
+        .machines()
+        .forEach(machine -> machine.setTuning(size -> small.contains(size) ? 512 : size.usual()));
+    long before = total(Counter.LANE_BYTES_READ);
+    rig.world.network().slowSending(2, delayMicros);
+    rig.reopen(2, rig.world.now() - 26 * SECOND);
+    rig.world.runFor(400 * MILLI);
+    rig.world.network().heal();
+    assertThat(
+            rig.world.runUntil(() -> rig.sinks[2].frontier > rig.world.now() - SECOND, 5 * SECOND))
+        .isTrue();
+    return total(Counter.LANE_BYTES_READ) - before;
   }
 
   private long laneBytesReadIn(long micros) {
