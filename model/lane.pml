@@ -339,6 +339,12 @@ inline fenceEarlierProcess(p) {
 #define halts(incarnation, p) (admitted(p) && supersedes(incarnation, own(p)) && markOf(incarnation) != FENCED)
 #ifdef WITHOUT_INCARNATIONS
 #define wouldStop(p, q) false
+#elif defined(WITHOUT_HOME_POLL)
+/*
+ * The two processes could now outbid each other for ever. This search has only to find one
+ * counterexample, so it leaves out the runs in which the replaced process hears of its rival.
+ */
+#define wouldStop(p, q) (isReplaced(p) && takesPart(p) && isRival(P[q].disk.known[P[p].node], p))
 #else
 #define wouldStop(p, q) (isReplaced(p) && halts(P[q].disk.known[P[p].node], p))
 #endif
