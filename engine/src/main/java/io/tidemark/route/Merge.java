@@ -326,7 +326,7 @@ final class Merge {
      */
     @Override
     public boolean declines(Mark first) {
-      if (position == Follow.NOWHERE && first.stale() && !streams.mayAsk(host.self())) {
+      if (position == Follow.NOWHERE && first.stale() && streams.isCutOff()) {
         return true;
       }
       long offered = first.position();

@@ -47,12 +47,14 @@ final class Contact {
    * gone, so those in this node's own region are asked in the end.
    */
   boolean mayAsk(int standIn) {
+    return !isCutOff()
+        || host.loop().now() - heardAbroadAt > GONE_AFTER_MICROS && !isAbroad(standIn);
+  }
+
+  boolean isCutOff() {
     long now = host.loop().now();
-    long silenceMicros = now - heardAbroadAt;
-    boolean cutOff = silenceMicros > LOST_AFTER_MICROS || now - returnedAt < RECONNECT_MICROS;
-    return !cutOff
-        || silenceMicros > GONE_AFTER_MICROS && !isAbroad(standIn)
-        || regions() < LEAST_REGIONS;
+    return (now - heardAbroadAt > LOST_AFTER_MICROS || now - returnedAt < RECONNECT_MICROS)
+        && regions() >= LEAST_REGIONS;
   }
 
   boolean isAbroad(int node) {

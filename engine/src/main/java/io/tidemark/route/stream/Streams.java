@@ -111,8 +111,12 @@ public final class Streams {
     contact.heard(node);
   }
 
-  /** Whether a stand-in is worth asking. It is not while this node is cut off, or just back. */
-  public boolean mayAsk(int standIn) {
+  /** Whether this node hears no other region, or has only just begun to hear one again. */
+  public boolean isCutOff() {
+    return contact.isCutOff();
+  }
+
+  boolean mayAsk(int standIn) {
     return contact.mayAsk(standIn);
   }
 
