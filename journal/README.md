@@ -52,6 +52,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [starting-nodes.md](starting-nodes.md) | How are hundreds of nodes started and stopped on one machine? |
 | [four-hundred-on-one-machine.md](four-hundred-on-one-machine.md) | How do 400 nodes fit on 32 cores and one disk? |
 | [real-machines.md](real-machines.md) | What broke on separate machines that had not on one? |
+| [a-lost-region.md](a-lost-region.md) | What does a lost region cost on 400 machines now, and what is still too slow? |
 | [baseline.md](baseline.md) | How fast was the first whole version, and what has been gained since? |
 | [where-the-cpu-goes.md](where-the-cpu-goes.md) | What does an event cost, and what made it cheaper? |
 | [bytes-per-event.md](bytes-per-event.md) | What limits the rate on one machine, and was it the disk? |

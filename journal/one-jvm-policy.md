@@ -16,7 +16,7 @@ work (a load of about 100 on 32 cores), so only the large and repeated differenc
 
 The time in pauses fell by half or more, for the same memory under load. The longest pause and the time to final showed no gain
 above the noise. So a process touches its first heap if it is alone on its machine or has two cores to itself. The price is
-that an idle node is resident with 384 MB to 1 GB. A heap that has to grow still does so in a pause, now also in `bench`:
+that an idle node is resident with 384 MB to 1 GB. (A node with a machine to itself [now starts larger](a-lost-region.md).) A heap that has to grow still does so in a pause, now also in `bench`:
 **the figures at the highest rates from before this change had a help that users did not get.**
 
 **Bytes.** In the same runs, nodes sent each other 94.4 to 94.6 bytes for each event, all of it across regions, as
