@@ -188,7 +188,7 @@
 | A node that got its seat back displaced the stand-in of another node that was not ready yet | the same logs | a stand-in keeps the place of its region's node; `SlowStartTest` |
 | A leader that was cut off refused events as `overloaded`, and throttled itself | a simulated cut under load, at 192 nodes | it says `unavailable`; `CutOffLeaderTest` |
 | When a cut healed, each stand-in relay that the cut-off node had asked read the lanes again for it | a first version of `RoutesTest` for the backlog | a node that is cut off asks no stand-ins; [relay-backlog.md](relay-backlog.md) |
-| A new relay on a node that had been cut off started at the end of that node's stale copy, and read all that it had missed for nobody | `RoutesTest` | it declines a stale start, but only in the first 15 s of a cut and just after it. No test needs that ([the review](tests-and-luck.md)) |
+| A new relay on a node that had been cut off started at the end of that node's stale copy, and read all that it had missed for nobody | `RoutesTest` | it declines a stale start during the cut and just after it. At first it did so only for 15 s, and `RoutesTest` later failed for that ([the review](tests-and-luck.md)) |
 | Every start in a cluster of 400 connected the node to nearly all others | runs on 400 machines (measured from outside) | `LaneDirectory` asks more slowly; [failing-over.md](failing-over.md) |
 | Nodes that had joined, and had no producers, saw no events in any role. Their lanes rested, and every window's pairs were 160 ms later | the simulation, with `--fault ADD_NODES` | [gossip tells whether there are events](the-usual-window.md); `AbsenceTest` |
 | `bench` reported negative times for some stages, because a node went on reporting its delay in a role that it had had only during the start | reading a report | `Milestones` leaves out windows older than the node's last 31; `MilestonesTest` |

@@ -193,8 +193,12 @@ The first order can't happen to a real owner, which needs a link to fetch a snap
 `SnapshotTest.theEndOfALongCutDoesNotDoubleWhatIsReadFromTheLanes` now has the same cut and limits on whole nodes, which choose the moment themselves, and cuts each of the six in turn.
 They read 0.96 to 1.85 times the calm. All six cases fail if relays do not wait for an owner to turn to a snapshot.
 
-**This stays open:** both tests pass without that commit's change to the engine, so nothing tests it. It also stops acting 15 s into a cut, because it asks whether the node may use a stand-in of
-its own region. Making it act for the whole cut brought the first order from 6.3 to 2.2, and changed little for whole nodes, so we left it. It costs reading, and no answer.
+At that review both tests passed without that commit's change to the engine. The change also stopped acting 15 s into a cut, because it asked whether the node may use a stand-in of
+its own region. Making it act for the whole cut changed little for whole nodes, so at first we left it.
+
+**Then the test failed,** with 2.07 times the calm reading against its limit of 2. This time only the engine changed, in "Have a relay that was cut off for long read no old
+entries until it is back in touch". The rule now acts for the whole cut, and the test passes with the same limit, timing and seed. Its first order, which a real owner
+can't reach, has fallen from 6.3 to 2.2, and so would still fail. That costs reading, and no answer.
 
 | Change | As strict? | What was done |
 |---|---|---|
@@ -208,3 +212,24 @@ its own region. Making it act for the whole cut brought the first order from 6.3
 | `RouteRig` owes a sink only the events from its start on | Yes. All older tests start at the beginning | |
 | `PlannedRestartTest` also limits pairs; `NarrowedClockTest` requires that its witness is misled; runs with a strike have their answers checked; `SimulationTest` requires the load controls to act | Stricter | |
 | "Age the chosen lane before its only copies are called gone, and require the refusal to cover a saved event", and "Make a plant and a test of a raised keep able to fail again" | Stricter, by the reading of another person, who wrote neither | |
+
+## Two later changes to checks
+
+Someone who wrote neither read both, and did not run them again. Both are as strict as before.
+
+**The model's search without the home poll.** This search takes a rule out, and must find a broken invariant. Since the model's replaced process was made more faithful,
+it had ended instead in the overflow of a counter, as the two processes outbid each other. `model/run` rightly counts that as an error. "Keep the model's search without the home
+poll from outbidding itself for ever" leaves out the runs in which the replaced process hears of its rival.
+
+- The new condition applies only under `WITHOUT_HOME_POLL`, so no search that must hold has lost a run.
+- It blocks every message that the old one blocked, and adds no step. So a counterexample that it finds is also one of the model as it was.
+- `model/run` and the invariants are unchanged. After 2,120,125 states, the search finds a process that lacks a committed entry and could be elected (`checkLeaders`).
+
+**Promise 82,** in "Check snapshots, a restart under a hold and unavailable entries from outside". Its event now ages for 154 s, and not 120, before the lane's holders die.
+
+- The trial needs an event that only the dead nodes have. Stand-ins now copy the last 109 s before the stored windows at once, in whole files, and
+  [the survivors had the event of 120 s](independent-check.md#snapshots-holds-and-entries-that-no-running-node-has). The refusal was right not to name it.
+- What is required is unchanged: exit code 1, and a refusal that names the lane and covers the event's window. The longer wait can't excuse a refusal that is missing.
+- Its victims are still all three holders of a random node's lane. The choice that the commit touches is that of promise 92. It moved into `dispensable_holders`,
+  to be shared with promise 95, and draws from the same lanes in the same order.
+- Neither version checks exactly where the refusal's span ends. A span that wrongly left out only events younger than 154 s would pass.
