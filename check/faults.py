@@ -353,6 +353,7 @@ class Faults:
     def lose_disks_in_turn(self):
         """Every holder of one lane loses its disk, each as soon as all nodes say that they are whole."""
         disks = ["an empty", "an old", "an empty"]
+        web.sleep_until(self.born + 10 * self.rules.window)  # there must be old finals to lose, also if this fault comes first
         for node, disk in zip(self.holders()[self.one()[0]], itertools.cycle(disks)):
             self.restart(node, disk)
             web.eventually(lambda: self.cluster.status(node).get("whole"), 3 * PATIENCE)
