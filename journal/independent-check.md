@@ -101,6 +101,12 @@ message and the name of the folder `progress`. The faults of `members` are now d
 
 ## The latest run
 
+This was `check/run --seed 14` at commit 5dc6bce, after the last change to the system, with each of its 21 parts on a virtual machine of eight cores.
+**Every promise was kept.** Part 0 of `machines` first crashed in the check's own code, which looked for finals older than 5 s before there were any.
+It now waits for ten windows before it loses a disk, which a second reader found at least as strict. That part was then run again with the same seed.
+
+## The run before it
+
 This was `check/run --seed 12`, on the commit "Make strict again what a second reader found weaker, and clarify the guarantees", with each of
 its 21 parts on a virtual machine of eight cores. **Eighteen parts kept every promise, two broke one each, and one was not judged.** That one,
 part 0 of `members`, was stopped in its last fault after 13 minutes, since each removal copies the flood's history, which takes up to five.
