@@ -3,7 +3,6 @@ package io.tidemark.owner;
 import io.tidemark.lane.LaneStart;
 import io.tidemark.owner.archive.Reach;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 import java.util.HashSet;
@@ -25,7 +24,7 @@ final class RemovalSurvey {
    */
   record Question(long id, long oldest, long gapFrom) {
     static Question read(Reader in) {
-      return new Question(in.int64(), time(in), time(in));
+      return new Question(in.int64(), Micros.read(in), Micros.read(in));
     }
 
     Writer writeTo(Writer out) {
@@ -41,7 +40,7 @@ final class RemovalSurvey {
    */
   record OldestHistory(long id, long firstWindow, List<LaneStart> lanes) {
     static OldestHistory read(Reader in) {
-      return new OldestHistory(in.int64(), time(in), in.list(LaneStart::read));
+      return new OldestHistory(in.int64(), Micros.read(in), in.list(LaneStart::read));
     }
 
     Writer writeTo(Writer out) {
@@ -85,13 +84,5 @@ final class RemovalSurvey {
     return eventsRemovedUpTo > keptFrom && available > question.gapFrom()
         ? available + reach.margin()
         : Micros.BEGINNING;
-  }
-
-  private static long time(Reader in) {
-    long time = in.int64();
-    if (!Micros.isTime(time)) {
-      throw new MalformedException("A time in a survey of removed history is out of range.");
-    }
-    return time;
   }
 }

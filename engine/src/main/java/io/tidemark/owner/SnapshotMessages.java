@@ -6,7 +6,6 @@ import io.tidemark.owner.ledger.SnapshotChunk;
 import io.tidemark.owner.ledger.SnapshotCursor;
 import io.tidemark.route.FeedPosition;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 import java.util.Optional;
@@ -66,7 +65,7 @@ final class SnapshotMessages {
     }
 
     static DigestRequest read(Reader in) {
-      return new DigestRequest(in.int64(), time(in), time(in));
+      return new DigestRequest(in.int64(), Micros.read(in), Micros.read(in));
     }
   }
 
@@ -82,15 +81,9 @@ final class SnapshotMessages {
     static DigestReply read(Reader in) {
       return new DigestReply(
           in.int64(),
-          in.bool() ? Optional.of(new Snapshot.Digest(time(in), in.int64())) : Optional.empty());
+          in.bool()
+              ? Optional.of(new Snapshot.Digest(Micros.read(in), in.int64()))
+              : Optional.empty());
     }
-  }
-
-  private static long time(Reader in) {
-    long micros = in.int64();
-    if (!Micros.isTime(micros)) {
-      throw new MalformedException("The range of a snapshot's digest is impossible.");
-    }
-    return micros;
   }
 }

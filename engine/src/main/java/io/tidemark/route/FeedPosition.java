@@ -3,7 +3,6 @@ package io.tidemark.route;
 import io.tidemark.membership.ChangeLog;
 import io.tidemark.route.stream.Follow;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 import java.util.ArrayList;
@@ -78,16 +77,8 @@ public record FeedPosition(long frontierMicros, List<Row> rows, ChangeLog.Pendin
 
   public static FeedPosition read(Reader in) {
     return new FeedPosition(
-        time(in),
-        in.list(row -> new Row(row.list(Reader::natural), time(row), row.int64())),
+        Micros.read(in),
+        in.list(row -> new Row(row.list(Reader::natural), Micros.read(row), row.int64())),
         ChangeLog.Pending.read(in));
-  }
-
-  private static long time(Reader in) {
-    long micros = in.int64();
-    if (!Micros.isTime(micros)) {
-      throw new MalformedException("A feed's position is out of range.");
-    }
-    return micros;
   }
 }

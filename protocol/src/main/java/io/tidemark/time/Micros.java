@@ -1,5 +1,7 @@
 package io.tidemark.time;
 
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.Reader;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -56,5 +58,14 @@ public final class Micros {
       unit++;
     }
     return micros == 0 ? "0" : micros / SIZES[unit] + UNITS[unit];
+  }
+
+  /** Reads a time of eight bytes, and refuses one that is out of range. */
+  public static long read(Reader in) {
+    long micros = in.int64();
+    if (!isTime(micros)) {
+      throw new MalformedException("A time is out of range.");
+    }
+    return micros;
   }
 }
