@@ -11,12 +11,14 @@ import io.tidemark.time.Micros;
  * to wait for a timeout. Safety needs none of this: a node may crash at any point, here too.
  *
  * <ol>
- *   <li>It refuses new events and questions, tells its followers to open other streams, and tells
- *       all by gossip that it is as good as away.
+ *   <li>It refuses new events, tells its followers to open other streams, and tells all by gossip
+ *       that it is as good as away.
  *   <li>It waits for the receipts that it owes.
  *   <li>It hands over the lanes that it leads.
- *   <li>It goes on voting and feeding its streams for a moment, while stand-ins take its place in
- *       its lanes and as a relay.
+ *   <li>It goes on voting, feeding its streams and answering queries for a moment, while stand-ins
+ *       take its place in its lanes, as a relay and as an owner.
+ *   <li>It sends its readers away. Had it done so before a stand-in had caught up, they would have
+ *       had to ask an owner in another region.
  * </ol>
  */
 public final class Shutdown {
@@ -25,6 +27,9 @@ public final class Shutdown {
 
   /** Long enough for its lanes to take on other holders, and for stand-in relays to be feeding. */
   private static final long LINGER_MICROS = 2 * Micros.SECOND;
+
+  /** The end of that time is left for the answers that send readers away to get out. */
+  private static final long LAST_ANSWERS_MICROS = LINGER_MICROS / 20;
 
   private static final long POLL_MICROS = 2 * Micros.MILLI;
 
@@ -35,22 +40,24 @@ public final class Shutdown {
   private final Loop loop;
   private final Ingest ingest;
   private final Lanes lanes;
+  private final Queries queries;
   private final Runnable done;
   private boolean lingering;
 
-  private Shutdown(Loop loop, Ingest ingest, Lanes lanes, Runnable done) {
+  private Shutdown(Loop loop, Ingest ingest, Lanes lanes, Queries queries, Runnable done) {
     this.loop = loop;
     this.ingest = ingest;
     this.lanes = lanes;
+    this.queries = queries;
     this.done = done;
   }
 
   static void run(
       Loop loop, Ingest ingest, Lanes lanes, Routes routes, Queries queries, Runnable done) {
     ingest.shutDown();
-    queries.shutDown();
     routes.announceShutdown();
-    new Shutdown(loop, ingest, lanes, done).awaitReceipts(loop.now() + RECEIPTS_LIMIT_MICROS);
+    new Shutdown(loop, ingest, lanes, queries, done)
+        .awaitReceipts(loop.now() + RECEIPTS_LIMIT_MICROS);
   }
 
   private void awaitReceipts(long deadline) {
@@ -65,6 +72,7 @@ public final class Shutdown {
   private void linger() {
     if (!lingering) {
       lingering = true;
+      loop.schedule(LINGER_MICROS - LAST_ANSWERS_MICROS, queries::shutDown);
       loop.schedule(LINGER_MICROS, done);
     }
   }

@@ -73,7 +73,8 @@ final class CalmRun {
 
   /**
    * A fault costs most if it comes just before a window's last news has passed, so that is when it
-   * comes: from a little before the window's end to about when its totals would have been final.
+   * comes: from a little before the window's end to about when its totals would have been final. A
+   * shutdown takes seconds, and comes at any moment of a window.
    */
   private static final long EARLIEST_STRIKE_MICROS = -50 * Micros.MILLI;
 
@@ -224,7 +225,11 @@ final class CalmRun {
     totals = subscribe(from, Stage.TOTALS_FINAL, node -> true);
     pairs = subscribe(from, Stage.FINAL, node -> true);
     SlowWindows slowWindows = new SlowWindows(fleet);
-    long offset = world.random().nextLong(EARLIEST_STRIKE_MICROS, LATEST_STRIKE_MICROS);
+    long latest =
+        plan.strikes.contains(Strike.SHUTDOWN)
+            ? EARLIEST_STRIKE_MICROS + window
+            : LATEST_STRIKE_MICROS;
+    long offset = world.random().nextLong(EARLIEST_STRIKE_MICROS, latest);
     LOG.info("Node {} is struck {} ms after a window's end", victim, offset / Micros.MILLI);
     world.runFor(start - calmWindows * window + offset - world.now());
 

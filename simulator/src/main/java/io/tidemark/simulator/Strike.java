@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 enum Strike {
   /** The process dies, and its machine refuses connections. */
   KILL,
+  /** The node gets SIGTERM, and hands its work over before it exits. */
+  SHUTDOWN,
   POWER_CUT,
   PAUSE,
   /** All that the node sends takes 200 ms longer. */
@@ -63,6 +65,7 @@ enum Strike {
     int[] region = world.layout().nodesIn(world.layout().cluster().region(victim));
     switch (this) {
       case KILL -> machine.kill();
+      case SHUTDOWN -> fleet.shutDown(machine);
       case POWER_CUT -> machine.crash();
       case PAUSE -> machine.pause();
       case SLOW -> network.slowSending(victim, SLOWNESS_MICROS);
@@ -112,7 +115,7 @@ enum Strike {
   /** Whether a client that sits on that node suffers the fault itself. */
   boolean hits(Cluster cluster, int victim, int node) {
     return switch (this) {
-      case KILL, POWER_CUT, PAUSE, SLOW, WIPE, ROLLBACK -> node == victim;
+      case KILL, SHUTDOWN, POWER_CUT, PAUSE, SLOW, WIPE, ROLLBACK -> node == victim;
       case CLOCK_JUMP, CLOCK_FREEZE, CLOCK_DRIFT, CLOCK_WIDEN -> false;
       case REGION_CUT -> cluster.region(node) == cluster.region(victim);
       case PACKET_LOSS, REGION_KILL, ATTRITION, ADD_NODES, NO_PRODUCERS -> false;

@@ -3,6 +3,9 @@ package io.tidemark.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,5 +27,28 @@ class PlannedRestartTest {
     assertThat(outcome.violation()).isNull();
     assertThat(outcome.figures().get("restart_totals_added_ms")).isLessThan(50);
     assertThat(outcome.figures().get("restart_pairs_added_ms")).isLessThan(50);
+  }
+
+  /** Under load a stand-in owner takes a while to catch up, and Tokyo's other owners are far. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 11})
+  void underLoadAStoppingOwnerGivesFinalsWhileItsStandInCatchesUp(int seed) {
+    CalmRun.Plan plan =
+        new CalmRun.Plan(
+            12,
+            Settings.of(Map.of("horizon", "4s")),
+            CalmRun.Clocks.EVERYDAY,
+            5_000,
+            List.of(Strike.SHUTDOWN),
+            5,
+            false,
+            Absence.NOTHING,
+            Micros.NEVER);
+
+    Outcome outcome = CalmRun.run(seed, plan, table -> {});
+
+    assertThat(outcome.violation()).isNull();
+    assertThat(outcome.figures().get("during_ms") - outcome.figures().get("before_ms"))
+        .isLessThan(50);
   }
 }

@@ -30,8 +30,12 @@ import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -48,6 +52,11 @@ public final class Fleet {
   public static final long LOOK_AGAIN = 250 * Micros.MILLI;
 
   private final World world;
+  private final Set<Node> saidGoodbye = new HashSet<>();
+
+  /** By node: where the answers go to the asks that are open on clients' own connections to it. */
+  private final Map<Integer, Set<Consumer<Answer>>> directAsks = new HashMap<>();
+
   private final Excuses excuses = new Excuses();
   private final Ledger ledger;
   private final ReceiptBook receipts;
@@ -149,17 +158,46 @@ public final class Fleet {
     return new Reads(world::layout, region, direct ? askerIn(region) : asker(node), world.loop());
   }
 
-  /** Asks each owner over a connection of its own, from far away, as the Java client does. */
+  /**
+   * Asks each owner over a connection of its own, from far away, as the Java client does. Like that
+   * client, it asks through the nearest other node once the owner has said goodbye.
+   */
   private Asker askerIn(int region) {
     Loop loop = world.loop();
     return (owner, query, wait, reply) -> {
+      int via = hasSaidGoodbye(owner) ? nearestWithoutGoodbye(region).orElse(owner) : owner;
       Cluster cluster = world.layout().cluster();
-      long oneWay = cluster.regions().roundTrip(region, cluster.region(owner)) / 2;
+      long oneWay = cluster.regions().roundTrip(region, cluster.region(via)) / 2;
+      Set<Consumer<Answer>> open = directAsks.computeIfAbsent(via, node -> new LinkedHashSet<>());
       Cancellable[] step = new Cancellable[1];
-      Consumer<Answer> back = answer -> step[0] = loop.schedule(oneWay, () -> reply.accept(answer));
-      step[0] = loop.schedule(oneWay, () -> step[0] = asker(owner).ask(owner, query, wait, back));
-      return () -> step[0].cancel();
+      Consumer<Answer> back =
+          new Consumer<>() {
+            @Override
+            public void accept(Answer answer) {
+              if (open.remove(this)) {
+                step[0].cancel();
+                step[0] = loop.schedule(oneWay, () -> reply.accept(answer));
+              }
+            }
+          };
+      open.add(back);
+      step[0] = loop.schedule(oneWay, () -> step[0] = asker(via).ask(owner, query, wait, back));
+      return () -> {
+        open.remove(back);
+        step[0].cancel();
+      };
     };
+  }
+
+  private boolean hasSaidGoodbye(int node) {
+    return saidGoodbye.contains(nodes.get(node));
+  }
+
+  private OptionalInt nearestWithoutGoodbye(int region) {
+    return IntStream.of(world.layout().cluster().regions().byDistanceFrom(region))
+        .flatMap(near -> IntStream.of(world.layout().nodesIn(near)))
+        .filter(node -> world.machine(node).isUp() && !hasSaidGoodbye(node))
+        .findFirst();
   }
 
   /** Asks owners through one node. Every answer is checked, even one that nobody waits for. */
@@ -200,6 +238,9 @@ public final class Fleet {
             machine.kill();
           }
         };
+    saidGoodbye.add(process);
+    List.copyOf(directAsks.getOrDefault(machine.node(), Set.of()))
+        .forEach(reply -> reply.accept(new Answer.Unavailable("This node is shutting down.")));
     call(machine.node(), running -> process.shutDown(() -> world.loop().execute(kill)));
     return kill;
   }
