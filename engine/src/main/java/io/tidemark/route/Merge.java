@@ -46,6 +46,8 @@ final class Merge {
 
     boolean hasRoom();
 
+    Follower.Hedging hedging();
+
     Credit credit(long bytes);
 
     /** About how many merges fill the memory that this one does, itself included. */
@@ -384,6 +386,11 @@ final class Merge {
     @Override
     public boolean hasRoom() {
       return drain.hasRoom();
+    }
+
+    @Override
+    public Follower.Hedging hedging() {
+      return drain.hedging();
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Size;
 import io.tidemark.route.stream.Credit;
 import io.tidemark.route.stream.Follow;
+import io.tidemark.route.stream.Follower;
 import io.tidemark.route.stream.Mark;
 import io.tidemark.route.stream.Outlet;
 import io.tidemark.time.Micros;
@@ -73,7 +74,7 @@ final class OwnerFeed implements Outlet.Filler, Merge.Drain {
     if (!pump() && !(source instanceof OwnMerge)) {
       // A row with a stalled lane may keep it waiting for long, but owes it nothing without events.
       boolean current = round.mark().current() && round.reach() == Micros.BEGINNING;
-      outlet.send(round.mark().heldAt(sentFrontier, Micros.BEGINNING, current));
+      outlet.offer(round.mark().heldAt(sentFrontier, Micros.BEGINNING, current));
     }
   }
 
@@ -176,12 +177,19 @@ final class OwnerFeed implements Outlet.Filler, Merge.Drain {
   public void take(Round round) {
     Writer out = relay.scratch();
     round.writeTo(out, request.partitions());
-    send(round.mark(), out);
+    if (out.size() > 0 || outlet.maySendMessage()) {
+      send(round.mark(), out);
+    }
   }
 
   @Override
   public boolean hasRoom() {
     return outlet.hasCredit();
+  }
+
+  @Override
+  public Follower.Hedging hedging() {
+    return Follower.Hedging.IN_TURN;
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.tidemark.host.Size;
 import io.tidemark.lane.Activity;
 import io.tidemark.route.stream.Credit;
 import io.tidemark.route.stream.Follow;
+import io.tidemark.route.stream.Follower;
 import io.tidemark.route.stream.Mark;
 import io.tidemark.route.stream.Outlet;
 import io.tidemark.route.stream.Streams;
@@ -95,7 +96,7 @@ final class Relay implements Merge.Drain {
     OwnerFeed feed = new OwnerFeed(host, this, backlog, request, outlet);
     feeds.add(feed);
     if (!feed.pump()) {
-      outlet.send(Mark.NOTHING_YET);
+      outlet.offer(Mark.NOTHING_YET);
     }
     return feed;
   }
@@ -226,6 +227,11 @@ final class Relay implements Merge.Drain {
   @Override
   public boolean hasRoom() {
     return true;
+  }
+
+  @Override
+  public Follower.Hedging hedging() {
+    return Follower.Hedging.ALL_AT_ONCE;
   }
 
   @Override

@@ -324,6 +324,11 @@ final class RowFeeds implements Feeds {
     }
 
     @Override
+    public Follower.Hedging hedging() {
+      return Follower.Hedging.IN_TURN;
+    }
+
+    @Override
     public Credit credit(long bytes) {
       long all = RowFeeds.this.frontier;
       return new Credit(

@@ -112,7 +112,7 @@ final class Tap implements Outlet.Filler {
   /** Tells a relay that gets nothing else whether the lane is still moving. */
   void beat(long quietSince) {
     if (position != Follow.NOWHERE && !closed && outlet.sentAt() <= quietSince) {
-      outlet.send(mark());
+      outlet.offer(mark());
     }
   }
 
@@ -148,7 +148,7 @@ final class Tap implements Outlet.Filler {
       lane.noteAwaited(position);
       end();
     } else {
-      outlet.send(mark());
+      outlet.offer(mark());
     }
   }
 

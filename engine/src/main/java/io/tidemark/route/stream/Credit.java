@@ -4,7 +4,8 @@ import io.tidemark.wire.Reader;
 import io.tidemark.wire.Writer;
 
 /**
- * A follower's leave to send, and its news. It also keeps the stream alive.
+ * A follower's leave to send, and its news. It also keeps the stream alive. The stream's own limit
+ * on messages travels with it: see {@link Streams#windowMessages}.
  *
  * @param bytes how many bytes of events the stream may have carried in all
  * @param limit a lane whose frontier has reached this must wait for the others

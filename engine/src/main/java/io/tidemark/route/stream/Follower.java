@@ -38,6 +38,25 @@ public final class Follower {
   /** How often the order of the servers is looked at while a stream does well. */
   private static final long RANK_PERIOD = Micros.SECOND;
 
+  /** While two servers answer and both are late, a stand-in is tried for at least this long. */
+  private static final long LEAST_TRIAL_MICROS = 2 * RELAY_PATIENCE;
+
+  private static final int MOST_DOUBLINGS = 5;
+
+  /** How stand-ins are asked when every stream is late. */
+  public enum Hedging {
+    /** For a lane's live events: any holder may take over, and its stream costs little. */
+    ALL_AT_ONCE,
+
+    /** For streams that may read a backlog, or make their server follow further streams. */
+    IN_TURN
+  }
+
+  /** The stand-in that was asked last, and how many in a row have answered to no avail. */
+  private record Trial(int rank, long sinceMicros, int failures) {
+    static final Trial NONE = new Trial(0, Micros.BEGINNING, 0);
+  }
+
   /** What uses the events. */
   public interface Listener {
     /** What to ask a server for, as of now. */
@@ -54,6 +73,8 @@ public final class Follower {
     void take(Mark mark, Sections events);
 
     boolean hasRoom();
+
+    Hedging hedging();
 
     Credit credit(long bytes);
 
@@ -74,6 +95,7 @@ public final class Follower {
   private long rankedAt;
   private Inlet favourite;
   private long favouriteSince;
+  private Trial trial = Trial.NONE;
   private boolean closed;
 
   /** {@code preferred} gives the servers as of now, in order of preference. */
@@ -101,11 +123,7 @@ public final class Follower {
     }
     IntStream inUse =
         IntStream.range(0, servers.length)
-            .filter(
-                rank ->
-                    inlets[rank] != null
-                        && inlets[rank].isHeard()
-                        && inlets[rank].silence(now) <= SILENT_AFTER)
+            .filter(rank -> answers(inlets[rank], now))
             .map(rank -> servers[rank]);
     IntList ranked = IntArrayList.toList(IntStream.concat(IntStream.of(wanted), inUse).distinct());
     Inlet[] kept = new Inlet[ranked.size()];
@@ -129,17 +147,23 @@ public final class Follower {
 
   /** The newest mark of the stream that is furthest on, or null if all are silent. */
   public Mark best() {
-    long now = host.loop().now();
-    Mark best = null;
+    Inlet furthest = furthest(host.loop().now());
+    return furthest == null ? null : furthest.mark();
+  }
+
+  private Inlet furthest(long now) {
+    Inlet furthest = null;
     for (Inlet inlet : inlets) {
-      if (inlet != null
-          && inlet.isHeard()
-          && inlet.silence(now) <= SILENT_AFTER
-          && (best == null || inlet.mark().frontier() > best.frontier())) {
-        best = inlet.mark();
+      if (answers(inlet, now)
+          && (furthest == null || inlet.mark().frontier() > furthest.mark().frontier())) {
+        furthest = inlet;
       }
     }
-    return best;
+    return furthest;
+  }
+
+  private static boolean answers(Inlet inlet, long now) {
+    return inlet != null && inlet.isHeard() && inlet.silence(now) <= SILENT_AFTER;
   }
 
   /** Whether some server has been heard from, on time and in good health. */
@@ -161,7 +185,7 @@ public final class Follower {
     if (!closed) {
       rankServers(host.loop().now());
       favourite = null;
-      widen();
+      askAll();
     }
   }
 
@@ -211,7 +235,10 @@ public final class Follower {
       }
     } else {
       favourite = null;
-      widen();
+      switch (listener.hedging()) {
+        case ALL_AT_ONCE -> askAll();
+        case IN_TURN -> askInTurn(now);
+      }
     }
   }
 
@@ -230,17 +257,54 @@ public final class Follower {
     return kind == Follow.Source.ROW && !favourite.mark().current();
   }
 
-  /** A lane's other holders are asked all at once, as any of them may take over. */
-  private void widen() {
+  private void askAll() {
     for (int rank = 1; rank < inlets.length; rank++) {
-      if (inlets[rank] == null && streams.mayAsk(servers[rank])) {
-        open(rank);
-        host.counters().add(Counter.FEED_DETOURS, 1);
-        if (kind == Follow.Source.ROW) {
-          return;
+      ask(rank);
+    }
+  }
+
+  /**
+   * Asks the next stand-in: at once while fewer than two servers answer, and otherwise when the
+   * last one's trial is over. Streams that answer and are late usually share the cause, such as a
+   * stalled lane or a full network, which more streams would only make worse. So of the stand-ins
+   * that answer, only the furthest and the one on trial are kept.
+   */
+  private void askInTurn(long now) {
+    Inlet furthest = furthest(now);
+    boolean twoAnswer = Arrays.stream(inlets).filter(inlet -> answers(inlet, now)).count() >= 2;
+    if (!twoAnswer || trial.sinceMicros() < now - trialMicros(furthest.mark())) {
+      for (int step = 1; step <= inlets.length; step++) {
+        int rank = (trial.rank() + step) % inlets.length;
+        if (ask(rank)) {
+          trial = new Trial(rank, now, trial.failures() + (twoAnswer ? 1 : 0));
+          break;
         }
       }
     }
+    for (int rank = 1; rank < inlets.length; rank++) {
+      if (rank != trial.rank() && inlets[rank] != furthest && answers(inlets[rank], now)) {
+        close(rank);
+      }
+    }
+  }
+
+  /**
+   * Each new relay sends all that lies beyond a stalled frontier once more. So trials grow longer
+   * while a row stands still, unless other nodes say that they have got further.
+   */
+  private long trialMicros(Mark best) {
+    boolean mayBeStalled =
+        kind == Follow.Source.ROW && best.frontier() >= listener.expectedFrontier();
+    return LEAST_TRIAL_MICROS << (mayBeStalled ? Math.min(trial.failures(), MOST_DOUBLINGS) : 0);
+  }
+
+  private boolean ask(int rank) {
+    boolean asks = inlets[rank] == null && streams.mayAsk(servers[rank]);
+    if (asks) {
+      open(rank);
+      host.counters().add(Counter.FEED_DETOURS, 1);
+    }
+    return asks;
   }
 
   /**
@@ -262,6 +326,7 @@ public final class Follower {
         } else if (inlet.isSendingBacklog(now)
             || now - favouriteSince > PROBATION / host.layout().settings().pace()) {
           closeFrom(rank + 1);
+          trial = Trial.NONE;
         }
         return;
       }
@@ -284,7 +349,7 @@ public final class Follower {
 
   private void open(int rank) {
     retried[rank] = false;
-    inlets[rank] = new Inlet(host, this, listener, servers[rank], windowBytes);
+    inlets[rank] = new Inlet(host, streams, this, listener, servers[rank], windowBytes);
     streams.add(inlets[rank]);
   }
 

@@ -17,12 +17,13 @@ final class Inlet {
   private static final long CREDIT_PERIOD = Micros.SECOND;
 
   /** Credit also asks the server of a silent stream whether it still has it. */
-  private static final long PROBE_PERIOD = 500 * Micros.MILLI;
+  static final long PROBE_PERIOD = 500 * Micros.MILLI;
 
   /** A limit is worth a message of its own only once the stream is this close to it. */
   private static final long NEAR_LIMIT = 1_500 * Micros.MILLI;
 
   private final Host host;
+  private final Streams streams;
   private final Follower follower;
   private final Follower.Listener listener;
   private final int server;
@@ -38,6 +39,10 @@ final class Inlet {
   private boolean closing;
   private long receivedBytes;
   private Credit credit;
+
+  /** How many messages the stream may have carried in all. */
+  private long allowedMessages;
+
   private long creditedAt;
   private Mark mark = Mark.NOTHING_YET;
 
@@ -49,7 +54,14 @@ final class Inlet {
   private long soundAt;
   private long backlogAt = Micros.BEGINNING;
 
-  Inlet(Host host, Follower follower, Follower.Listener listener, int server, long windowBytes) {
+  Inlet(
+      Host host,
+      Streams streams,
+      Follower follower,
+      Follower.Listener listener,
+      int server,
+      long windowBytes) {
+    this.streams = streams;
     this.host = host;
     this.follower = follower;
     this.listener = listener;
@@ -62,8 +74,17 @@ final class Inlet {
     credit = listener.credit(windowBytes);
     Writer out = Streams.message(Streams.FOLLOW, stream);
     listener.request().writeTo(out);
+    sendCredit(out);
+  }
+
+  private void sendCredit(Writer out) {
+    allowedMessages = expected + streams.windowMessages();
     credit.writeTo(out);
-    host.network().send(server, out);
+    host.network().send(server, out.varint(allowedMessages));
+  }
+
+  private boolean isShortOfMessages() {
+    return allowedMessages - expected <= streams.windowMessages() / 2;
   }
 
   void receive(Reader in) {
@@ -97,7 +118,7 @@ final class Inlet {
       follower.reopen(this);
       throw e;
     }
-    if (credit.bytes() - receivedBytes < windowBytes / 2) {
+    if (credit.bytes() - receivedBytes < windowBytes / 2 || isShortOfMessages()) {
       grant();
     }
   }
@@ -126,14 +147,13 @@ final class Inlet {
         listener.credit(listener.hasRoom() ? receivedBytes + windowBytes : credit.bytes());
     if (now - creditedAt >= (silence(now) > PROBE_PERIOD ? PROBE_PERIOD : CREDIT_PERIOD)
         || next.bytes() - credit.bytes() >= windowBytes / 2
+        || isShortOfMessages()
         || next.limit() > credit.limit()
             && mark.frontier() > credit.limit() - host.layout().settings().paced(NEAR_LIMIT)
         || next.strained() != credit.strained()) {
       credit = next;
       creditedAt = now;
-      Writer out = Streams.message(Streams.CREDIT, stream);
-      credit.writeTo(out);
-      host.network().send(server, out);
+      sendCredit(Streams.message(Streams.CREDIT, stream));
     }
   }
 

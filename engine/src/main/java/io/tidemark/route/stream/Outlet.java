@@ -28,17 +28,19 @@ public final class Outlet {
   private final long openedAt;
   private Filler filler;
   private Credit credit;
+  private long allowedMessages;
   private long creditedAt;
   private long sentAt;
   private long sentBytes;
   private long number;
   private boolean ended;
 
-  Outlet(Host host, int follower, long stream, Credit credit) {
+  Outlet(Host host, int follower, long stream, Credit credit, long allowedMessages) {
     this.host = host;
     this.follower = follower;
     this.stream = stream;
     this.credit = credit;
+    this.allowedMessages = allowedMessages;
     this.opening = host.random().nextInt();
     this.openedAt = host.loop().now();
     this.creditedAt = openedAt;
@@ -56,14 +58,25 @@ public final class Outlet {
     byte[] message = Arrays.copyOf(head.array(), head.size() + sections.size());
     System.arraycopy(sections.array(), 0, message, head.size(), sections.size());
     sentBytes += sections.size();
-    if (sections.size() > 0 && !hasCredit()) {
+    if (sections.size() > 0 && creditBytes() <= 0) {
       host.counters().add(Counter.FEED_CREDIT_WAITS, 1);
     }
     host.network().send(follower, message, sections.size());
   }
 
-  public void send(Mark mark) {
-    send(mark, new Writer(0));
+  /** Sends a mark without events, if a message is allowed. The next mark says all that it would. */
+  public void offer(Mark mark) {
+    if (maySendMessage()) {
+      send(mark, new Writer(0));
+    }
+  }
+
+  /**
+   * Without credit, a message still goes now and then, like TCP's window probe. If all those on the
+   * way were lost, it shows the follower the gap.
+   */
+  public boolean maySendMessage() {
+    return number < allowedMessages || host.loop().now() - sentAt >= Inlet.PROBE_PERIOD;
   }
 
   /** Tells the follower that this node lacks what comes next, so that it asks another. */
@@ -72,8 +85,9 @@ public final class Outlet {
     host.network().send(follower, Streams.message(Streams.GONE, stream));
   }
 
+  /** Whether the follower allows another message with events. */
   public boolean hasCredit() {
-    return creditBytes() > 0;
+    return creditBytes() > 0 && maySendMessage();
   }
 
   /** How many more bytes of events the follower has allowed. */
@@ -101,8 +115,9 @@ public final class Outlet {
     this.filler = filler;
   }
 
-  void take(Credit newer) {
+  void take(Credit newer, long allowedMessages) {
     credit = newer;
+    this.allowedMessages = allowedMessages;
     creditedAt = host.loop().now();
     filler.credited();
   }

@@ -31,6 +31,15 @@ public final class Streams {
   /** Well within the time after which the transport closes a connection that carries nothing. */
   private static final long KEEP_ALIVE_PERIOD_MICROS = 3 * Micros.SECOND;
 
+  /**
+   * How many messages may be on the way to one node, on all its streams together. A message costs
+   * the network about as much whether it has events or not, so credit in bytes is not enough.
+   */
+  private static final int WINDOW_MESSAGES = 2048;
+
+  /** A stream gets new credit when it has used half, so fewer would mean credit for each. */
+  private static final int LEAST_WINDOW_MESSAGES = 4;
+
   /** What a node does when it is asked for a stream. */
   public interface Server {
     /** Returns what will fill the outlet, or null if this node can't serve it now. */
@@ -87,11 +96,11 @@ public final class Streams {
     }
     Outlet outlet = outlets.get(stream);
     if (outlet == null && type == FOLLOW) {
-      open(from, stream, Follow.read(in, host.layout()), Credit.read(in));
+      open(from, stream, Follow.read(in, host.layout()), Credit.read(in), in.varint());
     } else if (outlet == null && type == CREDIT) {
       host.network().send(from, message(GONE, stream));
     } else if (outlet != null && type == CREDIT) {
-      outlet.take(Credit.read(in));
+      outlet.take(Credit.read(in), in.varint());
     } else if (outlet != null && type == CLOSE) {
       outlets.remove(stream).close();
     }
@@ -116,6 +125,11 @@ public final class Streams {
     return contact.isCutOff();
   }
 
+  /** One stream's share of the messages that may be on the way to this node. */
+  int windowMessages() {
+    return Math.max(LEAST_WINDOW_MESSAGES, WINDOW_MESSAGES / Math.max(1, inlets.size()));
+  }
+
   boolean mayAsk(int standIn) {
     return contact.mayAsk(standIn);
   }
@@ -132,8 +146,8 @@ public final class Streams {
     return host.layout().cluster().size() > 1 && host.loop().now() - heardAt > Follower.PATIENCE;
   }
 
-  private void open(int from, long stream, Follow request, Credit credit) {
-    Outlet outlet = new Outlet(host, from, stream, credit);
+  private void open(int from, long stream, Follow request, Credit credit, long allowedMessages) {
+    Outlet outlet = new Outlet(host, from, stream, credit, allowedMessages);
     Outlet.Filler filler = server.serve(request, outlet);
     if (filler != null) {
       outlet.fillBy(filler);

@@ -104,6 +104,11 @@ class AcceptedLossTest {
     }
 
     @Override
+    public Follower.Hedging hedging() {
+      return Follower.Hedging.ALL_AT_ONCE;
+    }
+
+    @Override
     public Credit credit(long bytes) {
       return new Credit(bytes, Micros.NEVER, Micros.BEGINNING, false);
     }

@@ -45,7 +45,11 @@ final class RouteRig {
   private int sent;
 
   RouteRig(long seed, int nodes) {
-    world = new World(seed, Cluster.standard(nodes, Settings.DEFAULTS));
+    this(seed, nodes, Settings.DEFAULTS);
+  }
+
+  RouteRig(long seed, int nodes, Settings settings) {
+    world = new World(seed, Cluster.standard(nodes, settings));
     sinks = new Sink[nodes];
     routesOf = new Routes[nodes];
     ingests = new Ingest[nodes];
@@ -86,7 +90,8 @@ final class RouteRig {
     world.loop().every(10 * Micros.MILLI, this::produce);
   }
 
-  private void open(int node, long from) {
+  /** Opens a feed beside those that the node already has. Call it on the node's loop. */
+  void open(int node, long from) {
     Sink sink = new Sink(node, from);
     sinks[node] = sink;
     sink.feeds =

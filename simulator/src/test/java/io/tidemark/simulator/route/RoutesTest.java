@@ -6,14 +6,20 @@ import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Size;
 import io.tidemark.host.Topic;
 import io.tidemark.route.Routes;
 import io.tidemark.simulator.world.Weather;
+import io.tidemark.time.Cancellable;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -23,6 +29,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lags are in simulated time, so they do not depend on the machine. */
 class RoutesTest {
+  private static final int FEED = 1;
+  private static final int CREDIT = 2;
+
   private RouteRig rig;
 
   private void start(long seed, int nodes) {
@@ -290,6 +299,64 @@ class RoutesTest {
     long undisturbed = laneBytesReadInAReplay(0);
     assertThat(rig.broken).isEmpty();
     assertThat(laneBytesReadInAReplay(500 * MILLI)).isLessThan(undisturbed * 11 / 8);
+  }
+
+  @Test
+  @Tag("slow")
+  void emptyMessagesWaitForCreditToo() {
+    start(13, 3);
+    int feeds = 300;
+    for (int i = 0; i < feeds; i++) {
+      rig.world.machine(2).host().loop().execute(() -> rig.open(2, rig.world.now()));
+    }
+    rig.world.runFor(2 * SECOND);
+    Cancellable noCredit =
+        rig.world.network().drop((from, to, message) -> from == 2 && isRoute(message, CREDIT));
+    // What was allowed before, and two probes a second.
+    assertThat(feedMessagesIn(2 * SECOND, to -> to == 2).values())
+        .hasSizeGreaterThanOrEqualTo(feeds)
+        .allMatch(messages -> messages <= 12);
+    noCredit.cancel();
+    rig.world.runFor(SECOND);
+    assertThat(rig.worstLag(SECOND, 2)).isLessThan(800 * MILLI);
+  }
+
+  @Test
+  @Tag("slow")
+  void lateStreamsDoNotMultiplyWhileNoLaneCommits() {
+    rig = new RouteRig(4, 9, Settings.of(Map.of("replicas", "5")));
+    rig.world.runFor(8 * SECOND);
+    int calm = feedMessagesIn(SECOND, to -> true).size();
+    Cancellable noCommits =
+        rig.world.network().drop((from, to, message) -> message[0] == Topic.LANE.ordinal());
+    rig.world.runFor(8 * SECOND);
+    assertThat(feedMessagesIn(SECOND, to -> true).size()).isLessThan(6 * calm);
+
+    noCommits.cancel();
+    rig.world.runFor(6 * SECOND);
+    assertThat(rig.worstLag(SECOND, rig.allBut())).isLessThan(800 * MILLI);
+  }
+
+  /** Runs on, and counts each stream's messages to some nodes. */
+  private Map<Long, Integer> feedMessagesIn(long micros, IntPredicate receivers) {
+    Map<Long, Integer> byStream = new HashMap<>();
+    Cancellable counting =
+        rig.world
+            .network()
+            .drop(
+                (from, to, message) -> {
+                  if (receivers.test(to) && isRoute(message, FEED)) {
+                    byStream.merge(ByteBuffer.wrap(message).getLong(2), 1, Integer::sum);
+                  }
+                  return false;
+                });
+    rig.world.runFor(micros);
+    counting.cancel();
+    return byStream;
+  }
+
+  private static boolean isRoute(byte[] message, int type) {
+    return message[0] == Topic.ROUTE.ordinal() && message[1] == type;
   }
 
   /** Node 2 replays 26 s in many small messages, and what it sends at first is this much late. */
