@@ -17,7 +17,7 @@ The queues made every stream late, and cost lanes their leaders, which made ever
 
 **Credit counts messages too** (`Streams.windowMessages`, `Outlet`). A node allows 2,048 messages on the way to it, shared evenly by its streams, and
 at least four for each. A sender without credit skips marks, since the next one says all that they would, and sends waiting events in fewer, larger
-messages. In calm a stream's share outlasts the second between two credits, so no message is added. Twice a second a sender may go beyond its
+messages. In calm a stream's share outlasts the second between two credits, so hardly any message is added. Twice a second a sender may go beyond its
 credit, like TCP's window probe. Otherwise a stream whose whole window was lost would never show its gap.
 
 **Stand-ins are tried in turn** (`Follower.askInTurn`), by owners and by private merges. While fewer than two servers answer, the next is asked as
@@ -54,6 +54,10 @@ With 48 nodes at 5,000 events a second each (`--calm --clocks everyday --seeds 6
 | a region is cut off | 263 (350) | 262 (349) | 739 | 729 |
 
 The worst window in the phases when a fault ends rose by 16 to 43 ms, in this one run.
+
+In calm without costs, eight seeds on 48 nodes gave the same feed messages and the same time to final totals, before and after. Two seeds on 400 nodes gave
+808 feed messages a second for each node instead of 806, and the same times for totals and pairs. There the mean time to one authorization's final was
+213 ms instead of 208 in both seeds, while its worst was 2 to 5 ms less. We have not found out why. On 48 nodes that mean went from 217 to 215 ms.
 
 ## Wrong guesses, and what is left
 
