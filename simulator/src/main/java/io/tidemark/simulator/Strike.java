@@ -37,6 +37,8 @@ enum Strike {
   /** The node's clock declares 200 ms either way. */
   CLOCK_WIDEN,
   REGION_CUT,
+  /** A region is cut off node by node, within a second and a half, as test networks do it. */
+  GRADUAL_CUT,
   /** No node fails, but 0.05% of all packets are lost, and TCP sends them again. */
   PACKET_LOSS,
   REGION_KILL,
@@ -55,6 +57,7 @@ enum Strike {
   private static final double LOST_SHARE = 0.0005;
   private static final int FURTHER_LOSSES = 4;
   private static final long LOSS_GAP_MICROS = 12 * Micros.SECOND;
+  private static final long GRADUAL_CUT_MICROS = 1_500 * Micros.MILLI;
   private static final int JOINERS = 8;
 
   /** Returns what ends the fault. All nodes that are down then start at once. */
@@ -88,6 +91,7 @@ enum Strike {
         return misset(fleet, machine, clock -> clock.widen(WIDE_BOUND_MICROS));
       }
       case REGION_CUT -> network.isolate(region);
+      case GRADUAL_CUT -> cutGradually(world, region);
       case PACKET_LOSS -> network.losePackets(LOST_SHARE);
       case REGION_KILL, ATTRITION ->
           IntStream.of(region).mapToObj(world::machine).forEach(Machine::kill);
@@ -117,9 +121,26 @@ enum Strike {
     return switch (this) {
       case KILL, SHUTDOWN, POWER_CUT, PAUSE, SLOW, WIPE, ROLLBACK -> node == victim;
       case CLOCK_JUMP, CLOCK_FREEZE, CLOCK_DRIFT, CLOCK_WIDEN -> false;
-      case REGION_CUT -> cluster.region(node) == cluster.region(victim);
+      case REGION_CUT, GRADUAL_CUT -> cluster.region(node) == cluster.region(victim);
       case PACKET_LOSS, REGION_KILL, ATTRITION, ADD_NODES, NO_PRODUCERS -> false;
     };
+  }
+
+  /** From a moment of its own, no message to or from a node crosses the region's border. */
+  private static void cutGradually(World world, int[] region) {
+    Cluster cluster = world.layout().cluster();
+    int cutOff = cluster.region(region[0]);
+    long[] cutAt =
+        world
+            .random()
+            .longs(cluster.size(), world.now(), world.now() + GRADUAL_CUT_MICROS)
+            .toArray();
+    world
+        .network()
+        .drop(
+            (from, to, message) ->
+                (cluster.region(from) == cutOff) != (cluster.region(to) == cutOff)
+                    && world.now() >= Math.min(cutAt[from], cutAt[to]));
   }
 
   private static void damage(Fleet fleet, Machine machine, Consumer<SimulatedDisk> how) {
