@@ -195,9 +195,8 @@ final class Inlet {
     return gone;
   }
 
-  /** A server that speaks, but does not hear its own sources, is as late as a silent one. */
-  boolean isLate(long now) {
-    return gone || closing || now - Math.min(freshAt, soundAt) > Follower.PATIENCE;
+  boolean isLate(long now, long stalePatience) {
+    return gone || closing || now - freshAt > Follower.PATIENCE || now - soundAt > stalePatience;
   }
 
   boolean isHeard() {
