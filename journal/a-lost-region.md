@@ -36,14 +36,43 @@ is well above the 610 MB that the hottest owner used. The other two options boug
 **Each lane's leader told both followers of every sync,** which was a fifth of the messages that the five changes had added. The far follower now hears
 of a sync only if finals wait for its entries. Simulated at 48 nodes, a node's messages fell from 947 to 924 a second, and no window changed.
 
+## Why a cut costs more than a kill
+
+We first blamed the placement of relays. us-west has the relays for Virginia's and Tokyo's lanes, and we believed that they all fail over to Virginia. **That was wrong:**
+the layout gives them to London and Singapore, and Virginia gains no relay. What Virginia does gain is us-west's producers, and its partitions' stand-in owners.
+
+A simulated cut that is everywhere at once cost at most 567 ms at 400 nodes, in three seeds. But the test network takes a second or two to apply one.
+`--fault GRADUAL_CUT` gives each node its own moment within 1.5 s, and that did show the miss. At 48 nodes, the slowest totals of six seeds went from 514 to 608 ms to 572 to 1,362.
+
+A relay in us-west may have lost the holders of one lane, and still reach its owners. It goes on speaking, and says that it is stale. Owners give such a relay
+1.5 s to find the lane again, and a silent one at most 350 ms. So they wait until their own link to it is cut as well.
+
+The table has the slowest totals in ms, with `--nodes 400 --load 5000 --set horizon=3s --fault GRADUAL_CUT --for 9`. For these runs and those at 48 nodes, the producers were changed
+to leave nodes that refuse them, as real ones do; that change was not kept. The code is from before streams had credit in messages.
+
+| | seed 1 | seed 7 | seed 13 | stand-in streams opened |
+|---|---|---|---|---|
+| As it is | 820 | 1,558 | 1,646 | 11,300 to 11,800 |
+| Every second row's stand-in relays in the leader's region, and not the far follower's | 819 | 1,572 | 1,687 | 10,800 to 11,300 |
+| A stale relay gets 350 ms | 687 | 940 | 924 | 16,300 to 17,000 |
+
+**Spreading the stand-ins gains nothing,** nor did it with a cut that is everywhere at once (542 against 544). We did not try keeping stand-in owners off the hot
+column's relays: no task waited over 17 ms in the slowest windows of seed 1.
+
+**The shorter wait meets the bar, and changes nothing in calm, but we did not keep it.** With it, seed 6000800, a flood, did not recover within 30 s; without it, that seed passes. Seven other flooded seeds
+and 150 ordinary ones passed. We suspect its further stand-in streams: in kills at 48 nodes with a slow takeover, it opened 79 to 140 instead of 16, for the same windows.
+It is the commit "Ask a stand-in as soon for a relay that has lost its lanes as for a silent one", with a test. Not tried: the short wait only while gossip says that the row has got further elsewhere.
+
+For the first six seconds of a cut, the usual window takes 336 ms. The slowest of us-west's lanes are then led from Virginia, where their relays are, and those learn of each commit 82 ms later than under a leader in Tokyo.
+
 ## What is left
 
 | Miss | Cause | Next idea |
 |---|---|---|
-| A cut of us-west costs 1.0 to 1.2 s | That region has the relays for the lanes of two others, so a third of all rows fail over at once, to Virginia, whose busiest machines then stay at 160 to 174% of two cores. The test network also takes a second or two to apply a cut everywhere | Spread each region's stand-in relays over two regions, or give up the 22 ms that this placement gains in calm |
+| A cut of us-west costs 1.0 to 1.2 s | Probably [relays that reach their owners but not their lanes](#why-a-cut-costs-more-than-a-kill), while the test network applies the cut. Virginia's busiest machines also stay at 160 to 174% of two cores, which the simulation does not show | Ask a stand-in sooner for such a relay, without adding streams in a flood |
 | Windows take 0.7 to 0.9 s about 6 s after a region's death | 268 changes of holders and 66 snapshots begin within 2 s. In the simulation, copying more slowly did not help | Place stand-ins by load, and spread the changes of holders over several windows |
 | The slowest calm window takes 283 to 317 ms, and not 260 | A window waits for the slowest of 400 machines. Some delays were garbage collections, and we suspect lost packets for others, but have not shown it | Feed each relay from two holders while a window's end is awaited, and measure what that costs |
 | Pairs take 276 to 309 ms, and not 275 | They wait for half of the widest stamp, and then for the next [step of the frontiers](frontier-steps.md) | Let the steps follow the widest stamp |
-| A planned restart in us-west added about 220 ms | The slow windows came when it stopped, and 4 s later. We have not found out why | Replay that restart in the simulation, under load |
+| A planned restart in us-west added about 220 ms | Subscribers were sent to far owners before a stand-in was ready. [That is mended](planned-restarts.md#under-load), but explains only up to 139 ms in the simulation, and not the slow window 4 s later | Time it again on machines |
 | Provisional totals take 278 ms at p99, and not 250 | At 400 nodes a step is 60 ms long | Steps of 40 ms give 229 in the simulation, for 24% more messages |
 | A few of 20,000 simulated runs do not recover within 30 s of a flood of events | Owners whose streams are late ask more stand-in relays. Each of those reads the lanes again for that one owner (a *private merge*), which delays the streams further. [The open rows](bugs.md) have the details | Share private merges between owners, and count messages against a stream's credit |

@@ -41,6 +41,32 @@ One run of `maintenance.json` on 12 real nodes (`--per-process 4 --rate 10000 --
 receipt in doubt. Totals had a median of 291 ms, and the slowest windows took 359 ms for one node's restart, 389 and 421 for a region's,
 303 while two nodes joined and 334 while two left.
 
+## Under load
+
+On 48 machines a restart in us-west added 220 ms. `--restart` has no load, so we added `--fault SHUTDOWN`, which takes `--load` and `--explain`. It showed that the slow
+windows came from an owner in another region. The stopping node refused queries at once, and under load its stand-in needs a second or more to catch up.
+So the node now answers queries until a tenth of a second before it exits. Clients still get their goodbye at once, and ask it through another node.
+
+The table has the ms added to the slowest totals / pairs while the node is away, with `--nodes 48 --clocks everyday --load 5000 --fault SHUTDOWN --for 7`.
+
+| Seed | Node | Horizon | Refusing at once | Answering to the end |
+|---|---|---|---|---|
+| 1 | us-west-0 | 4 s | 45 / 4 | 7 / 2 |
+| 7 | us-west-1 | 4 s | 67 / 55 | 7 / 7 |
+| 19 | us-west-3 | 4 s | 74 / 74 | 30 / 43 |
+| 25 | us-west-4 | 4 s | 76 / 60 | 3 / 2 |
+| 5 | tokyo-0 | 4 s | 71 / 58 | 9 / 13 |
+| 11 | tokyo-1 | 4 s | 69 / 68 | 7 / 8 |
+| 1 | us-west-0 | 30 s | 45 / 29 | 45 / 44 |
+| 7 | us-west-1 | 30 s | 94 / 55 | 15 / 14 |
+| 25 | us-west-4 | 30 s | 119 / 139 | 44 / 31 |
+
+With the default horizon of 30 s, seeds 1 and 25 also add 44 and 51 ms after the node has started again, about as before. We suspect that their stand-ins have not caught up by then.
+The simulation never showed 220 ms, nor a slow window 4 s after the stop, and the change has not been timed on machines.
+
+The first measurement showed no gain, only the same slow windows two seconds later. The simulated client was at fault: it got no goodbye, and so kept waiting on a connection to a
+process that had ended. It now does what the Java client does, in both columns above.
+
 ## What is left
 
 Pairs still miss the aim for the two Asian nodes. Our guess, which we have not tested, is that their subscribers must go to a far owner until a stand-in has

@@ -59,6 +59,6 @@ which we put down to a margin of 150 ms that is now 250. But it broke the test t
 ## What is left
 
 - A SIGTERM in the last half second of a window sends subscribers to a farther owner for that window. That added 69 ms once, at 24 nodes,
-  before stopping nodes told their stand-ins directly. The node would have to go on answering until the stand-in is ready.
+  before stopping nodes told their stand-ins directly. The node [now goes on answering](planned-restarts.md#under-load) until it exits.
 - At 12 nodes, one seed of twelve added 111 ms as the node started again. Its neighbour's frontier was late, and we did not find out why.
 - A cold owner is asked by subscribers as soon as it has caught up. Only the second owner, which they always ask too, covers for it.
