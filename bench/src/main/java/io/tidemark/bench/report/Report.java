@@ -14,13 +14,11 @@ import io.tidemark.bench.workload.Plan;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.cluster.Regions;
 import io.tidemark.event.Refusal;
-import io.tidemark.host.Milestone;
 import io.tidemark.time.Micros;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -127,26 +125,9 @@ public final class Report {
         Double.isNaN(stamps.slowestClock()) ? 0 : Latency.ms((long) stamps.slowestClock());
     double grace = Latency.ms(plan.settings().grace());
     ObjectNode parts = out.putObject("totals_breakdown_ms").put("clock", clock).put("grace", grace);
-    double before = clock + grace;
-    for (Milestone milestone : Milestone.values()) {
-      double reached =
-          usage.stageMs().getOrDefault(milestone.name().toLowerCase(Locale.ROOT), before);
-      parts.put(partBefore(milestone), round(reached - before, 1));
-      before = reached;
-    }
     double usual = Objects.requireNonNullElse(Latency.of(totals.measured()).p50(), Double.NaN);
-    parts.put("delivery", round(usual - before, 1));
-  }
-
-  private static String partBefore(Milestone milestone) {
-    return switch (milestone) {
-      case PROMISED -> "batching";
-      case SYNCED -> "sync";
-      case COMMITTED -> "replication";
-      case RELAYED -> "to_relay";
-      case FED -> "to_owner";
-      case COMPUTED -> "computing";
-    };
+    Breakdown.parts(clock + grace, usage.stageMs(), usual)
+        .forEach((part, ms) -> parts.put(part, round(ms, 1)));
   }
 
   private void usage(Usage usage) {
