@@ -158,6 +158,5 @@ Each had 20,160 new seeds. **Neither broke a promise of safety, but neither was 
 | 6000001 | e0fc3d2 | 6000800, 6003504, 6007736, 6009636 and 6019991. The third and the last have passed since b7c612f |
 | 7000001 | 5dc6bce | 7005362, 7013257, 7018393, 7018838 and 7019965 |
 
-All ten flood the cluster. In the first five, streams to stand-ins kept the network congested after the flood had ended, as
-[the open rows](bugs.md) describe. We have not traced the second five. All of those have `replicas = 5`, and four have the usual backlog, so
-a tiny backlog is not the whole cause.
+All ten flood the cluster, and in all of them streams to stand-ins kept the network congested after the flood had ended. They pass since streams have
+[flow control](stream-flow-control.md).
