@@ -116,7 +116,7 @@ public final class Gossip {
           .send(from, Readings.writeReport(message(PONG, askersRun, askedAt), clock.report()));
     } else if (askersRun == run && askedAt <= host.loop().now()) {
       view.answered(from);
-      liveness.answered(from);
+      liveness.answered(from, askedAt);
       clock.sample(from, Readings.readReport(in), askedAt);
     }
   }

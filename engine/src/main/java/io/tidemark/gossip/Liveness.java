@@ -89,6 +89,7 @@ public final class Liveness implements Availability {
 
   private final Host host;
   private final List<Peer> peers = new ArrayList<>();
+  private final OwnDelay ownDelay;
   private long answeredAt = Micros.BEGINNING;
   private long inTouchSince = Micros.NEVER;
   private final long startedAt;
@@ -103,6 +104,7 @@ public final class Liveness implements Availability {
 
   public Liveness(Host host) {
     this.host = host;
+    ownDelay = new OwnDelay(host);
     startedAt = host.loop().now();
     reviewedAt = startedAt;
     peer(host.layout().cluster().size() - 1);
@@ -157,6 +159,14 @@ public final class Liveness implements Availability {
   }
 
   /**
+   * How much longer than usual a round trip takes because of this node's own end of the network. It
+   * is 0 while no peer answers, since nothing is known then.
+   */
+  public long ownDelayMicros() {
+    return host.loop().now() - answeredAt > ANSWERED_WITHIN_MICROS ? 0 : ownDelay.micros();
+  }
+
+  /**
    * Whether this node may take on the work of others. While it starts or stops it may not: nodes
    * are often restarted together, and each would take itself for the only one left of its region.
    */
@@ -207,7 +217,8 @@ public final class Liveness implements Availability {
   }
 
   /** Notes that a peer has answered this node, which shows that it can both send and receive. */
-  void answered(int peer) {
+  void answered(int peer, long askedAtMicros) {
+    ownDelay.answered(peer, askedAtMicros);
     if (peer != host.self()) {
       answeredAt = host.loop().now();
     }

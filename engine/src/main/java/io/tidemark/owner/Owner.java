@@ -100,7 +100,7 @@ public final class Owner {
     this.mayHaveAgedBeforeMicros = mayHaveAgedBeforeMicros;
     this.others = new OtherOwners(host, liveness);
     this.repair = new ArchiveRepair(host, clock, opener, liveness, others, throttle, this::station);
-    this.snapshotSource = new SnapshotSource(host, this::crewOf);
+    this.snapshotSource = new SnapshotSource(host, liveness, this::crewOf);
     this.context = new PartitionGroup.Context(host, clock, opener, progress, others, this::usage);
   }
 

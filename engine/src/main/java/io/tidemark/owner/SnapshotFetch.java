@@ -134,13 +134,17 @@ final class SnapshotFetch {
   }
 
   private boolean isOverdue(Asked asked, Int2IntOpenHashMap failures) {
-    return asked != null
-        && host.loop().now() - asked.atMicros > patienceMicros() << failures.get(asked.node);
+    return asked != null && host.loop().now() - asked.atMicros > patienceMicros(asked, failures);
+  }
+
+  /** It doubles with each failure of the node that was asked. */
+  private long patienceMicros(Asked asked, Int2IntOpenHashMap failures) {
+    return patienceMicros() << failures.get(asked.node);
   }
 
   /**
-   * It doubles with each failure of a node. It also grows with the copy, since a long one has long
-   * windows or large chunks, which take longer to digest and to send.
+   * It grows with the copy, since a long one has long windows or large chunks, which take longer to
+   * digest and to send.
    */
   private long patienceMicros() {
     return announcePeriodMicros() + copyingMicros / LEAST_SPEED;
@@ -167,7 +171,9 @@ final class SnapshotFetch {
       host.network()
           .send(
               chunkAsked.node,
-              new ChunkRequest(chunkAsked.id, cursor, chunkBytes).toMessage(shard.partition()));
+              new ChunkRequest(
+                      chunkAsked.id, cursor, chunkBytes, patienceMicros(chunkAsked, sourceFailures))
+                  .toMessage(shard.partition()));
     } else if (state == State.COPYING && checkedBeforeMicros == cursor.completeBeforeMicros()) {
       state = State.NO_SOURCE;
     }

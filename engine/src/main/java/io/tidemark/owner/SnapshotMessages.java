@@ -16,15 +16,20 @@ final class SnapshotMessages {
 
   private SnapshotMessages() {}
 
-  record ChunkRequest(long id, SnapshotCursor cursor, int maxBytes) {
+  /**
+   * @param patienceMicros how long the asker waits for the reply. It drops one that comes later
+   */
+  record ChunkRequest(long id, SnapshotCursor cursor, int maxBytes, long patienceMicros) {
     Writer toMessage(int partition) {
       return cursor
           .writeTo(ArchiveMessage.SNAPSHOT_FETCH.about(partition).int64(id))
-          .varint(maxBytes);
+          .varint(maxBytes)
+          .varint(patienceMicros);
     }
 
     static ChunkRequest read(Reader in) {
-      return new ChunkRequest(in.int64(), SnapshotCursor.read(in), in.below(MOST_CHUNK_BYTES + 1));
+      return new ChunkRequest(
+          in.int64(), SnapshotCursor.read(in), in.below(MOST_CHUNK_BYTES + 1), in.varint());
     }
   }
 

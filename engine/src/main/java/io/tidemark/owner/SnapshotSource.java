@@ -1,5 +1,6 @@
 package io.tidemark.owner;
 
+import io.tidemark.gossip.Liveness;
 import io.tidemark.host.Host;
 import io.tidemark.owner.SnapshotMessages.ChunkReply;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
@@ -16,16 +17,22 @@ import java.util.function.IntFunction;
  */
 final class SnapshotSource {
   private final Host host;
+  private final Liveness liveness;
 
   /** The crew that computes a partition here, or null. */
   private final IntFunction<Crew> crews;
 
-  SnapshotSource(Host host, IntFunction<Crew> crews) {
+  SnapshotSource(Host host, Liveness liveness, IntFunction<Crew> crews) {
     this.host = host;
+    this.liveness = liveness;
     this.crews = crews;
   }
 
   void answer(int node, int partition, ChunkRequest request) {
+    if (liveness.ownDelayMicros() > request.patienceMicros()) {
+      // The chunk would come too late to be taken, and would only lengthen this node's queue.
+      return;
+    }
     Crew crew = crews.apply(partition);
     if (crew == null || crew.feeds() == null) {
       host.network().send(node, ChunkReply.refusal(request.id()).toMessage(partition));

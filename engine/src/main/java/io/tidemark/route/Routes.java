@@ -63,7 +63,7 @@ public final class Routes implements Feeds.Opener {
     this.liveness = liveness;
     this.activity = activity;
     this.relief = new Relief(host);
-    this.streams = new Streams(host, this::serve);
+    this.streams = new Streams(host, liveness::ownDelayMicros, this::serve);
     host.loop().every(SCAN_STEP_MICROS, this::scanForChanges);
     lanes.onOpen(lane -> taps.put(lane.id(), new Taps(host, lane, relief, activity)));
   }

@@ -229,6 +229,29 @@ class SnapshotTest {
   }
 
   @Test
+  void aSourceSendsNoChunkThatWouldComeTooLateToBeTaken() {
+    boot(6, Map.of("away_after", "30s"));
+    world.runFor(10 * SECOND);
+    loseArchives(owners[0]);
+    world.network().slowSending(owners[1], 1_500 * Micros.MILLI);
+    world.network().slowSending(owners[2], 1_500 * Micros.MILLI);
+    world.runFor(4 * SECOND);
+    List<Integer> senders = new ArrayList<>();
+    world
+        .network()
+        .drop(
+            (from, to, message) ->
+                to == owners[0] && isChunkOfPartition(message) && !senders.add(from));
+    world.machine(owners[0]).start();
+
+    assertThat(world.runUntil(() -> !senders.isEmpty(), 10 * SECOND)).isTrue();
+    world.runFor(100 * Micros.MILLI);
+    assertThat(count(owners[0], Counter.SNAPSHOT_BYTES_COPIED)).isPositive();
+    world.network().heal();
+    reckon();
+  }
+
+  @Test
   void wrongEventsFromASourceAreFoundOutAndReadFromTheLanesInstead() {
     boot(4, Map.of());
     world.runFor(25 * SECOND);

@@ -221,8 +221,8 @@ public final class Follower {
     long overdueAt = Micros.BEGINNING;
     for (int rank = 0; rank < inlets.length; rank++) {
       Inlet inlet = inlets[rank];
-      if (inlet != null && !isLate(inlet, now) && (inlet.isHeard() || !retried[rank])) {
-        overdueAt = Math.max(overdueAt, inlet.overdueAt(now));
+      if (inlet != null && !isServerLate(inlet, now) && (inlet.isHeard() || !retried[rank])) {
+        overdueAt = Math.max(overdueAt, inlet.overdueAt(now) + streams.ownDelayMicros());
       }
       if (inlet != null && inlet.silence(now) > SILENT_AFTER) {
         reviewSilent(rank);
@@ -318,7 +318,7 @@ public final class Follower {
       Inlet inlet = inlets[rank];
       if (inlet != null
           && inlet.isHeard()
-          && !isLate(inlet, now)
+          && !isServerLate(inlet, now)
           && inlet.mark().frontier() >= best.frontier() - host.layout().settings().paced(NEAR)) {
         if (inlet != favourite) {
           favourite = inlet;
@@ -332,6 +332,14 @@ public final class Follower {
       }
     }
     favourite = null;
+  }
+
+  /**
+   * Leaves out the time that messages queue at this node's own end. A stand-in's messages would
+   * wait there just as long, and make the queue longer.
+   */
+  private boolean isServerLate(Inlet inlet, long now) {
+    return isLate(inlet, now - streams.ownDelayMicros());
   }
 
   private boolean isLate(Inlet inlet, long now) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -47,6 +48,7 @@ public final class Streams {
   }
 
   private final Host host;
+  private final LongSupplier ownDelayMicros;
   private final Server server;
   private final Long2ObjectMap<Inlet> inlets = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectMap<Outlet> outlets = new Long2ObjectOpenHashMap<>();
@@ -57,7 +59,8 @@ public final class Streams {
   private boolean skipped;
   private boolean shuttingDown;
 
-  public Streams(Host host, Server server) {
+  public Streams(Host host, LongSupplier ownDelayMicros, Server server) {
+    this.ownDelayMicros = ownDelayMicros;
     this.host = host;
     this.server = server;
     contact = new Contact(host);
@@ -128,6 +131,11 @@ public final class Streams {
   /** One stream's share of the messages that may be on the way to this node. */
   int windowMessages() {
     return Math.max(LEAST_WINDOW_MESSAGES, WINDOW_MESSAGES / Math.max(1, inlets.size()));
+  }
+
+  /** How long messages queue at this node's own end of the network. */
+  long ownDelayMicros() {
+    return ownDelayMicros.getAsLong();
   }
 
   boolean mayAsk(int standIn) {

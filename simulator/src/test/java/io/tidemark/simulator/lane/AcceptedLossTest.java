@@ -59,7 +59,7 @@ class AcceptedLossTest {
         .install(
             host -> {
               nodes[2] = Node.open(host);
-              Streams streams = new Streams(host, (request, outlet) -> null);
+              Streams streams = new Streams(host, () -> 0, (request, outlet) -> null);
               streams.follow(reading, () -> new int[] {0, 1, 2}, 1 << 20);
               return (from, message) -> {
                 nodes[2].receive(from, message);

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -335,6 +336,49 @@ class RoutesTest {
     noCommits.cancel();
     rig.world.runFor(6 * SECOND);
     assertThat(rig.worstLag(SECOND, rig.allBut())).isLessThan(800 * MILLI);
+  }
+
+  @Test
+  void aNodeWhoseOwnLinkIsSlowKeepsNoStandInsButStillReplacesADeadRelay() {
+    start(14, 9);
+    int node = nodeThatIsNoRelay();
+    int calm = feedMessagesIn(SECOND, to -> to == node).size();
+    rig.world.network().slow(node, 600 * MILLI);
+    rig.world.runFor(8 * SECOND);
+    assertThat(feedMessagesIn(SECOND, to -> to == node)).hasSizeLessThanOrEqualTo(calm);
+
+    int relay = rig.world.layout().relays(0, rig.world.layout().columnOf(node))[0];
+    rig.world.machine(relay).pause();
+    assertThat(rig.worstLag(10 * SECOND, node)).isLessThan(6 * SECOND);
+  }
+
+  @Test
+  void aNodeWhoseOwnLinkIsSlowAsksForLessAtATime() {
+    start(15, 9);
+    int node = nodeThatIsNoRelay();
+    rig.world
+        .machine(node)
+        .setTuning(size -> size == Size.STREAM_CREDIT_BYTES ? 4096 : size.usual());
+    rig.world.network().slow(node, SECOND);
+    rig.world.runFor(5 * SECOND);
+    rig.reopen(node, rig.world.now() - 10 * SECOND);
+    // There is time for one round trip, and so for one window from each row.
+    rig.world.runFor(3 * SECOND);
+    assertThat(rig.sinks[node].received()).isBetween(1, 40);
+    rig.world.network().heal();
+    rig.world.runFor(8 * SECOND);
+    assertThat(rig.worstLag(SECOND, node)).isLessThan(800 * MILLI);
+  }
+
+  private int nodeThatIsNoRelay() {
+    Layout layout = rig.world.layout();
+    return Arrays.stream(rig.allBut())
+        .filter(
+            node ->
+                IntStream.range(0, layout.rows())
+                    .noneMatch(row -> layout.relays(row, layout.columnOf(node))[0] == node))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Runs on, and counts each stream's messages to some nodes. */
