@@ -22,9 +22,6 @@ final class Inlet {
   /** A limit is worth a message of its own only once the stream is this close to it. */
   private static final long NEAR_LIMIT = 1_500 * Micros.MILLI;
 
-  /** Any credit allows one message, and credit is renewed by half a window. */
-  private static final long LEAST_WINDOW_BYTES = 2;
-
   private final Host host;
   private final Streams streams;
   private final Follower follower;
@@ -74,7 +71,7 @@ final class Inlet {
     long openedAt = host.loop().now();
     creditedAt = openedAt;
     heardAt = freshAt = soundAt = openedAt + host.layout().cluster().roundTrip(host.self(), server);
-    credit = listener.credit(congestionWindowBytes());
+    credit = listener.credit(windowBytes);
     Writer out = Streams.message(Streams.FOLLOW, stream);
     listener.request().writeTo(out);
     sendCredit(out);
@@ -84,16 +81,6 @@ final class Inlet {
     allowedMessages = expected + streams.windowMessages();
     credit.writeTo(out);
     host.network().send(server, out.varint(allowedMessages));
-  }
-
-  /**
-   * The window shrinks while this node's own queue makes streams late, since all that it allows
-   * joins that queue. It never closes: a link may be slow without being full.
-   */
-  private long congestionWindowBytes() {
-    double share =
-        (double) Follower.PATIENCE / Math.max(Follower.PATIENCE, streams.ownDelayMicros());
-    return Math.max(LEAST_WINDOW_BYTES, (long) (windowBytes * share * share));
   }
 
   private boolean isShortOfMessages() {
@@ -156,11 +143,10 @@ final class Inlet {
   /** Sends credit if there is news worth a message, or the stream needs keeping alive. */
   void grant() {
     long now = host.loop().now();
-    long window = congestionWindowBytes();
-    long wantedBytes = listener.hasRoom() ? receivedBytes + window : 0;
-    Credit next = listener.credit(Math.max(credit.bytes(), wantedBytes));
+    Credit next =
+        listener.credit(listener.hasRoom() ? receivedBytes + windowBytes : credit.bytes());
     if (now - creditedAt >= (silence(now) > PROBE_PERIOD ? PROBE_PERIOD : CREDIT_PERIOD)
-        || next.bytes() - credit.bytes() >= window / 2
+        || next.bytes() - credit.bytes() >= windowBytes / 2
         || isShortOfMessages()
         || next.limit() > credit.limit()
             && mark.frontier() > credit.limit() - host.layout().settings().paced(NEAR_LIMIT)

@@ -352,24 +352,6 @@ class RoutesTest {
     assertThat(rig.worstLag(10 * SECOND, node)).isLessThan(6 * SECOND);
   }
 
-  @Test
-  void aNodeWhoseOwnLinkIsSlowAsksForLessAtATime() {
-    start(15, 9);
-    int node = nodeThatIsNoRelay();
-    rig.world
-        .machine(node)
-        .setTuning(size -> size == Size.STREAM_CREDIT_BYTES ? 4096 : size.usual());
-    rig.world.network().slow(node, SECOND);
-    rig.world.runFor(5 * SECOND);
-    rig.reopen(node, rig.world.now() - 10 * SECOND);
-    // There is time for one round trip, and so for one window from each row.
-    rig.world.runFor(3 * SECOND);
-    assertThat(rig.sinks[node].received()).isBetween(1, 40);
-    rig.world.network().heal();
-    rig.world.runFor(8 * SECOND);
-    assertThat(rig.worstLag(SECOND, node)).isLessThan(800 * MILLI);
-  }
-
   private int nodeThatIsNoRelay() {
     Layout layout = rig.world.layout();
     return Arrays.stream(rig.allBut())
