@@ -26,6 +26,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [shorter-failures.md](shorter-failures.md) | Where did the rest of a failure's time go, and how short can a timeout be without a storm? |
 | [failing-over.md](failing-over.md) | What stands between the loss of a region and the next final, and why did nodes reach 400 connections? |
 | [stream-flow-control.md](stream-flow-control.md) | Why did late streams multiply until the network collapsed, and what bounds them now? |
+| [own-delay.md](own-delay.md) | How does a node tell its own network queue from a late server, and what does it do about it? |
 | [relay-backlog.md](relay-backlog.md) | How does an owner that is some seconds behind catch up without the lanes being read again? |
 | [changing-members.md](changing-members.md) | How do all nodes agree on who is a member, without a vote? |
 | [finding-the-members.md](finding-the-members.md) | How does a process, a command or a client find its place in a cluster that changes? |

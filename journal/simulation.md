@@ -159,4 +159,4 @@ Each had 20,160 new seeds. **Neither broke a promise of safety, but neither was 
 | 7000001 | 5dc6bce | 7005362, 7013257, 7018393, 7018838 and 7019965 |
 
 All ten flood the cluster, and in all of them streams to stand-ins kept the network congested after the flood had ended. They pass since streams have
-[flow control](stream-flow-control.md).
+[flow control](stream-flow-control.md), and recover sooner since a node allows for [its own delay](own-delay.md).
