@@ -200,10 +200,6 @@
 | **Safety, with an accepted loss.** A forced change kept only what the surviving voters had, and made a learner drop 65 more committed entries. The operator is told that the loss begins after the longest copy on any node | the simulation: `LOGS_AGREE` in seed 4009579 | a learner or former holder that is ahead of all voters becomes the first voter; `ForcedChangeTest` |
 | Nodes that joined opened their feeds before gossip had told them where the present was, and had all lanes read from their start for 3 s. At 400 nodes that took every node to a full core | on 400 virtual machines: a window of 796 ms when eight nodes were added | a node without partitions waits for that news, and starts at the frontier; `FailureCostTest` |
 | After a flood, replays filled the network cards, so streams were late and every stand-in was asked. Each sent the whole backlog, which kept them late: 86% of the feeds' bytes were duplicates, and lanes lost their leaders for over 30 s | the simulation: `RECOVERY` in seed 6007736 | the stand-ins below a stream that is on time and sends a backlog are let go at once (1.75 MB of duplicates became 49 KB); `RoutesTest` |
-| A flood left 7 s of messages queued on a slowed machine's network card, and 35 s after healing the queue was 10 s. That node asked stand-ins for streams that only its own queue made late, and sent snapshot chunks that came too late to be taken | the simulation: `RECOVERY` in seed 6000800 | [flow control for streams](stream-flow-control.md); `RoutesTest`. Late chunks are still sent, and the seed needs 33 s for all checks of recovery |
-| After a flood, late streams ask every stand-in. Where the relays' backlog is only a few bytes, each of those opens a private merge, which in turn asks every holder of every lane. Feed messages grew from about 3,000 to 60,000 a second on 13 nodes, with up to 690 streams from one node, and network cards queued for up to 14 s. Lanes then lose their leaders, and their copies can't catch up. Credit counted only bytes of events, so it did not limit these mostly empty messages | the simulation: `RECOVERY` in seeds 6009636 and 6019991 | credit counts messages too, and stand-ins are tried in turn ([stream-flow-control.md](stream-flow-control.md)); `RoutesTest`. These had not cured it: a cap of two relays, a doubling wait between stand-ins, and asking none during a sound backlog. Waiting 3 s before any stand-in did, but would delay takeovers as long |
-| The same collapse in a cluster of nine, which stayed stalled 30 s after healing. Every owner asked all five relays of each row. Owners were short of memory and the backlog was drawn at 22 bytes, so most of those feeds got a private merge, which asked all five holders of each lane. The count of streams went from about 130 to 2,300. Their messages, nearly all empty and so not limited by credit, kept three network cards 2 to 6 s behind, and lanes kept losing their leaders | the simulation: `RECOVERY` in seed 6003504 | the same |
-| Five more flooded clusters, all with `replicas = 5`, had not recovered 30 s after healing. Feeds from stand-ins kept up to three network cards 4 to 14 s behind: mostly with empty messages in three seeds, and with copies of the flood's events in 7013257 and 7019965 | the simulation: `RECOVERY` in seeds 7005362, 7013257, 7018393, 7018838 and 7019965, at 5dc6bce | [flow control for streams](stream-flow-control.md); `RoutesTest` |
 | A flood left 7 s of messages queued on a slowed machine's network card, and 35 s after healing the queue was 10 s. That node asked stand-ins for streams that only its own queue made late, and sent snapshot chunks that came too late to be taken | the simulation: `RECOVERY` in seed 6000800 | [flow control for streams](stream-flow-control.md), and a node allows for [its own delay](own-delay.md); `RoutesTest`, `SnapshotTest` |
 | After a flood, late streams ask every stand-in. Where the relays' backlog is only a few bytes, each of those opens a private merge, which in turn asks every holder of every lane. Feed messages grew from about 3,000 to 60,000 a second on 13 nodes, with up to 690 streams from one node, and network cards queued for up to 14 s. Lanes then lose their leaders, and their copies can't catch up. Credit counted only bytes of events, so it did not limit these mostly empty messages | the simulation: `RECOVERY` in seeds 6009636 and 6019991 | credit counts messages too, and stand-ins are tried in turn ([stream-flow-control.md](stream-flow-control.md)); `RoutesTest`. These had not cured it: a cap of two relays, a doubling wait between stand-ins, and asking none during a sound backlog. Waiting 3 s before any stand-in did, but would delay takeovers as long |
 | The same collapse in a cluster of nine, which stayed stalled 30 s after healing. Every owner asked all five relays of each row. Owners were short of memory and the backlog was drawn at 22 bytes, so most of those feeds got a private merge, which asked all five holders of each lane. The count of streams went from about 130 to 2,300. Their messages, nearly all empty and so not limited by credit, kept three network cards 2 to 6 s behind, and lanes kept losing their leaders | the simulation: `RECOVERY` in seed 6003504 | the same |

@@ -16,7 +16,7 @@ about a fifth of a card's time, and gossip and polls one or two parts in a hundr
 **A node measures the delay at its own end** (`gossip.OwnDelay`). Gossip already times round trips. The delay is the least by which the latest answers
 of three peers exceeded their usual round trip. One slow peer therefore does not count, and a single quick answer ends it. No message was added.
 
-**A server is late only by what exceeds that delay** (`Follower.isServerLate`). So a node with a queue lets its stand-ins go, and still replaces a server
+**A server is late only by what exceeds that delay** (`Follower.isServerLate`), once the delay alone makes every stream late, at 350 ms. So a node with a queue lets its stand-ins go, and still replaces a server
 that dies. A relay with a queue still tells its owners that it is stale, because for them another relay does help.
 
 **A request for a chunk says how long the asker will wait**, and a source whose own delay is longer sends nothing. The asker behaves as before: it waits
@@ -30,10 +30,11 @@ streams, and all pass. The time is from the end of the faults until every check 
 | | Mean, s | Seeds that took 20 s or more | Seed 6000800, s | Longest, s |
 |---|---|---|---|---|
 | Without the own delay | 13.7 | 11 | 33 | 35 |
-| **With it** | 12.4 | 6 | 24 | 37 |
+| With it, however small | 12.4 | 6 | 24 | 37 |
+| **With it, once it is over 350 ms** | 12.4 | 6 | 27 | 31 |
 | With it, and windows that shrink | 12.2 | 6 | 24 | 36 |
 
-The gain is modest, and the slowest seed, 8109066, gained nothing. Before there was flow control for streams, judging lateness this way alone made all six seeds pass,
+The gain is modest. Counting even small delays made a planned restart add 54 ms to a window, where `PlannedRestartTest` allows 50. Before there was flow control for streams, judging lateness this way alone made all six seeds pass,
 but not seed 6009636.
 
 The last row shrank each stream's credit by the square of the delay, once that was over 350 ms. It gained nothing here, and would starve a node whose link

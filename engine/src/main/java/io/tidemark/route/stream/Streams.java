@@ -133,9 +133,13 @@ public final class Streams {
     return Math.max(LEAST_WINDOW_MESSAGES, WINDOW_MESSAGES / Math.max(1, inlets.size()));
   }
 
-  /** How long messages queue at this node's own end of the network. */
+  /**
+   * How long messages queue at this node's own end of the network, if that alone makes every stream
+   * late, and otherwise 0. A stream's own limits already allow for shorter delays.
+   */
   long ownDelayMicros() {
-    return ownDelayMicros.getAsLong();
+    long micros = ownDelayMicros.getAsLong();
+    return micros > Follower.PATIENCE ? micros : 0;
   }
 
   boolean mayAsk(int standIn) {
