@@ -24,9 +24,6 @@ public final class Follower {
    */
   public static final long PATIENCE = 350 * Micros.MILLI;
 
-  /** A relay that has lost one of its lanes gets time to find it again. */
-  private static final long RELAY_PATIENCE = 1_500 * Micros.MILLI;
-
   private static final long SILENT_AFTER = 800 * Micros.MILLI;
 
   /** In real time, whatever the pace: a stand-in costs a connection and a copy of every event. */
@@ -39,7 +36,7 @@ public final class Follower {
   private static final long RANK_PERIOD = Micros.SECOND;
 
   /** While two servers answer and both are late, a stand-in is tried for at least this long. */
-  private static final long LEAST_TRIAL_MICROS = 2 * RELAY_PATIENCE;
+  private static final long LEAST_TRIAL_MICROS = 3 * Micros.SECOND;
 
   private static final int MOST_DOUBLINGS = 5;
 
@@ -343,7 +340,7 @@ public final class Follower {
   }
 
   private boolean isLate(Inlet inlet, long now) {
-    return inlet.isLate(now, kind == Follow.Source.ROW ? RELAY_PATIENCE : PATIENCE)
+    return inlet.isLate(now)
         || inlet.mark().current() && inlet.mark().frontier() < listener.expectedFrontier();
   }
 

@@ -195,8 +195,9 @@ final class Inlet {
     return gone;
   }
 
-  boolean isLate(long now, long stalePatience) {
-    return gone || closing || now - freshAt > Follower.PATIENCE || now - soundAt > stalePatience;
+  /** A server that speaks, but does not hear its own sources, is as late as a silent one. */
+  boolean isLate(long now) {
+    return gone || closing || now - Math.min(freshAt, soundAt) > Follower.PATIENCE;
   }
 
   boolean isHeard() {

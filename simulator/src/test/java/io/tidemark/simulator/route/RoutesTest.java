@@ -78,6 +78,21 @@ class RoutesTest {
   }
 
   @Test
+  void aRelayThatReachesItsOwnersButNotItsLanesIsSoonStoodInFor() {
+    start(2, 24);
+    int relay = rig.world.layout().relays(1, 0)[0];
+    int[] owners =
+        Arrays.stream(rig.allBut(relay))
+            .filter(node -> rig.world.layout().columnOf(node) == 0)
+            .toArray();
+    long calm = rig.worstLag(3 * SECOND, owners);
+
+    rig.world.network().drop((from, to, message) -> to == relay && isRoute(message, FEED));
+
+    assertThat(rig.worstLag(4 * SECOND, owners)).isLessThan(calm + SECOND);
+  }
+
+  @Test
   void aRelayThatAnnouncesItsShutdownIsStoodInForBeforeItFallsSilent() {
     start(2, 24);
     int relay = rig.world.layout().relays(1, 0)[0];
