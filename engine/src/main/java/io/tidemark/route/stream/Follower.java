@@ -340,7 +340,10 @@ public final class Follower {
   }
 
   private boolean isLate(Inlet inlet, long now) {
-    return inlet.isLate(now)
+    // Just after a cut, this node's own relays are stale only until they have found their lanes.
+    boolean reconnecting =
+        kind == Follow.Source.ROW && inlet.server() == host.self() && streams.isCutOff();
+    return inlet.isLate(now) && !reconnecting
         || inlet.mark().current() && inlet.mark().frontier() < listener.expectedFrontier();
   }
 
