@@ -59,9 +59,12 @@ to leave nodes that refuse them, as real ones do; that change was not kept. The 
 **Spreading the stand-ins gains nothing,** nor did it with a cut that is everywhere at once (542 against 544). We did not try keeping stand-in owners off the hot
 column's relays: no task waited over 17 ms in the slowest windows of seed 1.
 
-**The shorter wait meets the bar, and changes nothing in calm, but we did not keep it.** With it, seed 6000800, a flood, did not recover within 30 s; without it, that seed passes. Seven other flooded seeds
+**The shorter wait meets the bar, and changes nothing in calm, but at first we did not keep it.** With it, seed 6000800, a flood, did not recover within 30 s; without it, that seed passes. Seven other flooded seeds
 and 150 ordinary ones passed. We suspect its further stand-in streams: in kills at 48 nodes with a slow takeover, it opened 79 to 140 instead of 16, for the same windows.
 It is the commit "Ask a stand-in as soon for a relay that has lost its lanes as for a silent one", with a test. Not tried: the short wait only while gossip says that the row has got further elsewhere.
+
+**It is in use since a node allows for [its own delay](own-delay.md),** with which that seed passes. It also made a node that was back from a cut ask stand-ins for its own
+relays, which raised what was read from the lanes from 1.85 to 2.07 times the calm amount. So such a node now waits for its own relays. We have not repeated the 400-node runs since.
 
 For the first six seconds of a cut, the usual window takes 336 ms. The slowest of us-west's lanes are then led from Virginia, where their relays are, and those learn of each commit 82 ms later than under a leader in Tokyo.
 
@@ -69,7 +72,7 @@ For the first six seconds of a cut, the usual window takes 336 ms. The slowest o
 
 | Miss | Cause | Next idea |
 |---|---|---|
-| A cut of us-west costs 1.0 to 1.2 s | Probably [relays that reach their owners but not their lanes](#why-a-cut-costs-more-than-a-kill), while the test network applies the cut. Virginia's busiest machines also stay at 160 to 174% of two cores, which the simulation does not show | Ask a stand-in sooner for such a relay, without adding streams in a flood |
+| A cut of us-west costs 1.0 to 1.2 s | Probably [relays that reach their owners but not their lanes](#why-a-cut-costs-more-than-a-kill), while the test network applies the cut. Virginia's busiest machines also stay at 160 to 174% of two cores, which the simulation does not show | A stand-in is now asked sooner for such a relay. Time it again on machines |
 | Windows take 0.7 to 0.9 s about 6 s after a region's death | 268 changes of holders and 66 snapshots begin within 2 s. In the simulation, copying more slowly did not help | Place stand-ins by load, and spread the changes of holders over several windows |
 | The slowest calm window takes 283 to 317 ms, and not 260 | A window waits for the slowest of 400 machines. Some delays were garbage collections, and we suspect lost packets for others, but have not shown it | Feed each relay from two holders while a window's end is awaited, and measure what that costs |
 | Pairs take 276 to 309 ms, and not 275 | They wait for half of the widest stamp, and then for the next [step of the frontiers](frontier-steps.md) | Let the steps follow the widest stamp |

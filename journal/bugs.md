@@ -205,3 +205,4 @@
 | The same collapse in a cluster of nine, which stayed stalled 30 s after healing. Every owner asked all five relays of each row. Owners were short of memory and the backlog was drawn at 22 bytes, so most of those feeds got a private merge, which asked all five holders of each lane. The count of streams went from about 130 to 2,300. Their messages, nearly all empty and so not limited by credit, kept three network cards 2 to 6 s behind, and lanes kept losing their leaders | the simulation: `RECOVERY` in seed 6003504 | the same |
 | Five more flooded clusters, all with `replicas = 5`, had not recovered 30 s after healing. Feeds from stand-ins kept up to three network cards 4 to 14 s behind: mostly with empty messages in three seeds, and with copies of the flood's events in 7013257 and 7019965 | the simulation: `RECOVERY` in seeds 7005362, 7013257, 7018393, 7018838 and 7019965, at 5dc6bce | [flow control for streams](stream-flow-control.md), and a node allows for [its own delay](own-delay.md); `RoutesTest` |
 | `bench` could report a negative part in `totals_breakdown_ms`. It takes each stage from the node where that comes last, and a final may not wait for that node | timing 48 nodes | a stage that is later than a following one is left out, and its part is null; `BreakdownTest` |
+| After a flood, copies of its events kept up to three relays' network cards 2 to 4 s behind until the run ended, 30 s after healing, so a node never finished leaving | the simulation: `RECOVERY` in seed 8002027, at 8cf4e82 | a node allows for [its own delay](own-delay.md). The queues then peak at about 2 s, and are gone 23 s after healing; `RoutesTest` |

@@ -40,6 +40,10 @@ but not seed 6009636.
 The last row shrank each stream's credit by the square of the delay, once that was over 350 ms. It gained nothing here, and would starve a node whose link
 is slow without being full. It is in the commit "Measure a node's own network delay, and neither hedge against it nor add to it", and the next commit removes it.
 
+Seed 8002027 failed with flow control alone, and passes with this: its queues are gone 23 s after healing, where two cards had still been 2.6 s behind after 29 s.
+The own delay also lets a stale relay be given [only 350 ms](a-lost-region.md#why-a-cut-costs-more-than-a-kill), which had made seed 6000800 fail.
+With both, all 48 seeds pass, in a mean of 12.8 s.
+
 ## What is left
 
 - The measurement comes through the queue that it measures, so it lags by that long. The first stand-ins are still asked.
