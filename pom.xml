@@ -10,6 +10,8 @@
   <modules>
     <module>protocol</module>
     <module>client</module>
+    <module>host</module>
+    <module>testkit</module>
     <module>engine</module>
     <module>simulator</module>
     <module>server</module>
@@ -77,6 +79,11 @@
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>
+      </dependency>
+      <dependency>
+        <groupId>com.tngtech.archunit</groupId>
+        <artifactId>archunit</artifactId>
+        <version>1.5.1</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

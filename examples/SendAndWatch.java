@@ -24,7 +24,7 @@ public class SendAndWatch {
         throw new IllegalStateException("The authorization was not saved.");
       }
 
-      long window = saved.stamp().window(client.layout().settings().window());
+      long window = saved.stamp().window(client.layout().settings().windowMicros());
       var first = new CompletableFuture<Object>();
       client.subscribe(
           Interest.ALL_FINALS.withKeys(KeyFilter.only(List.of("corner-shop"))),

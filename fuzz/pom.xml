@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-simulator</artifactId>
+      <artifactId>tidemark-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

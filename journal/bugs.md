@@ -29,7 +29,7 @@
 | An archive extent with a negative or overflowing position passed the bounds check: a read outside the file, an array of any size, or a truncation to a negative size | Jazzer: `archive`, `restart` | such seals and extents count as damage |
 | A seal whose window lay outside its segment made a start loop for ever, cutting off nothing each time | Jazzer, `restart` | such a seal counts as damage |
 | A journal header with a negative entry number halted the node by a stray exception; one far ahead made a start read up to it, entry by entry | Jazzer, `restart` | headers are checked for range, and a gap cuts the log there |
-| A feed message that could be read only in part still counted as taken, so later frontiers passed its lost events | reading `Inlet` while writing the fuzzer | the stream is opened again |
+| A feed message that could be read only in part still counted as taken, so later frontiers passed its lost events | reading `StreamReceiver` while writing the fuzzer | the stream is opened again |
 | A subscriber's listener that threw could leave its partition with no question open | reading the client | listeners are guarded; `JavaClientTest` |
 | A `send` that got its room while `close()` ran was never answered | reading the client | room is refused once the client drains; `JavaClientTest` |
 | A fed stamp of absurd width made the owner open a window for each second of it, until memory ran out | Jazzer, `peer-messages` | it halts the node by name |
@@ -114,7 +114,7 @@
 | The only founder of a cluster that had grown came back with an empty or old disk, took itself for the whole cluster, and gave receipts and wrong finals alone | a review of why the simulation spared such disks | [it first hears from the nodes that its file or its disk names](finding-the-members.md#a-founder-whose-disk-does-not-know-that-the-cluster-has-grown); `ChangingMembersTest`, `MembersTest` |
 | A holder whose disk failed some of its reads fed relays more slowly than the lane grew, yet passed for sound after each good read. Finals waited for as long as that lasted, 7 s in one story | the simulation, seeds 108933 and 111799 at 3c4a22c | while it is behind, it tells relays to ask another holder for 1 s after each failed read; `DiskTroubleTest` |
 | A leader that was itself slow dropped the healthy holder that it had heard least lately. The lane then needed the slow node for every commit | the simulation, seed 111307 at 3c4a22c, where holders are dropped after 300 ms and not 30 s | a holder's silence counts only beyond a quorum's silence and delay; `ShrinkingTest` |
-| History was copied at one file for each round trip, so with small journal segments an emptied node gained only about 35 entries a second in each lane | the simulation, seed 120174 at 3c4a22c | a request fetches a full reply, which is then split into files; `BackfillTest` |
+| History was copied at one file for each round trip, so with small journal segments an emptied node gained only about 35 entries a second in each lane | the simulation, seed 120174 at 3c4a22c | a request fetches a full reply, which is then split into files; `HistoryTransferTest` |
 | The simulation itself waited for the former holders of a lane to catch up, though its node had been removed while joining, and nobody runs such a lane | the simulation, seed 113791 at 3c4a22c | it does not wait for a lane that has neither holders nor events |
 | The simulation breaks two links for good among five nodes, and may then remove a node. In seed 119618 at 3c4a22c, both links led from one node, which restarted and reached only two of the four regions that were left. It rightly refused events, since it could not check its clock. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among four nodes, and need a starting node to reach most regions directly | the simulation | `BrokenLinks` mends a link when removals leave more broken than the guarantees cover; `FaultLimitsTest` |
 | A few simulation seeds, whose journal segments are tiny, ran for many minutes: the checker copied a whole disk and read its whole journal for each committed entry that had already been packed | thousands of seeds | `SyncedJournal` reads only the newest segments, while the older ones are unchanged since it last read them; `SyncedJournalTest` |
@@ -130,11 +130,11 @@
 | **Safety.** The split of seed 301092 again, with a wiped disk. In a cluster of two nodes, node 0 hung and was replaced, and the new process caught up. Node 1 then lost its disk. The old process woke and admitted it, and the two went on from the old log, which lacked the committed entries 196 to 201. The check was right: their entry 202 was not on the new machine's disk | the simulation, seed 306305 at 4a21367 (`SAVED_IS_SYNCED`) | the same |
 | A leader was paused for 11 s just after its entry 1869 had been synced on two holders and committed by the follower. With `keep=1s`, the other holders had rightly removed that entry when the leader woke and gave its receipt. The check looks for an event's bytes at the time of the receipt, and found them on only one disk. The receipt was true, and nothing was lost | the simulation, seed 304312 at 4a21367 (`SAVED_IS_SYNCED`) | once `keep` has removed an entry, a receipt must be for a copy in it, which was found synced when it was first committed; `LateReceiptTest` |
 | A process hung after it had claimed an incarnation in a lane where it was to stand in, and its machine was replaced. It woke, heard of its replacement from one holder, and at once claimed a higher number in that lane. It was then told in another lane that it had been replaced, and the replacement was told so in the first, so both exited | the simulation, seed 310057 at 4a21367 (`NO_HALTS`) | a claim that was overtaken is given up, and every holder must answer again before the next; `UnfinishedClaimTest`. A process that has started also asks its own lane first (`ReplacementCheck`). Two that start at the same time can still stop each other, which loses nothing |
-| During a replay, an owner read a stored copy of an id that lay more than two horizons before the new copy, and so could not matter. That read did not hold the frontier back far enough, and `keep` deleted the file first. The owner took that for damage, and computed the partition again. No answer was wrong | the simulation, seed 319084 at 4a21367 (`DAMAGE_IS_REAL`) | such a copy is not read; `OnceTest` |
-| The only active node of a cluster started while its clock was an hour behind. Its three peers were running, but were still joining and so had no say about the time. It believed its clock without waiting for them, took the clock's return for a jump, and waited for `clock accept`. Finals and the joins waited with it | the simulation, seed 307582 at 4a21367 (`RECOVERY`) | a cluster of one can no longer grow, so a joining node always has at least three peers with a say. The simulation's `ClockWatch` no longer counts joining nodes |
+| During a replay, an owner read a stored copy of an id that lay more than two horizons before the new copy, and so could not matter. That read did not hold the frontier back far enough, and `keep` deleted the file first. The owner took that for damage, and computed the partition again. No answer was wrong | the simulation, seed 319084 at 4a21367 (`DAMAGE_IS_REAL`) | such a copy is not read; `DeduplicatorTest` |
+| The only active node of a cluster started while its clock was an hour behind. Its three peers were running, but were still joining and so had no say about the time. It believed its clock without waiting for them, took the clock's return for a jump, and waited for `clock accept`. Finals and the joins waited with it | the simulation, seed 307582 at 4a21367 (`RECOVERY`) | a cluster of one can no longer grow, so a joining node always has at least three peers with a say. The simulation's `ClockTrustMonitor` no longer counts joining nodes |
 | Two links into one node were broken for good among six nodes, and three other nodes were then removed. That node heard neither of the two that were left, so its finals waited. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among three nodes | the simulation, seed 319345 at 4a21367 (`RECOVERY`) | `BrokenLinks` mends a link when removals leave more broken than the guarantees cover; `FaultLimitsTest` |
 | Two links of one node were broken for good among six nodes, two other nodes were removed, and the node restarted. With its own, it reached two of the four regions that were left, so it could not check its clock and refused events. [The guarantees](../docs/guarantees.md#nodes) cover one broken link among four nodes, and need a starting node to reach most regions directly | the simulation, seed 300155 at 4a21367 (`RECOVERY`) | `BrokenLinks` mends a link when removals leave more broken than the guarantees cover; `FaultLimitsTest` |
-| A stand-in had copied 35 entries of a joining node's lane, and that node was removed before it became active. The stand-in kept the file: it deletes copies once the lane's usual holders have everything, and such a lane has none. This only wastes a little disk space | the simulation, seed 318235 at 4a21367 (`RECOVERY`) | the files of a lane that has no holders in the layout are deleted, and not fetched again; `BackfillTest` |
+| A stand-in had copied 35 entries of a joining node's lane, and that node was removed before it became active. The stand-in kept the file: it deletes copies once the lane's usual holders have everything, and such a lane has none. This only wastes a little disk space | the simulation, seed 318235 at 4a21367 (`RECOVERY`) | the files of a lane that has no holders in the layout are deleted, and not fetched again; `HistoryTransferTest` |
 | The simulation reported a node that was ready, or led a lane, after its disk had hung for 9 s. The disk had in fact hung for 8 s, during which the node stepped aside, then worked for 16 ms, and had then hung for only 1 s more. The node has 5 s to notice | the simulation, seed 316806 at 4a21367 (`HUNG_DISK_STEPS_ASIDE`) | `DiskTrouble` counts from the start of the present hang; `FaultLimitsTest` |
 | **Safety.** A node that was restored from a backup revived an old configuration, with a former holder that had been emptied in the meantime. So did a replaced process, in a lane that had three holders throughout | an outside review of dee1ede | [a node is whole only once it has learnt every lane again](never-shrink-a-quorum.md); `OldConfigurationTest` |
 | **Safety.** A true `--gone` made a node that was cut off force its stale configuration on a healthy lane | the same | only `--accept-loss` forces, after every other member has answered; `ForcedChangeTest` |
@@ -145,14 +145,14 @@
 | With half of the regions gone, restarted nodes could never check their clocks, and `--gone` waited for ever | an outside review | [majorities are taken without nodes that are declared gone](starting-without-a-majority.md); `CheckedClockTest`, `WayOutOfStallsTest` |
 | In regions of two nodes, one wrong clock made the region abstain, so three wrong clocks among twelve kept every node from starting | an outside review | a tied region backs each of its readings; `CheckedClockTest` |
 | After a power cut with one machine missing, `tidemark_frontier_lag_seconds` was NaN, so no critical alert fired while all finals were stopped. None fired either with every node down, with a partition that no node computed, or while one node kept restarting | an outside review, and then reading the other rules | the lag is the node's uptime until it is known; two new rules; `MetricsTest` |
-| The simulation's `ClockWatch` asked the nodes whether they knew the time, so a node that failed to learn it excused itself | an outside review | it works that out from the simulated machines, links and clocks; `ClockWatchTest` |
+| The simulation's `ClockTrustMonitor` asked the nodes whether they knew the time, so a node that failed to learn it excused itself | an outside review | it works that out from the simulated machines, links and clocks; `ClockTrustMonitorTest` |
 | A node that started just before a lane was forced never became whole, so the removal never ended. It had the survivor's answer from before the force, and did not ask again | random outages played as in `WayOutOfStallsTest`, 9 of 300 | `LaneDirectory` asks all voters again until it has a quorum |
 | A directory that was filled at a lane's birth did not show that the lane had run. If all of its holders were then emptied, they took it for new, or `--accept-loss` never forced it | 800 random outages | only an answer counts that shows a leader, and a change of members proves one too; `WayOutOfStallsTest` |
 | **Safety.** On folders from 39d4feb, all nodes set their logs aside as damaged and began anew. A final of 1200 became 0, and `audit` passed. The format had changed, and its version had not. A second start overwrote the `.damaged` files | an outside review | [the folder has one format version](unreadable-data.md), which is checked first, and each file that is set aside gets a new name; `JournalTest`, `IncompleteFoldersTest` |
 | **Safety.** A newest segment of which nothing could be read was taken for one torn write, and cut to nothing | writing the test for the row above | a start checks `lanes/synced` too; `JournalTest` |
 | **Safety.** If every holder's log was damaged in the middle, all fell back, and the lane went on without its later entries | the same | a holder backs no log that ends before a committed entry in what it has set aside; `UnreadableLogsTest` |
 | With `keep = 0`, saved history gave 410, and `audit` passed. A recomputation read the scratch archive of the one before it, and took its oldest window for the work of `keep`. Every owner that copied from that node took it over, as it did after a short `keep` on one node | an outside review | [only a node's own `keep` removes a window](unreadable-data.md#who-may-call-a-window-removed); `StandInOwnersTest`, `OwnerStorageTest`, `IncompleteFoldersTest`, the plant `removal-spreads` |
-| A holder took a gap in a lane for removed when one holder had removed it and the others lacked it, though a former holder had it | reading, for the row above | every member must have answered; `BackfillTest` |
+| A holder took a gap in a lane for removed when one holder had removed it and the others lacked it, though a former holder had it | reading, for the row above | every member must have answered; `HistoryTransferTest` |
 | A look-up gave 404 for a saved event while its owner read an older page to see whether it was a repeat | an outside review | the look-up waits for that read, or gives 503; `HonestAnswersTest`, the plant `denial-during-repeat-check` |
 | The audit's reader took entries that a forged folder claimed, and no segment held, for ones that `keep` had just removed. It listed the folder for each, and allocated 1 GB | a seed of the fuzzer's `journal` target, once the folder had one more file | such entries are damage; `RegressionTest` |
 | `members remove --gone` accepted a healthy node that answered and had its data, and removed it with no warning | an outside review | every node surveys the others before it acts, and refuses such a node; the command also asks the named nodes directly; `GoneDisksTest`, `LostDisksTest` |
@@ -172,13 +172,13 @@
 | `DigestCheck` raised false alarms after a feed had skipped events that a lane had removed. The owner still took the digests of the skipped windows from memory, where they are 0, both while they were a gap and after it was filled. The finals were right. It was hidden while such windows counted as removed | the simulation: `NO_ALARMS` in seeds 1015859 and 1019947 | a digest is taken from memory only from the ledger's present first exact window on, not the one that it had at its start |
 | A node that had run with a short `keep` and was started without one said `whole`, and gave 410 for good for what it had removed | the outside check's trial `keep` | a start turns such removals into gaps; `RaisedKeepTest` |
 | After `keep` was raised on all nodes, an emptied node never became whole. A recomputation that read a trimmed holder gave 503, though another holder had the events | known limits | all members are asked before windows are given up, and all holders before entries are skipped; `RaisedKeepTest` |
-| A holder that had missed entries which all others had removed gave up all its older entries too, whatever its own `keep` | a first version of `RaisedKeepTest` | only the start of a copy is given up on the others' word; `BackfillTest` |
+| A holder that had missed entries which all others had removed gave up all its older entries too, whatever its own `keep` | a first version of `RaisedKeepTest` | only the start of a copy is given up on the others' word; `HistoryTransferTest` |
 | After days of outage, a node that had run with a short `keep` went on giving 410 for windows that its present `keep` had passed by the clock, but not in running time | the simulation: `KEPT_LONG_ENOUGH` in seed 2018918 | a start takes back what either rule does not justify; `RaisedKeepTest` |
 | One scrape read its counters at different moments, so `bench` reported more bytes across regions than in all | `RealRunTest`, on a busy machine | the counters are read in one pass |
 | With noise in every file of a data folder, a node started, and deleted or replaced the unreadable files other than its logs | the outside check: promise 85, seed 12 | it refuses to start, and changes nothing; `UnreadableLogsTest` |
 | The plant `start-needs-room` patched a line that had moved into the handling of damaged logs, so a start on a full disk no longer ran it | `PlantsTest` found no seed in 10,000 | it patches a place that every start passes |
-| Three crashes 7 s apart left a busy lane's recent entries on no running node. A partition stalled for good, and every node said that it was ready | an outside review | [a last copy is fetched eight times as fast](replay-stalls.md), and holders report entries that replays wait for; `ReplayStallsTest`, `BackfillTest`, `MetricsTest` |
-| With windows of minutes, a new owner began its replay before the entries that stand-ins had copied, so its windows stayed provisional | an outside review | both take that time from `Reach`; `ReplayStallsTest` |
+| Three crashes 7 s apart left a busy lane's recent entries on no running node. A partition stalled for good, and every node said that it was ready | an outside review | [a last copy is fetched eight times as fast](replay-stalls.md), and holders report entries that replays wait for; `ReplayStallsTest`, `HistoryTransferTest`, `MetricsTest` |
+| With windows of minutes, a new owner began its replay before the entries that stand-ins had copied, so its windows stayed provisional | an outside review | both take that time from `InfluenceBounds`; `ReplayStallsTest` |
 | After a power cut during a change of members, a partition's new owners replayed all history | an outside review | each node saves how far the windows are stored; `ChangingMembersTest` |
 | Leaving nodes that voted in each other's lanes restarted, and each fenced its earlier process there. Each then waited to be admitted to its own lane before it claimed in the other's, so all finals stopped for good | the simulation: `RECOVERY` in seed 3011889 | it is enough that the voters of its own lane have saved its claim ([step 20](../docs/lane-protocol.md#learning-every-lane-again)); `ChangingMembersTest` |
 | The simulation's fault `SHORT_KEEP` restarted its node up to 2 s after all faults had been ended. The final checks had by then found the node whole, and took its honest "not yet" for a broken promise | the simulation: `RECOVERY` in seed 3005981 | ending all faults does that restart at once; `FaultLimitsTest` |
@@ -187,22 +187,22 @@
 | A leader stepped down when its only live follower stalled, though nobody else could be elected | the logs of 48 real machines | it waits 3 s; `FencedLanesTest` |
 | A node that got its seat back displaced the stand-in of another node that was not ready yet | the same logs | a stand-in keeps the place of its region's node; `SlowStartTest` |
 | A leader that was cut off refused events as `overloaded`, and throttled itself | a simulated cut under load, at 192 nodes | it says `unavailable`; `CutOffLeaderTest` |
-| When a cut healed, each stand-in relay that the cut-off node had asked read the lanes again for it | a first version of `RoutesTest` for the backlog | a node that is cut off asks no stand-ins; [relay-backlog.md](relay-backlog.md) |
-| A new relay on a node that had been cut off started at the end of that node's stale copy, and read all that it had missed for nobody | `RoutesTest` | it declines a stale start during the cut and just after it. At first it did so only for 15 s, and `RoutesTest` later failed for that ([the review](tests-and-luck.md)) |
+| When a cut healed, each stand-in relay that the cut-off node had asked read the lanes again for it | a first version of `FeedRoutingTest` for the backlog | a node that is cut off asks no stand-ins; [relay-backlog.md](relay-backlog.md) |
+| A new relay on a node that had been cut off started at the end of that node's stale copy, and read all that it had missed for nobody | `FeedRoutingTest` | it declines a stale start during the cut and just after it. At first it did so only for 15 s, and `FeedRoutingTest` later failed for that ([the review](tests-and-luck.md)) |
 | Every start in a cluster of 400 connected the node to nearly all others | runs on 400 machines (measured from outside) | `LaneDirectory` asks more slowly; [failing-over.md](failing-over.md) |
 | Nodes that had joined, and had no producers, saw no events in any role. Their lanes rested, and every window's pairs were 160 ms later | the simulation, with `--fault ADD_NODES` | [gossip tells whether there are events](the-usual-window.md); `AbsenceTest` |
 | `bench` reported negative times for some stages, because a node went on reporting its delay in a role that it had had only during the start | reading a report | `Milestones` leaves out windows older than the node's last 31; `MilestonesTest` |
 | While a producer kept a hold, a restarted node never got ready: `ReplayPace` took the late finals for overload, and replayed more slowly than real time | a restart under a hold of 10 s, from outside | [snapshots](snapshots.md), and no pacing; `SnapshotTest` |
 | The simulation searched for settled events at the very moment at which the end of a short `keep` restarted a node, and took its "catching up" for a failure | the simulation, seed 2286 | ending all faults does that restart at once, as for seed 3005981 |
-| The intake throttle counted its first allowance from time 0. Where the loop's clock read less than that, it began with a debt of days, and a producer that kept trying was refused for good | the first seeds with an overload, 4 of 300 | it counts from its own start; `ThrottleTest` |
+| The intake throttle counted its first allowance from time 0. Where the loop's clock read less than that, it began with a debt of days, and a producer that kept trying was refused for good | the first seeds with an overload, 4 of 300 | it counts from its own start; `IngestThrottleTest` |
 | The simulation did not know that a start refuses a folder in which nothing is readable, and took that for a halt | seed 159, which flipped bytes in every record of a log of 155 bytes | such a folder is emptied, as the refusal advises, if it was corrupted and has at most 512 bytes of logs |
-| With one owner dead, a subscriber often had no live owner standing by: it never noticed that its second was dead, and counted a suspect as one of its two. The next death cost 644 ms, and now 338 | the simulation, with `--fault ATTRITION` | an owner that stands by is heard out, and suspects don't count; `ReadsTest` |
+| With one owner dead, a subscriber often had no live owner standing by: it never noticed that its second was dead, and counted a suspect as one of its two. The next death cost 644 ms, and now 338 | the simulation, with `--fault ATTRITION` | an owner that stands by is heard out, and suspects don't count; `HedgedReadsTest` |
 | **Safety, with an accepted loss.** A forced change kept only what the surviving voters had, and made a learner drop 65 more committed entries. The operator is told that the loss begins after the longest copy on any node | the simulation: `LOGS_AGREE` in seed 4009579 | a learner or former holder that is ahead of all voters becomes the first voter; `ForcedChangeTest` |
 | Nodes that joined opened their feeds before gossip had told them where the present was, and had all lanes read from their start for 3 s. At 400 nodes that took every node to a full core | on 400 virtual machines: a window of 796 ms when eight nodes were added | a node without partitions waits for that news, and starts at the frontier; `FailureCostTest` |
-| After a flood, replays filled the network cards, so streams were late and every stand-in was asked. Each sent the whole backlog, which kept them late: 86% of the feeds' bytes were duplicates, and lanes lost their leaders for over 30 s | the simulation: `RECOVERY` in seed 6007736 | the stand-ins below a stream that is on time and sends a backlog are let go at once (1.75 MB of duplicates became 49 KB); `RoutesTest` |
-| A flood left 7 s of messages queued on a slowed machine's network card, and 35 s after healing the queue was 10 s. That node asked stand-ins for streams that only its own queue made late, and sent snapshot chunks that came too late to be taken | the simulation: `RECOVERY` in seed 6000800 | [flow control for streams](stream-flow-control.md), and a node allows for [its own delay](own-delay.md); `RoutesTest`, `SnapshotTest` |
-| After a flood, late streams ask every stand-in. Where the relays' backlog is only a few bytes, each of those opens a private merge, which in turn asks every holder of every lane. Feed messages grew from about 3,000 to 60,000 a second on 13 nodes, with up to 690 streams from one node, and network cards queued for up to 14 s. Lanes then lose their leaders, and their copies can't catch up. Credit counted only bytes of events, so it did not limit these mostly empty messages | the simulation: `RECOVERY` in seeds 6009636 and 6019991 | credit counts messages too, and stand-ins are tried in turn ([stream-flow-control.md](stream-flow-control.md)); `RoutesTest`. These had not cured it: a cap of two relays, a doubling wait between stand-ins, and asking none during a sound backlog. Waiting 3 s before any stand-in did, but would delay takeovers as long |
+| After a flood, replays filled the network cards, so streams were late and every stand-in was asked. Each sent the whole backlog, which kept them late: 86% of the feeds' bytes were duplicates, and lanes lost their leaders for over 30 s | the simulation: `RECOVERY` in seed 6007736 | the stand-ins below a stream that is on time and sends a backlog are let go at once (1.75 MB of duplicates became 49 KB); `FeedRoutingTest` |
+| A flood left 7 s of messages queued on a slowed machine's network card, and 35 s after healing the queue was 10 s. That node asked stand-ins for streams that only its own queue made late, and sent snapshot chunks that came too late to be taken | the simulation: `RECOVERY` in seed 6000800 | [flow control for streams](stream-flow-control.md), and a node allows for [its own delay](own-delay.md); `FeedRoutingTest`, `SnapshotTest` |
+| After a flood, late streams ask every stand-in. Where the relays' backlog is only a few bytes, each of those opens a private merge, which in turn asks every holder of every lane. Feed messages grew from about 3,000 to 60,000 a second on 13 nodes, with up to 690 streams from one node, and network cards queued for up to 14 s. Lanes then lose their leaders, and their copies can't catch up. Credit counted only bytes of events, so it did not limit these mostly empty messages | the simulation: `RECOVERY` in seeds 6009636 and 6019991 | credit counts messages too, and stand-ins are tried in turn ([stream-flow-control.md](stream-flow-control.md)); `FeedRoutingTest`. These had not cured it: a cap of two relays, a doubling wait between stand-ins, and asking none during a sound backlog. Waiting 3 s before any stand-in did, but would delay takeovers as long |
 | The same collapse in a cluster of nine, which stayed stalled 30 s after healing. Every owner asked all five relays of each row. Owners were short of memory and the backlog was drawn at 22 bytes, so most of those feeds got a private merge, which asked all five holders of each lane. The count of streams went from about 130 to 2,300. Their messages, nearly all empty and so not limited by credit, kept three network cards 2 to 6 s behind, and lanes kept losing their leaders | the simulation: `RECOVERY` in seed 6003504 | the same |
-| Five more flooded clusters, all with `replicas = 5`, had not recovered 30 s after healing. Feeds from stand-ins kept up to three network cards 4 to 14 s behind: mostly with empty messages in three seeds, and with copies of the flood's events in 7013257 and 7019965 | the simulation: `RECOVERY` in seeds 7005362, 7013257, 7018393, 7018838 and 7019965, at 5dc6bce | [flow control for streams](stream-flow-control.md), and a node allows for [its own delay](own-delay.md); `RoutesTest` |
+| Five more flooded clusters, all with `replicas = 5`, had not recovered 30 s after healing. Feeds from stand-ins kept up to three network cards 4 to 14 s behind: mostly with empty messages in three seeds, and with copies of the flood's events in 7013257 and 7019965 | the simulation: `RECOVERY` in seeds 7005362, 7013257, 7018393, 7018838 and 7019965, at 5dc6bce | [flow control for streams](stream-flow-control.md), and a node allows for [its own delay](own-delay.md); `FeedRoutingTest` |
 | `bench` could report a negative part in `totals_breakdown_ms`. It takes each stage from the node where that comes last, and a final may not wait for that node | timing 48 nodes | a stage that is later than a following one is left out, and its part is null; `BreakdownTest` |
-| After a flood, copies of its events kept up to three relays' network cards 2 to 4 s behind until the run ended, 30 s after healing, so a node never finished leaving | the simulation: `RECOVERY` in seed 8002027, at 8cf4e82 | a node allows for [its own delay](own-delay.md). The queues then peak at about 2 s, and are gone 23 s after healing; `RoutesTest` |
+| After a flood, copies of its events kept up to three relays' network cards 2 to 4 s behind until the run ended, 30 s after healing, so a node never finished leaving | the simulation: `RECOVERY` in seed 8002027, at 8cf4e82 | a node allows for [its own delay](own-delay.md). The queues then peak at about 2 s, and are gone 23 s after healing; `FeedRoutingTest` |

@@ -51,7 +51,7 @@ new feed start while the old one still serves.
 
 ## Who is away
 
-Lanes, owners, relays and `members list` all need to know who is away, so there is one failure detector (`Liveness`). Each gossip
+Lanes, owners, relays and `members list` all need to know who is away, so there is one failure detector (`FailureDetector`). Each gossip
 message carries one byte for each node: how long ago that node last had an answer from a peer. This is the only part of gossip
 that grows with the cluster, by 4 KB/s a node at 400 nodes (400 bytes in 10 messages a second). A node that hears from no
 majority of regions blames nobody, or it would start to compute every partition. One that comes back is used again after 1.25 s, and

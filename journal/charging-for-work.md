@@ -12,8 +12,8 @@ says which lane, relay and owner each window over 600 ms waited for. Every answe
 
 ## The model
 
-A task still runs at one instant, but it runs up a bill (`world.Processor`). What it sends leaves when the work so far would have been
-done, and its thread's next task waits for all of it. Threads, the compiler and the network card share two cores. `world.Costs` has the prices.
+A task still runs at one instant, but it runs up a bill (`world.SimulatedCpu`). What it sends leaves when the work so far would have been
+done, and its thread's next task waits for all of it. Threads, the compiler and the network card share two cores. `world.CostModel` has the prices.
 
 | What | Price | From |
 |---|---|---|
@@ -27,7 +27,7 @@ done, and its thread's next task waits for all of it. Threads, the compiler and 
 | A kind of worker that calm never uses | the same, for 0.4 s of work | at a first replay, real nodes used 55% of a core more for 3 s |
 
 **One event stands for a hundred.** Its id ends in a filler of 56 tildes, and wherever the filler turns up, in a message or a file, it is
-charged as the bytes of a hundred events. So the model needs to know no format, and headers are not multiplied. Every `host.Size` in
+charged as the bytes of a hundred events. So the model needs to know no format, and headers are not multiplied. Every `host.SizeLimit` in
 bytes shrinks to match, which is why **a limit in bytes belongs there**. Regions and partitions get `everyday.json`'s uneven shares.
 
 **Two horizons of history** are simulated in full before the first fault, with ten events to a batch. We considered two cheaper ways and built
@@ -104,7 +104,7 @@ between cache and platter brought that to 3.3 s and 60 MB in the history. A whol
 ## Overload in the random seeds
 
 About one seed in eight pays for its work, with events that stand for 3,000 to 10,000, and has a flood of 2 to 4 s while machines are slowed
-(`fault.Overload`). A sweep prints the share of seeds in which each load control acted. Of 1,000, owners were strained in 7%, homes were asked
+(`fault.OverloadFault`). A sweep prints the share of seeds in which each load control acted. Of 1,000, owners were strained in 7%, homes were asked
 for relief in 1%, intake was throttled in 8%, a feed ran out of credit in 5%, and the copy throttle held a request back in 7%.
 Without overload, the last two act in 1% and 3%. Timed side by side over 150 seeds, all this costs 2% more CPU.
 The first 300 seeds found a throttle that refused all events for good ([bugs](bugs.md)).

@@ -81,7 +81,7 @@ accidents, not against forgery. It can also choose keys that fall in one partiti
 
 | Suspicion | Finding | Now |
 |---|---|---|
-| `Tokens(null)` and a route without a right fail open | True of the code, though no route or cluster was exposed | Both throw. Being open takes `Tokens.NOT_REQUIRED` or `Route.open` |
+| `Tokens(null)` and a route without a right fail open | True of the code, though no route or cluster was exposed | Both throw. Being open takes `Tokens.NOT_REQUIRED` or `HttpRoute.open` |
 | `Tls.proves` splits a subject with a regular expression | An escaped comma could not forge a name. But a subject with two common names proved both, and some lawful subjects proved none | The subject is parsed, and must have exactly one |
 | Every certificate is good for localhost | True | Only that of a node whose host is loopback |
 | Data files are readable by all | True | New files have mode 600, and new folders 700 |

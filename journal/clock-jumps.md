@@ -9,7 +9,7 @@ Two things were wrong, and each has its own guard, so that neither needs the oth
 ## Believing the clocks
 
 **Choice.** Each node keeps a *steady time*: monotonic time plus an offset that follows the majority at 500 ppm at
-most. The majority is believed while it is within a horizon of that (`JumpGuard`). These were considered, and not built:
+most. The majority is believed while it is within a horizon of that (`ClockJumpGuard`). These were considered, and not built:
 
 | Option | Why not |
 |---|---|

@@ -5,7 +5,7 @@ cluster at full load. Copies come in any order, and one that comes later may be 
 
 **The rule, restated.** A copy is dropped if *any* other precedes it by two horizons or less. That is the
 same as the contract's chain, but it is about two copies at a time, and more copies can only drop more. So
-`Once` holds each new copy against those before it, in any order, and a comparison that needs the disk can
+`Deduplicator` holds each new copy against those before it, in any order, and a comparison that needs the disk can
 come later: the copy is withheld, and the shard's frontier waits for it.
 
 **The table.** One 64-bit slot for each copy: 32 bits of fingerprint, and a locator of the real bytes in

@@ -10,7 +10,7 @@ few lines of arithmetic on `regions.json` showed three places where we went furt
 
 **1. Which regions own a key together.** Groups were formed for balance alone. At 400 nodes that gave
 one group's keys to Virginia, London and Frankfurt, far from any subscriber in Asia, and every window waits
-for the worst group. `Groups` now trades regions between groups until the worst-placed subscriber
+for the worst group. `OwnerGroups` now trades regions between groups until the worst-placed subscriber
 can't gain, and leaves up to one group in 16 without keys if it would hold up all the others. At 400
 nodes, four own nothing.
 
@@ -26,7 +26,7 @@ to its nearest follower. That follower can know after half of one, if it hears t
 synced: their two disks are a majority. So each append says how far the leader has synced, a window's
 end gets a message of its own for that, and the row's relays sit beside those followers. By the
 triangle inequality the way through the follower is never longer. It needs a majority of two, so with
-`replicas = 5` the home speaks as before. The price is one more step for back-pressure (`Relief`).
+`replicas = 5` the home speaks as before. The price is one more step for back-pressure (`BackpressureSignal`).
 
 It is the leader's own rule, applied elsewhere: only an entry of the current term counts, and only
 on a word from the leader's present boot. Two planted bugs, one for each disk, are found by the simulation.

@@ -21,7 +21,7 @@ takes three round trips, as with TLS. Those for 48 are from `simulate --calm --l
 5. **The better leader.** Among equal logs, the follower that feeds the relays won the election, and then learnt of each commit after a whole round
    trip. Now the other follower wins. For Singapore's lanes that is 82 ms instead of 165.
 6. **A silent region.** A follower gives a leader 400 ms, rather than about 160, if it has lately been late or has just sent a window's end.
-   One such lane in a region is enough to hold a window up: a cut of us-west cost 882 ms in one seed at 48 nodes. `RegionSilence` treats the silence of two or more
+   One such lane in a region is enough to hold a window up: a cut of us-west cost 882 ms in one seed at 48 nodes. `RegionFailureDetector` treats the silence of two or more
    peers of a region, and of all its other nodes, as lost connections. That seed then took 633 ms.
 7. **The short limit more often.** It now holds until the window's last early step, since pairs wait for that. And a leader gets the long limit only if it
    spoke again within 800 ms, not after every takeover. Over 12 seeds at 48 nodes, a cut region's slowest pairs went from 692 to 625 ms. With 0.05% of packets
@@ -47,7 +47,7 @@ whole after about 31 s instead of 9. It is ready as soon as before.
 
 ## What failed
 
-- `RegionSilence` first wanted three peers, and never acted at 48 nodes, where a node hears only two of another region.
+- `RegionFailureDetector` first wanted three peers, and never acted at 48 nodes, where a node hears only two of another region.
 - It then took the gaps of a lone peer for false alarms, and was always too wary to act.
 
 ## What is left

@@ -34,10 +34,10 @@ The simulation had never damaged a disk in such a cluster. The cause is that a s
 
 We built only the second; there was nothing to measure. A node asks those it knows of, from either source:
 
-- If the file lists added nodes that the disk does not know, and the disk is empty or knows no other member, the node waits for a peer that knows them (`Identity`).
-- If the disk knows them, but its lane still has one holder, the lane waits for all members (`Holders.askedAtStart`). This wait can't be in
-  `Identity`: an added node that has never run needs the founder to be listening.
-- The only active node tells a new one its place only once its own file lists it (`Handshake`). Checking when the change is proposed would have
+- If the file lists added nodes that the disk does not know, and the disk is empty or knows no other member, the node waits for a peer that knows them (`NodeIdentity`).
+- If the disk knows them, but its lane still has one holder, the lane waits for all members (`LaneHolders.askedAtStart`). This wait can't be in
+  `NodeIdentity`: an added node that has never run needs the founder to be listening.
+- The only active node tells a new one its place only once its own file lists it (`PeerHandshake`). Checking when the change is proposed would have
   needed the file to be written first, which the next section rules out.
 
 The simulation has no cluster files. It gives the only founder the additions that its file would list, so the first and third rules are tested on real processes, in `MembersTest`.

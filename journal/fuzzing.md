@@ -26,11 +26,11 @@ lies behind good checksums may halt a node by an error that names the trouble. A
 
 The counts add up several runs with fixes between them. `peer-messages` found its last bug
 after some 50,000 inputs, so it is the one that a longer run should go to. Most inputs went to the pure decoders, which found nothing:
-the binary ones all share one `Reader`. **Every bug was behind a checksum or inside a running node.**
+the binary ones all share one `WireReader`. **Every bug was behind a checksum or inside a running node.**
 
 **Edits, not raw bytes.** Random bytes never pass a checksum or guess a stream's id. So an input
 for files and peer messages is a list of edits to real ones, and the files' checksums are then
-forged. `ReachTest` shows that the forgeries are right, and that inputs get as far as they should.
+forged. `FuzzCoverageTest` shows that the forgeries are right, and that inputs get as far as they should.
 A saved finding is tied to the history that it edits, and stops reaching its bug when that
 changes; one did within minutes, and became a test in `OwnerStorageTest`.
 

@@ -26,7 +26,7 @@ times overloaded machine. Without the polls, the medians were 0.06 to 0.19 s.
    before the next token's: in `IdlePollsTest`, the other token's answer came 5,001st.
 2. **Index idle polls by key,** so that an event wakes only those that want it. Shares of the keys would need an index of intervals,
    each named key would take more memory, and every changed row would be looked up. We did not build it.
-3. **Chosen: sleep, take turns, and pace.** A query that waits for a frontier or a window sleeps on a `Watermark`, which is ordered by
+3. **Chosen: sleep, take turns, and pace.** A query that waits for a frontier or a window sleeps on a `ThresholdWaiters`, which is ordered by
    threshold. All work on queries is done in turns between tokens, in slices of 1 ms. Polls that can only look again after any event
    (for changes, or for an id that has not come) pause for longer the more their token's idle polls read. So their work in a second
    has a bound that depends neither on their number nor on the rate of events.

@@ -165,9 +165,9 @@ Someone who wrote none of these changes asked of each whether it is as strict as
 | `bench` counts events given up as `shed` (053121e) | **No.** Such a run was never `sustained`, but it passed and exited 0, even if every event was shed | Shed events are `unacknowledged` again |
 | The client's deadline of 25 s, and the cap on open samples | Yes. Giving up sooner fails sooner, and any sample left open still fails the run | |
 | `SalvageTest` starts the nodes before the salvage (cbd3c02) | **No.** Two folders that were still empty were no longer salvaged | It runs both ways |
-| Holds that raced the frontier are tried again (62de947) | **No,** in two of three: a false `frontier-passed` was tried again too | Only once that time has really come. `Story` still retries a 503 |
-| `LaneRig` (cf6407d); stamps, halts and retries in the simulation (da9e587) | Stricter. The new fault changes what each seed draws, but `PlantsTest` searches for its seeds | |
-| `CalmRun` warms up for 2.5 s (cd62630) | **No.** It hid the peers of a start: at 400 nodes, seed 1, the busiest has 79 when steady but 122 from boot until then, against a bar of 100 | It reports both |
+| Holds that raced the frontier are tried again (62de947) | **No,** in two of three: a false `frontier-passed` was tried again too | Only once that time has really come. `SavedEventsFixture` still retries a 503 |
+| `LaneFixture` (cf6407d); stamps, halts and retries in the simulation (da9e587) | Stricter. The new fault changes what each seed draws, but `PlantsTest` searches for its seeds | |
+| `MeasuredRun` warms up for 2.5 s (cd62630) | **No.** It hid the peers of a start: at 400 nodes, seed 1, the busiest has 79 when steady but 122 from boot until then, against a bar of 100 | It reports both |
 
 A shed event can't have been saved unnoticed. The client ends an event as `overloaded` only if no attempt is
 open or in doubt, and a refused copy that was counted all the same would show as `doubled`. A cluster that
@@ -179,8 +179,8 @@ The same question, for the changes since e09c201.
 
 | change | as strict? | what was done |
 |---|---|---|
-| `ReadsTest` allows two owners' finals for each window (8fa3834) | As the standby requires; the backlog's limit is the same. But only the sum was bounded | No window may come thrice, nor twice from one owner |
-| `RoutesTest` works out the relay that it slows | Yes. It still fails if a silent stream is asked for again: we tried | |
+| `HedgedReadsTest` allows two owners' finals for each window (8fa3834) | As the standby requires; the backlog's limit is the same. But only the sum was bounded | No window may come thrice, nor twice from one owner |
+| `FeedRoutingTest` works out the relay that it slows | Yes. It still fails if a silent stream is asked for again: we tried | |
 | `JavaClientTest` holds a node that can't lose its lane, and no longer retries (dea7b3b, bec7a1b) | **No.** No plain hold succeeded in it any more | One does. Clause 52 has the hold that is lost |
 | Two listings of pairs now wait for their final (bec7a1b) | Yes. Nothing promises that one node is final because another is. Clause 32 lists without waiting, once all owners are | |
 | `OwnerPropertiesTest` has a fixed seed (015571a) | It no longer searches. The seed hides nothing that we could find: ten times the tries passed on random seeds | |

@@ -10,7 +10,7 @@ One row of segment files for all of a node's lanes. One batch is on its way to t
 | in `lanes/` | holds |
 |---|---|
 | `cluster` | the format's version, the cluster's id, the settings, the members and the node's number |
-| `N.log` | records: a 62-byte `Header` and, for an entry, its bytes; each with its own CRC32C. Closed at 64 MB or 16,384 records |
+| `N.log` | records: a 62-byte `RecordHeader` and, for an entry, its bytes; each with its own CRC32C. Closed at 64 MB or 16,384 records |
 | `N.sum` | for a closed segment: the few headers that a start needs, then a copy of all its headers |
 | `N.idle` | in place of both, for a closed segment without events: [its entries, packed](disks-in-trouble.md) |
 | `synced` | how far the journal has synced, so that an audit notices a log that was cut short |

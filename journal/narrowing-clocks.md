@@ -41,7 +41,7 @@ likeliest to be wrong, and each would get a connection from its whole region.
 ## Keeping it a proof
 
 - **Two local clocks.** The time since a sample is bounded by whichever of the monotonic and the wall clock is less favourable
-  (`Moment`). So a machine that is paused with one clock stopped spoils no stamp, and we need no threshold for noticing a pause.
+  (`ClockInstant`). So a machine that is paused with one clock stopped spoils no stamp, and we need no threshold for noticing a pause.
 - **chronyd slews the monotonic clock too,** by up to 83,333 ppm as Debian configures it. `chronyc` can't report that limit, and the
   unslewed clock is out of Java 17's reach. So a node reads the daemon's command line and has `chronyd -p` print its
   configuration. We did not measure a real slew: no test here may set the machine's clock. We had expected to read

@@ -21,11 +21,11 @@ were still waiting 30 s after the load had ended. There were three causes.
 
 ## What we built
 
-- `client.Gate` limits the bytes that each node owes a client: halved on a refusal or a late
+- `client.InFlightLimiter` limits the bytes that each node owes a client: halved on a refusal or a late
   receipt, grown with each save. The rest waits in the client in one line, oldest first. An ordinary
   failure still follows the resend rule, because the other nodes have room.
-- `route.Strain` goes by time: over 300 ms of fed work is queued, and the owner is not gaining on the clock.
-- `ingest.Throttle` is a token bucket that exists only after congestion. Its rate is 0.7 of what the
+- `route.OverloadDetector` goes by time: over 300 ms of fed work is queued, and the owner is not gaining on the clock.
+- `ingest.IngestThrottle` is a token bucket that exists only after congestion. Its rate is 0.7 of what the
   node has lately taken while queues drain, and from 1.05 of it upwards afterwards.
 - A batch that is refused as `overloaded` is counted, but not judged event by event.
 - `bench` counts what the client gave up as `shed`. That fails a run, as missing and not as wrong.
@@ -83,7 +83,7 @@ rate, but not in every run against the best. The frontier was under half a secon
   two-second mean as the base, the mean was 574,000.
 - With one deadline for first tries and resends, a line that is always full sends each batch at its
   last moment, so any mishap ended as `Unknown`. A first try now needs 3 s in hand.
-- The first `Strain` took each pause in a catch-up for overload, and halved intake after a stall. See
+- The first `OverloadDetector` took each pause in a catch-up for overload, and halved intake after a stall. See
   [stalls-and-memory.md](stalls-and-memory.md).
 
 ## What is left

@@ -16,7 +16,7 @@ about a fifth of a card's time, and gossip and polls one or two parts in a hundr
 **A node measures the delay at its own end** (`gossip.OwnDelay`). Gossip already times round trips. The delay is the least by which the latest answers
 of three peers exceeded their usual round trip. One slow peer therefore does not count, and a single quick answer ends it. No message was added.
 
-**A server is late only by what exceeds that delay** (`Follower.isServerLate`), once the delay alone makes every stream late, at 350 ms. So a node with a queue lets its stand-ins go, and still replaces a server
+**A server is late only by what exceeds that delay** (`StreamConsumer.isServerLate`), once the delay alone makes every stream late, at 350 ms. So a node with a queue lets its stand-ins go, and still replaces a server
 that dies. A relay with a queue still tells its owners that it is stale, because for them another relay does help.
 
 **A request for a chunk says how long the asker will wait**, and a source whose own delay is longer sends nothing. The asker behaves as before: it waits

@@ -13,7 +13,7 @@ characters and a key of 3 took 22.9 bytes each, before [ids were packed](bytes-p
   damage. Those two figures are a guess, and were not tuned against the lanes' syncs.
 - Damage is never mended in place. The query gets `Unavailable`, the archive is cut there, and the owner is
   fed again. The price: damage far back takes that owner away until it has recomputed all since.
-- A `Scrubber` reads each archive once after a start and then every ten minutes at most. Without it, damage
+- A `ArchiveScrubber` reads each archive once after a start and then every ten minutes at most. Without it, damage
   that nobody happened to read stayed for good.
 - The audit first excused any fault in the unsynced part as a torn tail, and so passed a deleted file. More
   syncs would only have made that blind spot shorter. Now it excuses nothing: a killed process leaves no seal
@@ -25,7 +25,7 @@ memory at once, and not after 3 s. Over it, open pages go to the archive early, 
 Per-key totals of open windows always stay on the heap: with a long `grace` or `window`, they set the floor.
 
 **A stall.** Lanes may run on to the present while open windows fit in a quarter of the budget. After that
-their backlog waits on their own disks, and a `Preview`, a second set of shards that is fed from the present,
+their backlog waits on their own disks, and a `ProvisionalPreview`, a second set of shards that is fed from the present,
 gives provisional results. We planned to give it a made-up frontier and a scratch archive. It is simpler with
 neither: without a frontier nothing in it can be final, and it just forgets its oldest windows. The price:
 in a long stall under load, provisional results for the windows between the two are too low until it ends.

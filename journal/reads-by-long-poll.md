@@ -20,7 +20,7 @@ learns when finals usually arrive, on its own monotonic clock (down at once, up 
 a second owner 250 ms after that. An owner that loses such a race is passed over, and is tried again
 only beside a trusted one, so trying it costs traffic but no time.
 
-Measured in simulated time with `ReadsTest`'s set-up: six regions, one partition, pretend owners that
+Measured in simulated time with `HedgedReadsTest`'s set-up: six regions, one partition, pretend owners that
 finalize 100 ms after a window's end; 35 windows, with the nearest owner in trouble for 20 s.
 
 | nearest owner | usual delay | during the trouble | worst window | asks that arrived | blocks sent |

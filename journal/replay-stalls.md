@@ -27,7 +27,7 @@ entries without harm, so they report only gaps at which they have lately turned 
 ## Two formulas for where an owner starts
 
 The store took two horizons, two windows and 30 s for recent. An owner rounds back to a window's start three times. With windows of 300 s
-it began 900 s back, while stand-ins had copied 691 s. The 30 s hid the difference for all short windows. The store now takes the time from `Reach`, as the owner does.
+it began 900 s back, while stand-ins had copied 691 s. The 30 s hid the difference for all short windows. The store now takes the time from `InfluenceBounds`, as the owner does.
 With the default settings that makes 109 s recent, where 92 s were.
 
 ## A power cut erased where to start
@@ -35,7 +35,7 @@ With the default settings that makes 109 s recent, where 92 s were.
 How far the windows are stored was known only by gossip. After a power cut, it came back from the owners' archives. But if a change of
 members had just given a partition three new owners, none had an archive, and they replayed from the cluster's first second.
 The former owners could report their archives, but those may be the very nodes that stay down. So every node saves the times every
-10 s (`SavedProgress`), and gossips them after a start. In the review's story, with the cut at second 605, the replay begins at second 521.
+10 s (`SavedClusterProgress`), and gossips them after a start. In the review's story, with the cut at second 605, the replay begins at second 521.
 
 ## Every read waited for a turn of its own
 

@@ -36,7 +36,7 @@ e4a5caf removes it.
 
 This is the protocol as it was first built. [docs/lane-protocol.md](../docs/lane-protocol.md) has the present one.
 
-There are two messages. The leader streams `Append`s. Everything else is a `Report` of the sender's
+There are two messages. The leader streams `AppendEntries`s. Everything else is a `Report` of the sender's
 state, repeated every 150 ms, so no request is ever retried and any message may be lost.
 
 - **Each term belongs to one holder** (term mod holders), so votes can't be split.
@@ -50,7 +50,7 @@ state, repeated every 150 ms, so no request is ever retried and any message may 
 - **Stepping down.** A leader stops if it hears no majority for 600 ms, lags that much while the
   others don't, or commits nothing for 3 s.
 - **Time** counts only while a node's own timers run, and limits double when elections are frequent.
-- **Every start is distrusted** (`Admission`, `Peer`): a holder hears from all the others first, and
+- **Every start is distrusted** (`VoterRecovery`, `Peer`): a holder hears from all the others first, and
   backs no log below their best until it has caught up. [broken-links.md](broken-links.md) adds a way round
   a broken link, and a way to do without a holder that is long gone.
 - **Two disks of three.** A copy is *blank* until it has once held the whole lane. If a majority is
@@ -59,7 +59,7 @@ state, repeated every 150 ms, so no request is ever retried and any message may 
 
 ## How we know
 
-`Torment` mixes crashes, pauses, one-way links, slow links and disks, lost and reordered messages,
+`RandomLaneFaults` mixes crashes, pauses, one-way links, slow links and disks, lost and reordered messages,
 and wiped, rolled-back and corrupted disks. No confirmed entry was lost and no lane stalled in 3,000
 seeds with three holders, nor in 300, 1,000, 500, 500 and 60 with one, two, four, five and nine.
 

@@ -5,7 +5,7 @@ Real processes give a few of them a minute, and never the same one twice.
 
 **Choice.** The production `Node` runs on a `Host` whose loops, network, disk and clock come from one
 seeded thread (`simulator.world`). A seed draws a cluster of one node or of 3 to 13, with 3 or 5 replicas, its settings, and a few
-kinds of `Fault`. `Trial` runs load under those faults, heals them, requires recovery, and
+kinds of `Fault`. `SeedRun` runs load under those faults, heals them, requires recovery, and
 then holds every receipt and answer against the logs. `check.Promise` lists what is checked.
 
 - **A few faults to a seed, most of them on one lane's holders.** With all faults at once the cluster
@@ -18,7 +18,7 @@ then holds every receipt and answer against the logs. `check.Promise` lists what
 - **A job runs at one instant**, so a crash between jobs never finds a half-written batch. A separate
   fault cuts the power at the nth write or sync inside a job.
 - **Disks also hang, fail reads, stay full and keep a failed sync's pages,** and in a third of the seeds
-  [buffers, caches and credits are tiny](disks-in-trouble.md) (`host.Size`). An entry that has been packed is the one
+  [buffers, caches and credits are tiny](disks-in-trouble.md) (`host.SizeLimit`). An entry that has been packed is the one
   thing whose sync is checked through the journal's reader.
 - **Timers are a wheel of wheels**, since 4,000 nodes have about a million messages in flight. No
   other scheduler was built; in profiles this one takes 3 to 4%.
@@ -65,7 +65,7 @@ wait for the cluster to react, and which draws the nodes, the kinds of absence a
 |---|---|
 | `SUCCESSIVE_DISK_LOSSES` | Holders go away, and the voters are backed up in mid-change. One may hang and be replaced. They are emptied or restored in turn, each once every node is `whole`. The last starts beside only the old voters and the hung process, or loses its disk during a swap |
 | `ONE_DISK_GONE` | A holder is cut off while the lane moves on. A disk is destroyed, and every node is told `--gone`, the one that is cut off too. Finals must resume without that disk |
-| `MOST_DISKS_GONE` | The same with a majority of the disks, and `--accept-loss`. A disk is destroyed only if the others still have every committed entry, so all the usual checks apply |
+| `MAX_DISKS_GONE` | The same with a majority of the disks, and `--accept-loss`. A disk is destroyed only if the others still have every committed entry, so all the usual checks apply |
 
 In every seed, a lost disk now counts as lost until its node says that it is `whole`, and any earlier backup may be restored.
 
@@ -82,7 +82,7 @@ On the engine of dee1ede, before the fixes (seeds as they were drawn then):
 The failures were sorted by the faults that they had and the promise that broke, and not each traced. For that run, entries of
 lanes with fewer than three voters were looked for on all disks, as that engine counted learners. Each fix now has a plant;
 that for the old report must also take out the fence that a start puts on its earlier process, which voids the report too.
-On the new protocol, `MOST_DISKS_GONE` found [five more bugs](bugs.md), two of them wrong finals.
+On the new protocol, `MAX_DISKS_GONE` found [five more bugs](bugs.md), two of them wrong finals.
 
 Of 4,000 new seeds after those fixes, none broke a promise of safety, and four stalled: three because early damage kept a lane from being founded,
 and one on a leaving node. Both causes have been fixed since.

@@ -17,7 +17,7 @@ all others from one bit for each node in gossip.
   nodes that are most of the cluster don't take turns. So it can't deadlock.
 - **A node that is back stands in for nobody** until the starting nodes of its region have finished, or while less than a third of the
   region is in service, unless no other node is left (`Availability.hasRoomToStandIn`).
-- **Owners in their slow start slow no producer** while a warm owner keeps up (`Relay.needsRelief`).
+- **Owners in their slow start slow no producer** while a warm owner keeps up (`Relay.needsBackpressure`).
 
 We did not build two alternatives. Observers could stagger the returns by themselves, but nodes that have just started know nobody's past, and so
 would disagree. A node's word could also be taken as the verdict, but at the start of a whole cluster the first to be ready would then get all the work.

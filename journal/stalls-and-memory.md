@@ -30,7 +30,7 @@ let its feeds run up to the present, and some 126 MB were on their way before it
 only a stuck frontier earns that lead, and what may be on the way is a share of the budget. The first
 change alone left the two restarted nodes at the limit.
 
-An earlier version shed a million events here. `Strain` judged each 400 ms by itself, and a catch-up goes in
+An earlier version shed a million events here. `OverloadDetector` judged each 400 ms by itself, and a catch-up goes in
 fits and starts; now ground that was gained excuses a pause. In a run at 80,000 events/s that we probed by hand,
 `held_back_by` named the two at every look, and the newest window's provisional results held all its events.
 
@@ -94,7 +94,7 @@ mapped files, and the collector keeps what it has grown to.
 A page used to decode and count the 220 ms of signals that its authorizations could reach. On
 `hot-merchant.json --nodes 12 --rate 2000000`, on 16 cores, the median was 39 ms, and 4 of 181 pages took 106 to 172.
 
-But a page needs no counts, and on a hot key one authorization fills it. `Pager` now finds that one, then its first
+But a page needs no counts, and on a hot key one authorization fills it. `PairPager` now finds that one, then its first
 signals, and reads only the pages of events whose bounds allow them. It joins only where pairs are sparse.
 
 We had 8 cores for this, so we kept the key's 600,000 events/s and cut the rest to 200,000: `hot-merchant.json` for 45 s
@@ -109,8 +109,8 @@ java -cp "$(echo target/dist/*)/*" bench/probes/HotPages.java PORT NODES 23
 | 6 nodes | median | the slowest of the nodes' first pages | the slowest | over 100 ms | others' totals p99 |
 |---|---|---|---|---|---|
 | before (e09c201) | 34, 35, 35 | 134, 153, 113 | 164, 942, 170 | 14 of 345 | 125, 805, 209 |
-| `Pager` | 18, 17, 21 | 65, 118, 105 | 320, 118, 107 | 6 of 345 | not noted, 140, 126 |
-| and `Rehearsal` (d4fa928) | 15, 16, 17 | 41, 50, 44 | 87, 77, 105 | 1 of 345, a page of 10,000 | 125, 130, 128 |
+| `PairPager` | 18, 17, 21 | 65, 118, 105 | 320, 118, 107 | 6 of 345 | not noted, 140, 126 |
+| and `PairListWarmUp` (d4fa928) | 15, 16, 17 | 41, 50, 44 | 87, 77, 105 | 1 of 345, a page of 10,000 | 125, 130, 128 |
 | the same, 12 nodes, one run | 20 | 109 | 131 | 2 of 115 | 185 |
 | the same, 6 nodes, `match_device` | 56 | 146 | 262 | 20 of 115 | not noted |
 

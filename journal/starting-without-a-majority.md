@@ -37,5 +37,5 @@ or else waits and names the clocks that differ from its own.
 
 `WayOutOfStallsTest` plays the stalls on whole nodes: half of the regions gone, four of six nodes replaced by empty ones, and two of three.
 
-The simulation's `ClockWatch` used to ask each node whether it knew the time, and now works that out from the simulated faults. It must allow a start
+The simulation's `ClockTrustMonitor` used to ask each node whether it knew the time, and now works that out from the simulated faults. It must allow a start
 as long as the guarantees do, so it excuses a little more: the time may have been lost in 99 of the seeds 301 to 600, against 87 before.

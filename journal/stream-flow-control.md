@@ -15,12 +15,12 @@ The queues made every stream late, and cost lanes their leaders, which made ever
 
 ## What we chose
 
-**Credit counts messages too** (`Streams.windowMessages`, `Outlet`). A node allows 2,048 messages on the way to it, shared evenly by its streams, and
+**Credit counts messages too** (`StreamMultiplexer.windowMessages`, `StreamSender`). A node allows 2,048 messages on the way to it, shared evenly by its streams, and
 at least four for each. A sender without credit skips marks, since the next one says all that they would, and sends waiting events in fewer, larger
 messages. In calm a stream's share outlasts the second between two credits, so hardly any message is added. Twice a second a sender may go beyond its
 credit, like TCP's window probe. Otherwise a stream whose whole window was lost would never show its gap.
 
-**Stand-ins are tried in turn** (`Follower.askInTurn`), by owners and by private merges. While fewer than two servers answer, the next is asked as
+**Stand-ins are tried in turn** (`StreamConsumer.askInTurn`), by owners and by private merges. While fewer than two servers answer, the next is asked as
 soon as before, so failing over is no slower. When two answer and both are late, they probably share the cause. The follower then keeps the preferred
 server, the one that is furthest, and one on trial, which it changes every 3 s. So it can't be stuck on two slow relays. A new relay sends again all
 that lies beyond a stalled frontier, so an owner's trials double in length, up to 96 s, unless gossip says that the row has got further elsewhere.

@@ -26,7 +26,7 @@ a node that refuses for no reason. So the tests need a disk that syncs within 3 
 
 **Found by reading, and never seen to fail.**
 
-- `PeerRig` drew each port at random, and could give one to two nodes.
+- `PeerFixture` drew each port at random, and could give one to two nodes.
 - `check/` could signal a process that had just ended, and stop with an exception.
 - `check/` waited for a final at one node, and then expected it at once from another.
 - The fuzzer asked a thread pool whether it was idle, but a pool's counts miss a job that is being taken.
@@ -116,7 +116,7 @@ wrote none of that read each change since dee1ede to an existing test, excuse, p
 |---|---|
 | `ShrinkingTest` | `AbsentHolderTest`. The holder keeps its seat for 60 s. A second restart, with any disk, confirms nothing until the first node is back, and then loses nothing |
 | Promise 29 without a spare | 79 requires the same of real processes, and 78 that no lane is ever seen with too few voters. With a spare, 29 has its old limit of 15 s |
-| Two nodes, and other `replicas`, in `FencedLanesTest`, `LayoutTest`, `RoutesTest`, the seeds, and clauses 36 and 40 | The sizes that are allowed. `LocalCommandsTest` and clause 89 require the refusal, its reason, and that nothing is written |
+| Two nodes, and other `replicas`, in `FencedLanesTest`, `LayoutTest`, `FeedRoutingTest`, the seeds, and clauses 36 and 40 | The sizes that are allowed. `LocalCommandsTest` and clause 89 require the refusal, its reason, and that nothing is written |
 | Growth from one node, in `ChangingMembersTest`, `MembersTest` and clause 76 | The refusal, with the members unchanged. The stories of an empty or old founder now grow from three nodes to five |
 | `HolderChangesTest` waited for two holders and then three | It waits for the joint configuration. With one voter away and another emptied, it requires the stall as well as the recovery |
 
@@ -142,12 +142,12 @@ wrote none of that read each change since dee1ede to an existing test, excuse, p
 
 **Weaker, for a reason.**
 
-- `ClockWatch` excuses 99 of 300 seeds, against 87. It no longer asks the code under test, so it must allow every start as long as the guarantees do.
+- `ClockTrustMonitor` excuses 99 of 300 seeds, against 87. It no longer asks the code under test, so it must allow every start as long as the guarantees do.
 - `incarnations-not-passed-on` must now also switch the directory off, which passes incarnations on too. So it no longer shows that the
   first rule is needed by itself. The model's `WITHOUT_PASSING_ON` does.
 - In the model, a removed node never comes back. If it may, an emptied one joins a restored leader and a holder that has heard of
   neither the swap nor the removal. The model calls that holder whole. A real one must be whole in a layout in which the node is leaving, or be
-  away, before the node is removed (`MemberSteps`), and a holder that hears no leader is not whole. That is an argument, and no search: the model has no members.
+  away, before the node is removed (`MemberChangeDriver`), and a holder that hears no leader is not whole. That is an argument, and no search: the model has no members.
 - The long trials of `check/` are dealt out to two or three clusters, so fewer faults pile up on one.
 
 ## A review of the tests that changed when a raised `keep` began to bring history back
@@ -163,10 +163,10 @@ and the nodes run for a while after it. Without the rule, the old window is then
 |---|---|
 | The rest of `RaisedKeepTest` | New. Both cases of its first test fail if a start does not take back the journal's removals |
 | The excuse for `SHORT_KEEP` | Stricter. It lasted for the whole run, and now covers only questions asked before the node's next start, which the fault now brings about |
-| `Inquirer` | Stricter. An excused answer ended a look-up, and now the other owners are asked. It ends unanswered only if every owner has that excuse |
+| `QueryClient` | Stricter. An excused answer ended a look-up, and now the other owners are asked. It ends unanswered only if every owner has that excuse |
 | The plant `gap-taken-for-removed` | As strict. Only the line that it looks for changed, and the simulation still finds it |
-| `OwnerRig`, and one direct use of `Recovery` | As strict. They have no `Retention`, and say that every window has aged, which leaves the rule of the clock as it was. So only `RaisedKeepTest` and the seeds test running time |
-| `JournalTest`, `BackfillTest` and `OwnerStorageTest` set a `keep` | As strict. They removed data under `keep = 0`, which a start now rightly takes back. What they expect is unchanged |
+| `OwnerFixture`, and one direct use of `Recovery` | As strict. They have no `Retention`, and say that every window has aged, which leaves the rule of the clock as it was. So only `RaisedKeepTest` and the seeds test running time |
+| `JournalTest`, `HistoryTransferTest` and `OwnerStorageTest` set a `keep` | As strict. They removed data under `keep = 0`, which a start now rightly takes back. What they expect is unchanged |
 | The probe of the right to call `--gone` | As strict. It is the same call with the same right, marked as repeated so that a healthy node does not refuse it |
 
 **A plant that had gone blunt.** `start-needs-room` replaced a line that every start ran. That line then moved into the handling of damaged
@@ -178,7 +178,7 @@ in 10,000. The same bug is now planted where every start passes, with the same f
 Someone who wrote none of them read every change to an existing test, plant, excuse or check of the simulation from "Keep lanes without events in step, lead
 them from the best holder, and take the whole region as witnesses" to "Bring the start of a replay after a power cut up to date". Four were weaker than their reasons needed.
 
-**A test was changed until it passed.** `RoutesTest.aRelayThatWasCutOffDoesNotReadWhatItsOwnersNoLongerNeed` allows twice the calm reading after a cut of 40 s. At first
+**A test was changed until it passed.** `FeedRoutingTest.aRelayThatWasCutOffDoesNotReadWhatItsOwnersNoLongerNeed` allows twice the calm reading after a cut of 40 s. At first
 its owner skipped to the present just before the cut ended. That failed, and "Start no relay from a stale copy on a node that was cut off" both changed the
 engine and moved the skip to 500 ms after the cut. We tried nine moments.
 
@@ -209,7 +209,7 @@ can't reach, has fallen from 6.3 to 2.2, and so would still fail. That costs rea
 | `StreamPositionsTest.aLaterLossDoesNotMakeUpForMissingEntries`, the plant `feed-rejoined-across-a-loss` and `ReplayPaceTest` are deleted | Yes. Their code is gone. Seeds still accept losses, and `feed-joined-beyond-the-backlog` plants a bug in the new way to rejoin | |
 | `StandInOwnersTest` has no lower limit for a catch-up, and slows a stand-in by small chunks | Yes. Pacing is gone, and the upper limit fell from 12 s to 4 s. A stand-in that had caught up would fail the second test | |
 | `BrokenLinksTest` and `LayoutTest` expect another node | Yes. Each still names exactly one, by the new placement | |
-| `RouteRig` owes a sink only the events from its start on | Yes. All older tests start at the beginning | |
+| `RouteFixture` owes a sink only the events from its start on | Yes. All older tests start at the beginning | |
 | `PlannedRestartTest` also limits pairs; `NarrowedClockTest` requires that its witness is misled; runs with a strike have their answers checked; `SimulationTest` requires the load controls to act | Stricter | |
 | "Age the chosen lane before its only copies are called gone, and require the refusal to cover a saved event", and "Make a plant and a test of a raised keep able to fail again" | Stricter, by the reading of another person, who wrote neither | |
 

@@ -8,7 +8,7 @@ have been about 20 ms slower for totals, and 45 for pairs.
 
 ## Four changes
 
-1. **A node rests only while the cluster around it has no events** (`lane.Activity`). A lane, a tap or a relay that had had no events
+1. **A node rests only while the cluster around it has no events** (`lane.EventActivity`). A lane, a tap or a relay that had had no events
    of its own for a second skipped the [frontier steps](frontier-steps.md), and the pairs of every window waited for its three timers.
 2. **An absent node's lane is led by the best-placed holder** (`Layout.preferredLeader`). The holder that feeds the relays learns of a
    commit after half a round trip as a follower, but needs a whole one as the leader.
@@ -98,4 +98,4 @@ Running made-up events through a node before it is ready was not tried.
 - That every node sees events in some role. Nodes that have just joined own no keys and hold only each other's lanes, so after eight were added
   pairs took 399 ms for good, and not 239. Gossip now tells whether a node has seen events.
 - That groups could be chosen by the time to final alone. That put us-west, London and Frankfurt together, 165 ms from a reader in Singapore.
-  `Groups` now counts a poll's whole round trip.
+  `OwnerGroups` now counts a poll's whole round trip.

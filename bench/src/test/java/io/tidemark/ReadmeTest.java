@@ -3,8 +3,8 @@ package io.tidemark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.cli.local.Ports;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.Ports;
 import io.tidemark.server.runtime.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;

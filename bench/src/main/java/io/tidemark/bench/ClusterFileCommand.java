@@ -3,9 +3,9 @@ package io.tidemark.bench;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
-import io.tidemark.server.runtime.Address;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.NodeEntry;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -95,12 +95,12 @@ final class ClusterFileCommand implements Callable<Integer> {
     ClockSpec slackened =
         new ClockSpec(
             clock.offset(),
-            clock.bound() + slackMs * Micros.MILLI,
+            clock.boundMicros() + slackMs * Micros.MILLI,
             clock.driftPpm(),
             clock.maxOffset());
     return new NodeEntry(
-        new Address(host, first + 1),
-        new Address(host, first),
+        new HostPort(host, first + 1),
+        new HostPort(host, first),
         null,
         data.resolve(name),
         slackened);

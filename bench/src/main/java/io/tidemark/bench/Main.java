@@ -1,10 +1,10 @@
 package io.tidemark.bench;
 
 import io.tidemark.bench.local.LocalRun;
-import io.tidemark.bench.report.Report;
+import io.tidemark.bench.report.BenchReport;
 import io.tidemark.bench.workload.Workload;
-import io.tidemark.cli.local.LocalSpec;
 import io.tidemark.cluster.Settings;
+import io.tidemark.server.local.LocalSpec;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -37,7 +37,7 @@ import picocli.CommandLine.Spec;
     })
 public final class Main implements Callable<Integer> {
   /** Beyond this many nodes, they share processes unless told otherwise. */
-  private static final int MOST_PROCESSES = 48;
+  private static final int MAX_PROCESSES = 48;
 
   @Spec private CommandSpec command;
   @Mixin private WorkloadOptions scaling;
@@ -115,14 +115,13 @@ public final class Main implements Callable<Integer> {
       return part.run(file, scaling, log) ? 0 : 1;
     }
     Workload workload = scaling.read(file, nodes);
-    int sharing =
-        Objects.requireNonNullElse(perProcess, workload.nodes() > MOST_PROCESSES ? 25 : 1);
+    int sharing = Objects.requireNonNullElse(perProcess, workload.nodes() > MAX_PROCESSES ? 25 : 1);
     settings.putIfAbsent("pace", String.valueOf(LocalSpec.usualPace(workload.nodes())));
-    long linger = scaling.linger(workload, Settings.of(settings).pace());
+    long linger = scaling.lingerMicros(workload, Settings.of(settings).pace());
     var options = new LocalRun.Options(sharing, wan, secure, settings, dir, port, keepData, linger);
     Map<String, Object> flags =
         Map.of("per_process", sharing, "wan", wan, "secure", secure, "set", settings);
-    return Report.print(
+    return BenchReport.print(
         new LocalRun(workload, options, log).run(), flags, command.commandLine().getOut(), log);
   }
 }

@@ -1,8 +1,8 @@
 package io.tidemark.bench;
 
-import io.tidemark.bench.parts.Merge;
-import io.tidemark.bench.report.Outcome;
-import io.tidemark.bench.report.Report;
+import io.tidemark.bench.parts.PartMerger;
+import io.tidemark.bench.report.BenchReport;
+import io.tidemark.bench.report.RunResult;
 import io.tidemark.bench.report.WindowList;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,11 +34,11 @@ final class MergeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Outcome outcome = Merge.of(files);
+    RunResult outcome = PartMerger.of(files);
     if (windows != null) {
       Files.write(windows, WindowList.csv(outcome.seen()));
     }
-    return Report.print(
+    return BenchReport.print(
         outcome, Map.of(), command.commandLine().getOut(), command.commandLine().getErr());
   }
 }

@@ -1,12 +1,12 @@
 package io.tidemark.bench;
 
-import io.tidemark.bench.load.Part;
-import io.tidemark.bench.load.Site;
+import io.tidemark.bench.load.LoadPart;
+import io.tidemark.bench.load.RegionClients;
 import io.tidemark.bench.parts.PartRun;
-import io.tidemark.bench.workload.Plan;
+import io.tidemark.bench.workload.RunPlan;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.server.runtime.ClusterFile;
-import io.tidemark.server.runtime.Right;
+import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -57,27 +57,27 @@ final class PartOptions {
     ClusterFile file = ClusterFile.read(cluster);
     Workload workload =
         scaling.read(workloadFile, Math.max(Workload.REGIONS, file.cluster().size()));
-    Plan plan =
-        new Plan(
+    RunPlan plan =
+        new RunPlan(
             workload,
             file.cluster().settings(),
             startAt * Micros.SECOND,
-            scaling.linger(workload, 1),
+            scaling.lingerMicros(workload, 1),
             startAt);
     return PartRun.run(
         plan,
-        new Part(Integer.parseInt(numbers.group(1)), Integer.parseInt(numbers.group(2))),
+        new LoadPart(Integer.parseInt(numbers.group(1)), Integer.parseInt(numbers.group(2))),
         access(file),
         out,
         log);
   }
 
-  private Site.Access access(ClusterFile file) {
+  private RegionClients.Endpoint access(ClusterFile file) {
     return file.security() == null
-        ? new Site.Access(file, null, null)
-        : new Site.Access(
+        ? new RegionClients.Endpoint(file, null, null)
+        : new RegionClients.Endpoint(
             file,
-            new Credentials(cluster.toAbsolutePath().getParent()).token(Right.ADMINISTER),
+            new Credentials(cluster.toAbsolutePath().getParent()).token(Permission.ADMINISTER),
             Credentials.trusting(file.security().authority()));
   }
 }

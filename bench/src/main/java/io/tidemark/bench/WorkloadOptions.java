@@ -1,6 +1,6 @@
 package io.tidemark.bench;
 
-import io.tidemark.bench.workload.Plan;
+import io.tidemark.bench.workload.RunPlan;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.bench.workload.WorkloadFile;
 import io.tidemark.time.Micros;
@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 
 /** The flags that scale a workload. */
 final class WorkloadOptions {
-  private static final int LONGEST_LINGER_MS = 1000;
+  private static final int MAX_LINGER_MS = 1000;
 
   @Option(
       names = "--rate",
@@ -48,11 +48,13 @@ final class WorkloadOptions {
     return Files.readString(file);
   }
 
-  long linger(Workload workload, int pace) {
-    if (lingerMs != null && (lingerMs < 1 || lingerMs > LONGEST_LINGER_MS)) {
+  long lingerMicros(Workload workload, int pace) {
+    if (lingerMs != null && (lingerMs < 1 || lingerMs > MAX_LINGER_MS)) {
       throw new IllegalArgumentException(
-          "--linger-ms is " + lingerMs + "; it must be from 1 to " + LONGEST_LINGER_MS + ".");
+          "--linger-ms is " + lingerMs + "; it must be from 1 to " + MAX_LINGER_MS + ".");
     }
-    return lingerMs == null ? pace * Plan.usualLinger(workload.nodes()) : lingerMs * Micros.MILLI;
+    return lingerMs == null
+        ? pace * RunPlan.usualLingerMicros(workload.nodes())
+        : lingerMs * Micros.MILLI;
   }
 }

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.tidemark.bench.load.Wall;
-import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.cli.local.LocalSpec;
+import io.tidemark.bench.load.WallClock;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -54,7 +54,7 @@ class RealRunTest {
     LocalSpec spec =
         new LocalSpec(dir.resolve("cluster")).nodes(6).perProcess(5).alone(Set.of(VICTIM));
     try (LocalCluster local = LocalCluster.start(spec).awaitReady()) {
-      long start = Wall.now() / Micros.SECOND + 6;
+      long start = WallClock.nowMicros() / Micros.SECOND + 6;
       List<CompletableFuture<String>> parts =
           IntStream.range(0, 6)
               .mapToObj(
@@ -73,9 +73,9 @@ class RealRunTest {
                                   files.get(part)),
                           task -> new Thread(task).start()))
               .toList();
-      Wall.sleepUntil((start + 1) * Micros.SECOND);
+      WallClock.sleepUntil((start + 1) * Micros.SECOND);
       local.pause(VICTIM);
-      Wall.sleepUntil((start + 2) * Micros.SECOND);
+      WallClock.sleepUntil((start + 2) * Micros.SECOND);
       local.kill(VICTIM);
       parts.forEach(CompletableFuture::join);
     }
@@ -87,7 +87,7 @@ class RealRunTest {
   }
 
   private Path workload(String changes) throws IOException {
-    return Files.writeString(dir.resolve("workload.json"), Examples.json(changes));
+    return Files.writeString(dir.resolve("workload.json"), WorkloadFixtures.json(changes));
   }
 
   private static void assertAllRight(JsonNode report) {

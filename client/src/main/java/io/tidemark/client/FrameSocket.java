@@ -33,7 +33,7 @@ final class FrameSocket {
   private boolean flushDue;
   private SocketChannel channel;
   private SelectionKey key;
-  private Pipe pipe;
+  private ByteTransport transport;
   private boolean closed;
 
   FrameSocket(SelectorLoop loop, Consumer<byte[]> onFrame, Consumer<String> onBroken) {
@@ -50,10 +50,10 @@ final class FrameSocket {
       channel.configureBlocking(false);
       channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
       channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
-      pipe =
+      transport =
           uri.getScheme().equals("https")
-              ? new TlsPipe(channel, tls, uri)
-              : new Pipe.Plain(channel);
+              ? new TlsTransport(channel, tls, uri)
+              : new ByteTransport.Plain(channel);
       key =
           loop.register(
               channel,
@@ -115,11 +115,11 @@ final class FrameSocket {
       ByteBuffer[] some;
       do {
         some = oldestUnsent();
-        room = pipe.write(some);
+        room = transport.write(some);
         while (!unsent.isEmpty() && !unsent.peek().hasRemaining()) {
           unsentBytes -= unsent.remove().limit();
         }
-      } while (room && !unsent.isEmpty() && !Pipe.hasRemaining(some));
+      } while (room && !unsent.isEmpty() && !ByteTransport.hasRemaining(some));
       key.interestOps(SelectionKey.OP_READ | (room ? 0 : SelectionKey.OP_WRITE));
     } catch (IOException e) {
       fail(Objects.requireNonNullElse(e.getMessage(), e.toString()));
@@ -135,7 +135,7 @@ final class FrameSocket {
 
   private void read() throws IOException {
     ByteBuffer in = loop.scratch();
-    boolean open = pipe.read(in);
+    boolean open = transport.read(in);
     for (in.flip(); in.hasRemaining() && !closed; ) {
       if (frame == null && fill(length, in)) {
         frame = allocate(length.getInt(0));

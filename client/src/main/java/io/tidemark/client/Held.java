@@ -2,7 +2,7 @@ package io.tidemark.client;
 
 import io.tidemark.binary.ReceiptCodec;
 import io.tidemark.event.Receipt;
-import io.tidemark.wire.Reader;
+import io.tidemark.wire.WireReader;
 
 /** What came of placing a hold. */
 public sealed interface Held {
@@ -12,7 +12,7 @@ public sealed interface Held {
   /** Nothing has changed. */
   record Not(Receipt.Refused why) implements Held {}
 
-  static Held read(Reader reply) {
+  static Held read(WireReader reply) {
     return reply.bool() ? new Not(ReceiptCodec.readRefused(reply)) : new At(reply.int64());
   }
 }

@@ -23,12 +23,12 @@ final class SelectorLoop implements Loop {
   private static final int TASKS_PER_TURN = 1024;
 
   private static final class Timer implements Cancellable {
-    private final long at;
+    private final long atMicros;
     private final long order;
     private Runnable task;
 
-    Timer(long at, long order, Runnable task) {
-      this.at = at;
+    Timer(long atMicros, long order, Runnable task) {
+      this.atMicros = atMicros;
       this.order = order;
       this.task = task;
     }
@@ -44,7 +44,7 @@ final class SelectorLoop implements Loop {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<Timer> timers =
       new PriorityQueue<>(
-          Comparator.<Timer>comparingLong(timer -> timer.at)
+          Comparator.<Timer>comparingLong(timer -> timer.atMicros)
               .thenComparingLong(timer -> timer.order));
   private final ByteBuffer scratch = ByteBuffer.allocateDirect(256 << 10);
   private final long startNanos = System.nanoTime();
@@ -63,7 +63,7 @@ final class SelectorLoop implements Loop {
   }
 
   @Override
-  public long now() {
+  public long nowMicros() {
     return (System.nanoTime() - startNanos) / 1000;
   }
 
@@ -77,7 +77,7 @@ final class SelectorLoop implements Loop {
 
   @Override
   public Cancellable schedule(long delayMicros, Runnable task) {
-    Timer timer = new Timer(now() + delayMicros, timersMade++, task);
+    Timer timer = new Timer(nowMicros() + delayMicros, timersMade++, task);
     timers.add(timer);
     return timer;
   }
@@ -104,7 +104,7 @@ final class SelectorLoop implements Loop {
     try (selector) {
       while (!stopped) {
         select();
-        for (long now = now(); !timers.isEmpty() && timers.peek().at <= now; ) {
+        for (long now = nowMicros(); !timers.isEmpty() && timers.peek().atMicros <= now; ) {
           runSafely(timers.remove().task);
         }
         for (int i = 0; i < TASKS_PER_TURN && !tasks.isEmpty(); i++) {
@@ -120,7 +120,7 @@ final class SelectorLoop implements Loop {
     while (!timers.isEmpty() && timers.peek().task == null) {
       timers.remove();
     }
-    long idle = timers.isEmpty() ? Micros.NEVER : timers.peek().at - now();
+    long idle = timers.isEmpty() ? Micros.NEVER : timers.peek().atMicros - nowMicros();
     Consumer<SelectionKey> onReady = key -> runSafely((Runnable) key.attachment());
     if (idle <= 0 || !tasks.isEmpty()) {
       selector.selectNow(onReady);

@@ -8,15 +8,15 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
 import io.tidemark.query.Answer;
+import io.tidemark.query.HedgedReads;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Position;
 import io.tidemark.query.Query;
-import io.tidemark.query.Reads;
 import io.tidemark.query.Subscription;
 import io.tidemark.result.Grade;
 import io.tidemark.result.Result;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,22 +42,22 @@ import java.util.stream.Stream;
 public final class TidemarkClient implements AutoCloseable {
 
   private final SelectorLoop loop;
-  private final Nodes nodes;
-  private final Producer producer;
+  private final ClusterMetadata nodes;
+  private final BatchProducer producer;
 
   private final long lingerMicros;
-  private final Map<Integer, Batcher> batchers = new ConcurrentHashMap<>();
-  private final Reads reads;
+  private final Map<Integer, EventAccumulator> batchers = new ConcurrentHashMap<>();
+  private final HedgedReads reads;
   private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
-  private TidemarkClient(SelectorLoop loop, ClientConfig config, Nodes.Introduction seed) {
+  private TidemarkClient(SelectorLoop loop, ClientConfig config, ClusterMetadata.Bootstrap seed) {
     this.loop = loop;
-    this.nodes = new Nodes(loop, config, seed);
-    this.producer = new Producer(loop, nodes, config);
+    this.nodes = new ClusterMetadata(loop, config, seed);
+    this.producer = new BatchProducer(loop, nodes, config);
 
     this.lingerMicros = config.linger.toNanos() / 1000;
-    this.reads = new Reads(nodes::layout, nodes.region(), new RemoteAsker(nodes), loop);
+    this.reads = new HedgedReads(nodes::layout, nodes.region(), new RemoteQuerySender(nodes), loop);
   }
 
   /** Learns the cluster from the first seed that answers. */
@@ -71,13 +71,13 @@ public final class TidemarkClient implements AutoCloseable {
     }
   }
 
-  private static Nodes.Introduction firstIntroduction(SelectorLoop loop, ClientConfig config)
+  private static ClusterMetadata.Bootstrap firstIntroduction(SelectorLoop loop, ClientConfig config)
       throws IOException {
     List<String> failures = new ArrayList<>();
     for (String seed : config.seeds) {
       try {
         return CompletableFuture.supplyAsync(
-                () -> Nodes.introduce(loop, config, seed), loop::execute)
+                () -> ClusterMetadata.introduce(loop, config, seed), loop::execute)
             .join()
             .join();
       } catch (CompletionException e) {
@@ -97,7 +97,7 @@ public final class TidemarkClient implements AutoCloseable {
    * and leave.
    */
   public int homeNode() {
-    return producer.steering().home();
+    return producer.nodeSelector().home();
   }
 
   /**
@@ -113,7 +113,7 @@ public final class TidemarkClient implements AutoCloseable {
     require(nodes.rights().maySend(), "send");
     Objects.checkIndex(firstNode, layout().cluster().size());
     return batchers
-        .computeIfAbsent(firstNode, node -> new Batcher(producer, node, lingerMicros))
+        .computeIfAbsent(firstNode, node -> new EventAccumulator(producer, node, lingerMicros))
         .add(event);
   }
 
@@ -154,7 +154,7 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   private CompletableFuture<Held> hold(int node, String name, long from, boolean orFrontier) {
-    Writer request = new Writer().string(name).int64(from).bool(orFrontier);
+    WireWriter request = new WireWriter().string(name).int64(from).bool(orFrontier);
     return onLoop(() -> producer.connectionTo(node).call(Frame.HOLD, request, Held::read));
   }
 
@@ -162,7 +162,9 @@ public final class TidemarkClient implements AutoCloseable {
   public CompletableFuture<Boolean> liftHold(int node, String name) {
     return onLoop(
         () ->
-            producer.connectionTo(node).call(Frame.LIFT, new Writer().string(name), Reader::bool));
+            producer
+                .connectionTo(node)
+                .call(Frame.LIFT, new WireWriter().string(name), WireReader::bool));
   }
 
   /** A key's result: final, or as it stands after {@code wait}. */
@@ -191,7 +193,7 @@ public final class TidemarkClient implements AutoCloseable {
                     : Optional.of(expect(Answer.Found.class, answer)));
   }
 
-  /** Any query, answered as by {@link Reads#ask}. */
+  /** Any query, answered as by {@link HedgedReads#ask}. */
   public CompletableFuture<Answer> ask(Query query, Duration wait) {
     require(nodes.rights().mayRead(), "read");
     return onLoop(
@@ -237,7 +239,7 @@ public final class TidemarkClient implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    batchers.values().forEach(Batcher::flush);
+    batchers.values().forEach(EventAccumulator::flush);
     if (loop.isCurrent()) {
       new Thread(this::close, "tidemark-client-close").start();
       return;

@@ -1,6 +1,6 @@
 package io.tidemark.connect;
 
-import io.tidemark.cluster.Keys;
+import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
@@ -57,14 +57,14 @@ final class EventRecords {
       if (!Event.MEMBERS.contains(String.valueOf(name))) {
         throw malformed(
             "An event has no member '%s'. To leave it out, list it in %s."
-                .formatted(name, Options.IGNORE));
+                .formatted(name, ConnectorOptions.IGNORE));
       }
     }
     return members;
   }
 
   private static String idFromPlace(SinkRecord record) {
-    return Long.toHexString(Keys.hash(record.originalTopic()))
+    return Long.toHexString(KeyHash.hash(record.originalTopic()))
         + "-"
         + record.originalKafkaPartition()
         + "-"

@@ -42,17 +42,18 @@ public final class EventsTask extends SinkTask {
 
   @Override
   public void start(Map<String, String> values) {
-    Options options = new Options(Options.SINK, values);
-    long slack = options.getLong(Options.HOLD_MS) * Micros.MILLI;
-    ignored = options.getList(Options.IGNORE);
+    ConnectorOptions options = new ConnectorOptions(ConnectorOptions.SINK, values);
+    long slack = options.getLong(ConnectorOptions.HOLD_MS) * Micros.MILLI;
+    ignored = options.getList(ConnectorOptions.IGNORE);
     client = options.connect();
     if (slack > 0 && !client.mayHold()) {
       client.close();
       throw new ConnectException(
-          Options.HOLD_MS + " needs a token with the right to hold, such as tokens/hold.token.");
+          ConnectorOptions.HOLD_MS
+              + " needs a token with the right to hold, such as tokens/hold.token.");
     }
     progress = new StreamProgress<>(slack);
-    hold = slack == 0 ? null : new MovingHold(client, values.get(Options.TASK));
+    hold = slack == 0 ? null : new MovingHold(client, values.get(ConnectorOptions.TASK));
     context.timeout(CALL_AGAIN_MS);
   }
 
@@ -94,10 +95,10 @@ public final class EventsTask extends SinkTask {
       moveHold(Micros.BEGINNING);
       throw e;
     }
-    dead.forEach(this::bury);
-    progress.polled(now());
+    dead.forEach(this::sendToDeadLetterQueue);
+    progress.polled(nowMicros());
     items.forEach(this::settle);
-    moveHold(progress.lowWater(now()));
+    moveHold(progress.lowWaterMicros(nowMicros()));
   }
 
   private void settle(Item item) {
@@ -163,7 +164,7 @@ public final class EventsTask extends SinkTask {
     return Optional.of(new DataException(refused.refusal().code() + ": " + refused.detail()));
   }
 
-  private void bury(DeadLetter letter) {
+  private void sendToDeadLetterQueue(DeadLetter letter) {
     if (context.errantRecordReporter() == null) {
       throw new ConnectException(
           "Tidemark refused offset %d of %s-%d. To go on past refusals, set errors.tolerance=all and errors.deadletterqueue.topic.name."
@@ -176,13 +177,13 @@ public final class EventsTask extends SinkTask {
     context.errantRecordReporter().report(letter.record(), letter.why());
   }
 
-  private void moveHold(long wanted) {
+  private void moveHold(long wantedMicros) {
     if (hold != null && progress.hasPartitions()) {
-      hold.moveTo(wanted, now());
+      hold.moveTo(wantedMicros, nowMicros());
     }
   }
 
-  private static long now() {
+  private static long nowMicros() {
     return System.currentTimeMillis() * Micros.MILLI;
   }
 
@@ -195,6 +196,6 @@ public final class EventsTask extends SinkTask {
 
   @Override
   public String version() {
-    return Options.VERSION;
+    return ConnectorOptions.VERSION;
   }
 }

@@ -22,24 +22,27 @@ public final class FinalsTask extends SourceTask {
   private TidemarkClient client;
   private String topic;
   private Stage stage;
-  private WholeWindows windows;
+  private WindowReader windows;
   private Iterator<Result> unwritten = Collections.emptyIterator();
   private long lastWindow;
   private String lastKey = "";
 
   @Override
   public void start(Map<String, String> values) {
-    Options options = new Options(Options.SOURCE, values);
-    topic = options.getString(Options.TOPIC);
-    stage = options.getString(Options.FINAL).equals("totals") ? Stage.TOTALS_FINAL : Stage.FINAL;
-    lastWindow = options.getLong(Options.FROM);
+    ConnectorOptions options = new ConnectorOptions(ConnectorOptions.SOURCE, values);
+    topic = options.getString(ConnectorOptions.TOPIC);
+    stage =
+        options.getString(ConnectorOptions.FINAL).equals("totals")
+            ? Stage.TOTALS_FINAL
+            : Stage.FINAL;
+    lastWindow = options.getLong(ConnectorOptions.FROM);
     Map<String, Object> offset = context.offsetStorageReader().offset(STREAM);
     if (offset != null) {
       lastWindow = ((Number) offset.get("window")).longValue();
       lastKey = (String) offset.get("key");
     }
     client = options.connect();
-    windows = WholeWindows.subscribe(client, stage, lastWindow);
+    windows = WindowReader.subscribe(client, stage, lastWindow);
   }
 
   @Override
@@ -74,9 +77,9 @@ public final class FinalsTask extends SourceTask {
       if (lastWindow != 0) {
         throw new ConnectException(
             "The finals from window %d on are wanted, but the cluster keeps only those from %d. To skip the gap, reset this connector's offsets and leave out %s."
-                .formatted(lastWindow, removed.oldestWindow(), Options.FROM));
+                .formatted(lastWindow, removed.oldestWindow(), ConnectorOptions.FROM));
       }
-      windows = WholeWindows.subscribe(client, stage, removed.oldestWindow());
+      windows = WindowReader.subscribe(client, stage, removed.oldestWindow());
     } else if (end instanceof Answer.Invalid invalid) {
       throw new ConnectException(invalid.detail());
     }
@@ -91,6 +94,6 @@ public final class FinalsTask extends SourceTask {
 
   @Override
   public String version() {
-    return Options.VERSION;
+    return ConnectorOptions.VERSION;
   }
 }

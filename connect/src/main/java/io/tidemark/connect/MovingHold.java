@@ -3,7 +3,7 @@ package io.tidemark.connect;
 import io.tidemark.client.Held;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.cluster.Cluster;
-import io.tidemark.cluster.Keys;
+import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.event.Event;
 import io.tidemark.time.Micros;
@@ -19,19 +19,19 @@ import org.slf4j.LoggerFactory;
  */
 final class MovingHold {
   private static final Logger LOG = LoggerFactory.getLogger(MovingHold.class);
-  private static final long PERIOD = 100 * Micros.MILLI;
-  private static final long CHANGE_NODE_AFTER = 2 * Micros.SECOND;
+  private static final long PERIOD_MICROS = 100 * Micros.MILLI;
+  private static final long CHANGE_NODE_AFTER_MICROS = 2 * Micros.SECOND;
 
   private final TidemarkClient client;
   private final String name;
   private int node;
-  private long from = Micros.NEVER;
-  private long triedAt;
-  private long failingSince = Micros.NEVER;
+  private long fromMicros = Micros.NEVER;
+  private long triedAtMicros;
+  private long failingSinceMicros = Micros.NEVER;
 
   MovingHold(TidemarkClient client, String name) {
     this.client = client;
-    this.name = "kafka/" + Long.toHexString(Keys.hash(name));
+    this.name = "kafka/" + Long.toHexString(KeyHash.hash(name));
     int[] near = client.layout().nodesIn(client.layout().cluster().region(client.homeNode()));
     this.node = near[Math.floorMod(name.hashCode(), near.length)];
   }
@@ -42,48 +42,48 @@ final class MovingHold {
 
   /** Whether {@link #node} should still take the event, whatever other nodes have said. */
   boolean covers(Event event) {
-    return event.stamp() != null && event.stamp().earliest() >= from;
+    return event.stamp() != null && event.stamp().earliest() >= fromMicros;
   }
 
   boolean stands() {
-    return from != Micros.NEVER;
+    return fromMicros != Micros.NEVER;
   }
 
   /**
    * Only ever forwards. A new hold stops the frontier where it is, or where the last run left it.
    */
-  void moveTo(long wanted, long now) {
-    if (now < triedAt + PERIOD) {
+  void moveTo(long wantedMicros, long nowMicros) {
+    if (nowMicros < triedAtMicros + PERIOD_MICROS) {
       return;
     }
-    triedAt = now;
+    triedAtMicros = nowMicros;
     try {
       Held held =
           client
-              .holdAsFarAs(node, name, stands() ? Math.max(from, wanted) : wanted)
+              .holdAsFarAs(node, name, stands() ? Math.max(fromMicros, wantedMicros) : wantedMicros)
               .orTimeout(1, TimeUnit.SECONDS)
               .join();
       if (held instanceof Held.At at) {
-        from = at.from();
-        failingSince = Micros.NEVER;
+        fromMicros = at.from();
+        failingSinceMicros = Micros.NEVER;
       } else if (held instanceof Held.Not not) {
-        onFailure(not.why().detail(), now);
+        onFailure(not.why().detail(), nowMicros);
       }
     } catch (CompletionException e) {
-      onFailure(e.getCause().toString(), now);
+      onFailure(e.getCause().toString(), nowMicros);
     }
   }
 
-  private void onFailure(String why, long now) {
-    failingSince = Math.min(failingSince, now);
-    if (now - failingSince >= CHANGE_NODE_AFTER
+  private void onFailure(String why, long nowMicros) {
+    failingSinceMicros = Math.min(failingSinceMicros, nowMicros);
+    if (nowMicros - failingSinceMicros >= CHANGE_NODE_AFTER_MICROS
         || client.layout().state(node) != MemberState.ACTIVE) {
       Cluster cluster = client.layout().cluster();
       int[] active = client.layout().nodes(MemberState.ACTIVE);
       LOG.warn("{} can't keep the hold, so it moves to another node: {}", cluster.name(node), why);
       node = IntStream.of(active).filter(other -> other > node).findFirst().orElse(active[0]);
-      from = Micros.NEVER;
-      failingSince = Micros.NEVER;
+      fromMicros = Micros.NEVER;
+      failingSinceMicros = Micros.NEVER;
     }
   }
 }

@@ -10,41 +10,41 @@ import java.util.Map;
  */
 final class StreamProgress<P> {
   /** The extra time that a partition gets for its first records to arrive. */
-  private static final long FIRST_FETCH = 4 * Micros.SECOND;
+  private static final long FIRST_FETCH_MICROS = 4 * Micros.SECOND;
 
   /** More than this between two polls was spent on other things than listening. */
-  private static final long LONGEST_POLL = 250 * Micros.MILLI;
+  private static final long MAX_POLL_MICROS = 250 * Micros.MILLI;
 
-  private record Mark(long time, long heardAt) {}
+  private record Mark(long timeMicros, long heardAtMicros) {}
 
-  private final long slack;
+  private final long slackMicros;
   private final Map<P, Mark> marks = new HashMap<>();
-  private long polledAt = Micros.NEVER;
+  private long polledAtMicros = Micros.NEVER;
 
   /** Silence is measured by this, so that a worker that stood still has heard none. */
-  private long listened;
+  private long listenedMicros;
 
-  /** {@code slack} is how late, or how far out of order, a record may be. */
-  StreamProgress(long slack) {
-    this.slack = slack;
+  /** {@code slackMicros} is how late, or how far out of order, a record may be. */
+  StreamProgress(long slackMicros) {
+    this.slackMicros = slackMicros;
   }
 
   /** Its backlog may be of any age until its first record says otherwise. */
   void assigned(P partition) {
-    marks.put(partition, new Mark(Micros.BEGINNING, listened + FIRST_FETCH));
+    marks.put(partition, new Mark(Micros.BEGINNING, listenedMicros + FIRST_FETCH_MICROS));
   }
 
   void revoked(P partition) {
     marks.remove(partition);
   }
 
-  void polled(long now) {
-    listened += Math.max(0, Math.min(now - polledAt, LONGEST_POLL));
-    polledAt = now;
+  void polled(long nowMicros) {
+    listenedMicros += Math.max(0, Math.min(nowMicros - polledAtMicros, MAX_POLL_MICROS));
+    polledAtMicros = nowMicros;
   }
 
-  void settled(P partition, long time) {
-    marks.put(partition, new Mark(time, listened));
+  void settled(P partition, long timeMicros) {
+    marks.put(partition, new Mark(timeMicros, listenedMicros));
   }
 
   boolean hasPartitions() {
@@ -52,12 +52,12 @@ final class StreamProgress<P> {
   }
 
   /** No record still to come is expected to have an {@code earliest} before this. */
-  long lowWater(long now) {
-    long silence = Math.max(slack, Micros.SECOND);
+  long lowWaterMicros(long nowMicros) {
+    long silence = Math.max(slackMicros, Micros.SECOND);
     return marks.values().stream()
-            .filter(mark -> listened - mark.heardAt() < silence)
-            .mapToLong(Mark::time)
-            .reduce(now, Math::min)
-        - slack;
+            .filter(mark -> listenedMicros - mark.heardAtMicros() < silence)
+            .mapToLong(Mark::timeMicros)
+            .reduce(nowMicros, Math::min)
+        - slackMicros;
   }
 }

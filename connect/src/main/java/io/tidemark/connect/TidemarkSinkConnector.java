@@ -22,7 +22,7 @@ public final class TidemarkSinkConnector extends SinkConnector {
     List<Map<String, String>> tasks = new ArrayList<>();
     for (int task = 0; task < maxTasks; task++) {
       tasks.add(new HashMap<>(values));
-      tasks.get(task).put(Options.TASK, values.get("name") + "/" + task);
+      tasks.get(task).put(ConnectorOptions.TASK, values.get("name") + "/" + task);
     }
     return tasks;
   }
@@ -34,12 +34,12 @@ public final class TidemarkSinkConnector extends SinkConnector {
 
   @Override
   public ConfigDef config() {
-    return Options.SINK;
+    return ConnectorOptions.SINK;
   }
 
   @Override
   public String version() {
-    return Options.VERSION;
+    return ConnectorOptions.VERSION;
   }
 
   @Override

@@ -35,12 +35,12 @@ public final class TidemarkSourceConnector extends SourceConnector {
 
   @Override
   public ConfigDef config() {
-    return Options.SOURCE;
+    return ConnectorOptions.SOURCE;
   }
 
   @Override
   public String version() {
-    return Options.VERSION;
+    return ConnectorOptions.VERSION;
   }
 
   @Override

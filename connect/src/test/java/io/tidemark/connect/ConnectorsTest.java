@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.cli.local.LocalSpec;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -30,10 +30,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** Events go from a topic through a real cluster and back into a topic, past a killed worker. */
 @Tag("slow")
 class ConnectorsTest {
-  private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
   @TempDir Path dir;
-  private KafkaRig kafka;
+  private KafkaFixture kafka;
   private KafkaProducer<String, String> producer;
   private KafkaConsumer<String, String> consumer;
 
@@ -51,9 +51,9 @@ class ConnectorsTest {
             .nodes(3)
             .perProcess(3)
             .settings(Map.of("horizon", "5m"));
-    try (var rig = new KafkaRig(dir.resolve("kafka"));
+    try (var fixture = new KafkaFixture(dir.resolve("kafka"));
         var cluster = LocalCluster.start(spec)) {
-      kafka = rig;
+      kafka = fixture;
       kafka.createTopic("events", 2);
       kafka.createTopic("finals", 1);
       kafka.createTopic("dead", 1);
@@ -138,7 +138,7 @@ class ConnectorsTest {
   }
 
   private void await(String what, Callable<Boolean> done) throws Exception {
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    long deadline = System.nanoTime() + TIMEOUT.toNanos();
     while (!done.call()) {
       if (System.nanoTime() > deadline) {
         throw new AssertionError(

@@ -2,13 +2,13 @@ package io.tidemark.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.cli.local.LocalSpec;
 import io.tidemark.cli.members.MembersClient;
-import io.tidemark.cli.members.Removal;
+import io.tidemark.cli.members.RemoveMembers;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.cluster.MemberState;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
 import io.tidemark.time.Micros;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -34,7 +34,7 @@ class MovingHoldTest {
       int first = hold.node();
       var members = new MembersClient(cluster.addresses(), null, null);
       var removal =
-          new Removal(
+          new RemoveMembers(
               members, List.of(cluster.cluster().name(first)), new PrintWriter(new StringWriter()));
       var removed = CompletableFuture.runAsync(removal::remove, task -> new Thread(task).start());
 

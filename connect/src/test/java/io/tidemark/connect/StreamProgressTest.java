@@ -14,17 +14,17 @@ class StreamProgressTest {
     progress.assigned("slow");
     listen(100, 101);
     progress.settled("fast", 100 * SECOND);
-    assertThat(progress.lowWater(101 * SECOND)).isNegative();
+    assertThat(progress.lowWaterMicros(101 * SECOND)).isNegative();
 
     progress.settled("slow", 90 * SECOND);
     listen(101, 102);
-    assertThat(progress.lowWater(102 * SECOND)).isEqualTo(88 * SECOND);
+    assertThat(progress.lowWaterMicros(102 * SECOND)).isEqualTo(88 * SECOND);
 
     listen(102, 104);
     progress.settled("fast", 103 * SECOND);
-    assertThat(progress.lowWater(104 * SECOND)).isEqualTo(101 * SECOND);
+    assertThat(progress.lowWaterMicros(104 * SECOND)).isEqualTo(101 * SECOND);
     listen(104, 110);
-    assertThat(progress.lowWater(110 * SECOND)).isEqualTo(108 * SECOND);
+    assertThat(progress.lowWaterMicros(110 * SECOND)).isEqualTo(108 * SECOND);
   }
 
   @Test
@@ -34,7 +34,7 @@ class StreamProgressTest {
     progress.settled("behind", 90 * SECOND);
 
     listen(120, 120);
-    assertThat(progress.lowWater(120 * SECOND)).isEqualTo(88 * SECOND);
+    assertThat(progress.lowWaterMicros(120 * SECOND)).isEqualTo(88 * SECOND);
   }
 
   private void listen(int fromSecond, int toSecond) {

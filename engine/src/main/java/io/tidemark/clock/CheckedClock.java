@@ -17,63 +17,66 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds the node's own clock against what a majority of seats last agreed on, at every reading. So
- * a jump is caught before it can stamp or promise anything, and a mended clock serves at once. The
- * majority itself is believed only as far as the {@link JumpGuard} allows.
+ * Holds the node's own clock against what a majority of voting groups last agreed on, at every
+ * reading. So a jump is caught before it can stamp or promise anything, and a repaired clock serves
+ * at once. The majority itself is believed only as far as the {@link ClockJumpGuard} allows.
  */
 public final class CheckedClock implements Clock {
   private static final Logger LOG = LoggerFactory.getLogger(CheckedClock.class);
-  private static final long SAMPLE_LIFE = 5 * Micros.SECOND;
+  private static final long SAMPLE_LIFE_MICROS = 5 * Micros.SECOND;
 
   /** A slower answer says too little about the time. */
-  private static final long SLOWEST_ANSWER = Micros.SECOND;
+  private static final long SLOWEST_ANSWER_MICROS = Micros.SECOND;
 
   private static final long STARTING_WAIT_MICROS = 3 * Micros.SECOND;
-  private static final int MOST_NAMED = 6;
+  private static final int MAX_NAMED = 6;
 
   /** A peer's {@link ClockReport}. A part that it lacked is null. */
-  private record Sample(long takenAt, Band reading, Band believed, Band steady) {}
+  private record Sample(
+      long takenAtMicros, OffsetBounds reading, OffsetBounds believed, OffsetBounds steady) {}
 
   private final Host host;
-  private final Seats seats;
-  private final JumpGuard guard;
+  private final ClockVoters voters;
+  private final ClockJumpGuard guard;
   private final Map<Integer, Sample> samples = new TreeMap<>();
-  private long firstMajorityAt = Micros.NEVER;
-  private long checkedAt = Micros.BEGINNING;
+  private long firstMajorityAtMicros = Micros.NEVER;
+  private long checkedAtMicros = Micros.BEGINNING;
 
   /** Outlives its samples: while no majority agrees, the last agreement is carried forward. */
-  private Band agreed;
+  private OffsetBounds agreed;
 
-  private boolean doubtLogged;
+  private boolean distrustLogged;
 
-  public CheckedClock(Host host, Seats seats) {
+  public CheckedClock(Host host, ClockVoters voters) {
     this.host = host;
-    this.seats = seats;
-    guard = new JumpGuard(host.layout().settings().horizon());
+    this.voters = voters;
+    guard = new ClockJumpGuard(host.layout().settings().horizonMicros());
     reconsider();
   }
 
   /** What to answer a peer that asks for the time. */
   public ClockReport report() {
     Stamp reading = host.clock().read();
-    long now = host.loop().now();
+    long now = host.loop().nowMicros();
     return agreed == null
         ? new ClockReport(reading, null, null)
         : new ClockReport(reading, agreed.at(now), guard.steadyTime(now));
   }
 
-  /** Takes what a peer reported at some time since {@code askedAt}. */
-  public void sample(int peer, ClockReport report, long askedAt) {
-    long now = host.loop().now();
-    if (peer != host.self() && now - askedAt <= SLOWEST_ANSWER) {
+  /** Takes what a peer reported at some time since {@code askedAtMicros}. */
+  public void sample(int peer, ClockReport report, long askedAtMicros) {
+    long now = host.loop().nowMicros();
+    if (peer != host.self() && now - askedAtMicros <= SLOWEST_ANSWER_MICROS) {
       boolean runs = report.believed() != null;
       samples.put(
           peer,
           new Sample(
               now,
-              isUsable(report.reading()) ? Band.of(report.reading(), askedAt, now) : null,
-              runs ? Band.of(report.believed(), askedAt, now) : null,
-              runs ? Band.of(report.steady(), askedAt, now) : null));
+              isUsable(report.reading())
+                  ? OffsetBounds.of(report.reading(), askedAtMicros, now)
+                  : null,
+              runs ? OffsetBounds.of(report.believed(), askedAtMicros, now) : null,
+              runs ? OffsetBounds.of(report.steady(), askedAtMicros, now) : null));
     } else if (!isUsable(report.reading())) {
       samples.remove(peer);
     }
@@ -83,7 +86,7 @@ public final class CheckedClock implements Clock {
 
   /** Whether a majority has agreed on the time lately, believed or not. */
   public boolean isChecked() {
-    return host.loop().now() - checkedAt < SAMPLE_LIFE;
+    return host.loop().nowMicros() - checkedAtMicros < SAMPLE_LIFE_MICROS;
   }
 
   /** How far most clocks have jumped ahead, if that is too far to be believed, and else 0. */
@@ -99,7 +102,7 @@ public final class CheckedClock implements Clock {
   public long acceptJump() {
     reconsider();
     long jump = guard.jumpMicros();
-    Band clocks = mostClocks();
+    OffsetBounds clocks = mostClocks();
     if (jump == 0 || clocks == null) {
       return 0;
     }
@@ -111,23 +114,23 @@ public final class CheckedClock implements Clock {
 
   @Override
   public Stamp trusted() {
-    long before = host.loop().now();
+    long before = host.loop().nowMicros();
     Stamp reading = host.clock().read();
-    long now = host.loop().now();
-    return isUsable(reading) && isPlausible(Band.of(reading, before, now)) ? reading : null;
+    long now = host.loop().nowMicros();
+    return isUsable(reading) && isPlausible(OffsetBounds.of(reading, before, now)) ? reading : null;
   }
 
-  private boolean isPlausible(Band own) {
+  private boolean isPlausible(OffsetBounds own) {
     if (agreed == null || guard.jumpMicros() != 0) {
       return false;
     }
-    return seats.count() == 1 && seats.of(host.self()) != Seats.NONE
+    return voters.count() == 1 && voters.of(host.self()) != ClockVoters.NONE
         ? guard.isNear(own)
-        : agreed.carriedTo(own.takenAt()).meets(own);
+        : agreed.carriedTo(own.takenAtMicros()).meets(own);
   }
 
   @Override
-  public String doubt() {
+  public String distrustReason() {
     long jump = guard.jumpMicros();
     if (jump != 0) {
       return "Most clocks have jumped %d s %s. Mend them, or if they are right now, run 'tidemark clock accept'"
@@ -141,32 +144,32 @@ public final class CheckedClock implements Clock {
       return "This node's clock is %d ms wide; the limit is %d ms"
           .formatted(
               reading.uncertainty() / Micros.MILLI,
-              host.layout().settings().maxUncertainty() / Micros.MILLI);
+              host.layout().settings().maxUncertaintyMicros() / Micros.MILLI);
     }
     if (agreed == null) {
       return "This node's clock has not yet been checked against a majority of its peers'"
-          + obstaclesToCheck();
+          + blockersToCheck();
     }
-    long error = reading.midpoint() - host.loop().now() - agreed.middle();
+    long error = reading.midpoint() - host.loop().nowMicros() - agreed.middleMicros();
     return "This node's clock is about %d ms %s its peers'"
         .formatted(Math.abs(error) / Micros.MILLI, error > 0 ? "ahead of" : "behind");
   }
 
   /** Names the peers that keep a starting node from a majority, and what an operator can do. */
-  private String obstaclesToCheck() {
-    long now = host.loop().now();
+  private String blockersToCheck() {
+    long now = host.loop().nowMicros();
     Stamp reading = host.clock().read();
-    Map<Integer, Band> readings = ofPeers(Sample::reading, now);
+    Map<Integer, OffsetBounds> readings = ofPeers(Sample::reading, now);
     List<Integer> differing = new ArrayList<>();
     for (int peer : samples.keySet()) {
-      Band theirs = readings.get(peer);
-      if (theirs == null || reading != null && !theirs.meets(Band.of(reading, now, now))) {
+      OffsetBounds theirs = readings.get(peer);
+      if (theirs == null || reading != null && !theirs.meets(OffsetBounds.of(reading, now, now))) {
         differing.add(peer);
       }
     }
     List<Integer> silent =
-        IntStream.range(0, seats.count())
-            .mapToObj(seat -> IntStream.of(seats.nodes(seat)).boxed().toList())
+        IntStream.range(0, voters.count())
+            .mapToObj(seat -> IntStream.of(voters.nodes(seat)).boxed().toList())
             .filter(nodes -> nodes.stream().noneMatch(this::isHeard))
             .flatMap(List::stream)
             .toList();
@@ -191,152 +194,156 @@ public final class CheckedClock implements Clock {
   private String names(List<Integer> nodes) {
     String first =
         nodes.stream()
-            .limit(MOST_NAMED)
+            .limit(MAX_NAMED)
             .map(host.layout().cluster()::name)
             .collect(Collectors.joining(", "));
-    return nodes.size() <= MOST_NAMED
+    return nodes.size() <= MAX_NAMED
         ? first
-        : first + " and " + (nodes.size() - MOST_NAMED) + " more";
+        : first + " and " + (nodes.size() - MAX_NAMED) + " more";
   }
 
   @Override
-  public long passed() {
+  public long passedMicros() {
     Stamp own = trusted();
     if (own != null) {
       return own.earliest();
     }
-    long now = host.loop().now();
-    return agreed == null ? Micros.BEGINNING : now + agreed.carriedTo(now).low();
+    long now = host.loop().nowMicros();
+    return agreed == null ? Micros.BEGINNING : now + agreed.carriedTo(now).lowMicros();
   }
 
   /** The middle of what most clocks agree on. Only for display: it promises nothing. */
-  public long estimate() {
-    long now = host.loop().now();
-    return agreed == null ? Micros.BEGINNING : now + agreed.middle();
+  public long estimateMicros() {
+    long now = host.loop().nowMicros();
+    return agreed == null ? Micros.BEGINNING : now + agreed.middleMicros();
   }
 
   private boolean isUsable(Stamp reading) {
-    return reading != null && reading.uncertainty() <= host.layout().settings().maxUncertainty();
+    return reading != null
+        && reading.uncertainty() <= host.layout().settings().maxUncertaintyMicros();
   }
 
   private void logChange() {
     boolean doubted = agreed != null && trusted() == null;
-    if (doubted && !doubtLogged) {
-      LOG.warn("{}. Events are refused until it is good.", doubt());
-    } else if (!doubted && doubtLogged) {
+    if (doubted && !distrustLogged) {
+      LOG.warn("{}. Events are refused until it is good.", distrustReason());
+    } else if (!doubted && distrustLogged) {
       LOG.info("This node's clock is trusted again.");
     }
-    doubtLogged = doubted;
+    distrustLogged = doubted;
   }
 
   private void reconsider() {
-    Band clocks = mostClocks();
+    OffsetBounds clocks = mostClocks();
     if (clocks == null) {
       return;
     }
-    long now = clocks.takenAt();
-    firstMajorityAt = Math.min(firstMajorityAt, now);
-    List<Band> steadyTimes = List.copyOf(ofPeers(Sample::steady, now).values());
+    long now = clocks.takenAtMicros();
+    firstMajorityAtMicros = Math.min(firstMajorityAtMicros, now);
+    List<OffsetBounds> steadyTimes = List.copyOf(ofPeers(Sample::steady, now).values());
     if (guard.judge(clocks, steadyTimes, hasHeardEnough(now))) {
       agreed = clocks;
     } else if (guard.isStarted()) {
       keepUpWithPeers(now);
     }
     if (guard.isStarted()) {
-      checkedAt = now;
+      checkedAtMicros = now;
     }
   }
 
-  /** What a majority of seats say now, or null. */
-  private Band mostClocks() {
-    long before = host.loop().now();
+  /** What a majority of voting groups say now, or null. */
+  private OffsetBounds mostClocks() {
+    long before = host.loop().nowMicros();
     Stamp own = host.clock().read();
-    long now = host.loop().now();
-    samples.values().removeIf(sample -> now - sample.takenAt() > SAMPLE_LIFE);
-    Map<Integer, Band> readings = ofPeers(Sample::reading, now);
+    long now = host.loop().nowMicros();
+    samples.values().removeIf(sample -> now - sample.takenAtMicros() > SAMPLE_LIFE_MICROS);
+    Map<Integer, OffsetBounds> readings = ofPeers(Sample::reading, now);
     if (isUsable(own)) {
-      readings.put(host.self(), Band.of(own, before, now));
+      readings.put(host.self(), OffsetBounds.of(own, before, now));
     }
     return majority(readings, now);
   }
 
-  /** A starting node gives every seat some time to say that it runs, and knows better. */
-  private boolean hasHeardEnough(long now) {
+  /** A starting node gives every voting group some time to say that it runs, and knows better. */
+  private boolean hasHeardEnough(long nowMicros) {
     long heard =
         Stream.concat(Stream.of(host.self()), samples.keySet().stream())
-            .map(seats::of)
-            .filter(seat -> seat != Seats.NONE)
+            .map(voters::of)
+            .filter(seat -> seat != ClockVoters.NONE)
             .distinct()
             .count();
-    return heard == seats.count() || now - firstMajorityAt >= STARTING_WAIT_MICROS;
+    return heard == voters.count() || nowMicros - firstMajorityAtMicros >= STARTING_WAIT_MICROS;
   }
 
   /**
    * While the clocks are not believed, frontiers follow monotonic time. A node that has started or
    * was paused since the jump must learn from its peers how far that has come.
    */
-  private void keepUpWithPeers(long now) {
-    Map<Integer, Band> beliefs = ofPeers(Sample::believed, now);
-    Band most = majority(beliefs, now);
-    if (most != null && (agreed == null || !agreed.carriedTo(now).meets(most))) {
+  private void keepUpWithPeers(long nowMicros) {
+    Map<Integer, OffsetBounds> beliefs = ofPeers(Sample::believed, nowMicros);
+    OffsetBounds most = majority(beliefs, nowMicros);
+    if (most != null && (agreed == null || !agreed.carriedTo(nowMicros).meets(most))) {
       agreed = most;
     } else if (agreed == null) {
-      agreed = Collections.min(beliefs.values(), Comparator.comparingLong(Band::low));
+      agreed = Collections.min(beliefs.values(), Comparator.comparingLong(OffsetBounds::lowMicros));
     }
   }
 
-  /** A seat that is at odds with itself votes as most of its nodes do. Null if it is tied. */
-  private static Band vote(List<Band> bands, long now) {
-    return bands.stream().allMatch(one -> bands.stream().allMatch(one::meets))
-        ? bands.stream().reduce(Band::span).orElseThrow()
-        : Band.agreed(bands, bands.size() / 2 + 1, now);
+  /**
+   * A voting group that is at odds with itself votes as most of its nodes do. Null if it is tied.
+   */
+  private static OffsetBounds vote(List<OffsetBounds> allBounds, long nowMicros) {
+    return allBounds.stream().allMatch(one -> allBounds.stream().allMatch(one::meets))
+        ? allBounds.stream().reduce(OffsetBounds::span).orElseThrow()
+        : OffsetBounds.agreed(allBounds, allBounds.size() / 2 + 1, nowMicros);
   }
 
-  private Map<Integer, Band> ofPeers(Function<Sample, Band> part, long now) {
-    Map<Integer, Band> bands = new TreeMap<>();
+  private Map<Integer, OffsetBounds> ofPeers(Function<Sample, OffsetBounds> part, long nowMicros) {
+    Map<Integer, OffsetBounds> allBounds = new TreeMap<>();
     samples.forEach(
         (peer, sample) -> {
           if (part.apply(sample) != null) {
-            bands.put(peer, part.apply(sample).carriedTo(now));
+            allBounds.put(peer, part.apply(sample).carriedTo(nowMicros));
           }
         });
-    return bands;
+    return allBounds;
   }
 
   /**
-   * What a majority of seats hold, or null. Tied seats, such as a region with one right clock and
-   * one wrong, are counted only if the others are too few. Each then backs all of its readings, so
-   * a wrong time still needs a wrong clock in most seats.
+   * What a majority of voting groups hold, or null. Tied voting groups, such as a region with one
+   * right clock and one wrong, are counted only if the others are too few. Each then backs all of
+   * its readings, so a wrong time still needs a wrong clock in most voting groups.
    */
-  private Band majority(Map<Integer, Band> byNode, long now) {
-    Map<Integer, List<Band>> bySeat = new TreeMap<>();
+  private OffsetBounds majority(Map<Integer, OffsetBounds> byNode, long nowMicros) {
+    Map<Integer, List<OffsetBounds>> bySeat = new TreeMap<>();
     byNode.forEach(
-        (node, band) ->
-            bySeat.computeIfAbsent(seats.of(node), seat -> new ArrayList<>()).add(band));
-    bySeat.remove(Seats.NONE);
-    List<Band> votes = new ArrayList<>();
-    List<List<Band>> withTies = new ArrayList<>();
-    for (List<Band> bands : bySeat.values()) {
-      Band vote = vote(bands, now);
+        (node, bounds) ->
+            bySeat.computeIfAbsent(voters.of(node), seat -> new ArrayList<>()).add(bounds));
+    bySeat.remove(ClockVoters.NONE);
+    List<OffsetBounds> votes = new ArrayList<>();
+    List<List<OffsetBounds>> withTies = new ArrayList<>();
+    for (List<OffsetBounds> allBounds : bySeat.values()) {
+      OffsetBounds vote = vote(allBounds, nowMicros);
       if (vote != null) {
         votes.add(vote);
       }
-      withTies.add(vote == null ? bands : List.of(vote));
+      withTies.add(vote == null ? allBounds : List.of(vote));
     }
-    int quorum = seats.count() / 2 + 1;
-    Band agreement = Band.agreed(votes, quorum, now);
-    return agreement != null ? agreement : bestBacked(withTies, quorum, now);
+    int quorum = voters.count() / 2 + 1;
+    OffsetBounds agreement = OffsetBounds.agreed(votes, quorum, nowMicros);
+    return agreement != null ? agreement : bestBacked(withTies, quorum, nowMicros);
   }
 
   /**
-   * Tied seats can give two different times a majority each, and then no one reading covers both.
-   * The time with more seats wins. Null if they have equally many.
+   * Tied voting groups can give two different times a majority each, and then no one reading covers
+   * both. The time with more voting groups wins. Null if they have equally many.
    */
-  private static Band bestBacked(List<List<Band>> bySeat, int quorum, long now) {
-    Band backed = Band.backed(bySeat, quorum, now);
+  private static OffsetBounds bestBacked(
+      List<List<OffsetBounds>> bySeat, int quorum, long nowMicros) {
+    OffsetBounds backed = OffsetBounds.backed(bySeat, quorum, nowMicros);
     return backed == null
             || bySeat.stream().flatMap(List::stream).anyMatch(one -> one.covers(backed))
         ? backed
-        : bestBacked(bySeat, quorum + 1, now);
+        : bestBacked(bySeat, quorum + 1, nowMicros);
   }
 }

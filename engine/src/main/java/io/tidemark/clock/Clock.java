@@ -22,11 +22,11 @@ public interface Clock {
   Stamp trusted();
 
   /** Why {@link #trusted} is null, for a refusal's detail. */
-  String doubt();
+  String distrustReason();
 
   /**
    * A time that has surely passed, for frontiers to follow: the clock's {@code earliest} while it
    * is trusted, else what most peers' clocks say, else {@link Micros#BEGINNING}. It may step back.
    */
-  long passed();
+  long passedMicros();
 }

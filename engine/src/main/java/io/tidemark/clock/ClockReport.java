@@ -8,7 +8,7 @@ import io.tidemark.time.Stamp;
  * @param reading what its own clock claims, or null if it knows no bound
  * @param believed the last time that it saw most clocks agree on and believed, carried forward on
  *     its monotonic clock; null while the node is starting and has no idea of the time
- * @param steady the time by its {@link JumpGuard}, which no jump moves, widened by the drift since
- *     it last believed the clocks; null exactly if {@code believed} is
+ * @param steady the time by its {@link ClockJumpGuard}, which no jump moves, widened by the drift
+ *     since it last believed the clocks; null exactly if {@code believed} is
  */
 public record ClockReport(Stamp reading, Stamp believed, Stamp steady) {}

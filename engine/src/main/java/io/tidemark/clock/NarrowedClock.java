@@ -2,12 +2,12 @@ package io.tidemark.clock;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
-import io.tidemark.host.Topic;
+import io.tidemark.host.MessageTopic;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Narrows this node's interval with the readings of its {@link Witnesses}.
+ * Narrows this node's interval with the readings of its {@link ClockWitnesses}.
  *
  * <p>Each witness's own reading is widened by the whole round trip and by drift, so that it holds
  * the true time here if that witness is right. Of f + 1 witnesses at least one is right, so the (f
@@ -35,26 +35,27 @@ import org.slf4j.LoggerFactory;
 public final class NarrowedClock implements Clock {
   private static final Logger LOG = LoggerFactory.getLogger(NarrowedClock.class);
   private static final long PERIOD_MICROS = 200 * Micros.MILLI;
-  private static final long LEAST_SAMPLE_LIFE_MICROS = 5 * Micros.SECOND;
+  private static final long MIN_SAMPLE_LIFE_MICROS = 5 * Micros.SECOND;
 
   /** How many witnesses are asked in each period until enough of them have answered. */
-  private static final int HURRIED_QUESTIONS = 8;
+  private static final int INITIAL_REQUESTS_PER_PERIOD = 8;
 
   /** Samples widen as they age, so each witness is asked at least once in so many periods. */
-  private static final int MOST_PERIODS_PER_TURN = 24;
+  private static final int MAX_PERIODS_PER_TURN = 24;
 
   /** True time was at least {@code earliest} at one moment, and at most {@code latest} at one. */
-  private record Bounds(long earliest, Moment earliestAt, long latest, Moment latestAt) {
-    long earliest(Moment now) {
+  private record Bounds(
+      long earliest, ClockInstant earliestAt, long latest, ClockInstant latestAt) {
+    long earliest(ClockInstant now) {
       return earliest + now.leastMicrosSince(earliestAt);
     }
 
-    long latest(Moment now) {
+    long latest(ClockInstant now) {
       return latest + now.mostMicrosSince(latestAt);
     }
   }
 
-  private record Sampled(Stamp own, Moment at) {}
+  private record Sampled(Stamp own, ClockInstant at) {}
 
   private final Host host;
   private final CheckedClock checked;
@@ -64,7 +65,7 @@ public final class NarrowedClock implements Clock {
   private final long run;
 
   private Layout layout;
-  private Witnesses witnesses;
+  private ClockWitnesses witnesses;
   private int turn;
   private boolean contradicted;
 
@@ -101,27 +102,29 @@ public final class NarrowedClock implements Clock {
   }
 
   @Override
-  public String doubt() {
-    return checked.doubt();
+  public String distrustReason() {
+    return checked.distrustReason();
   }
 
   @Override
-  public long passed() {
+  public long passedMicros() {
     Stamp now = trusted();
-    return now == null ? checked.passed() : now.earliest();
+    return now == null ? checked.passedMicros() : now.earliest();
   }
 
   /** A message is either a question or an answer. An answer repeats when its question was asked. */
-  public void receive(int from, Reader in) {
+  public void receive(int from, WireReader in) {
     boolean question = in.bool();
     long askersRun = in.int64();
-    Moment askedAt = new Moment(readTime(in), readTime(in), readTime(in));
+    ClockInstant askedAt =
+        new ClockInstant(readTimeMicros(in), readTimeMicros(in), readTimeMicros(in));
     if (question) {
       // Never the narrowed reading: passing that on would turn one wrong clock into many.
       Stamp reading = checked.trusted();
-      host.network().send(from, Readings.write(message(false, askersRun, askedAt), reading));
+      host.network()
+          .send(from, ClockReadingCodec.write(message(false, askersRun, askedAt), reading));
     } else if (askersRun == run && witnesses.nodes().contains(from)) {
-      take(from, Readings.read(in), askedAt);
+      take(from, ClockReadingCodec.read(in), askedAt);
     }
   }
 
@@ -135,7 +138,7 @@ public final class NarrowedClock implements Clock {
     }
     combine(now.at());
     int count = witnesses.nodes().size();
-    int hurried = 2 * samples.size() > count ? 0 : HURRIED_QUESTIONS;
+    int hurried = 2 * samples.size() > count ? 0 : INITIAL_REQUESTS_PER_PERIOD;
     int questions = Math.min(count, Math.max(hurried, usualQuestions()));
     for (int i = 0; i < questions; i++) {
       turn = (turn + 1) % count;
@@ -145,12 +148,12 @@ public final class NarrowedClock implements Clock {
 
   /** How many witnesses are asked in each period. */
   private int usualQuestions() {
-    return 1 + witnesses.nodes().size() / MOST_PERIODS_PER_TURN;
+    return 1 + witnesses.nodes().size() / MAX_PERIODS_PER_TURN;
   }
 
-  private void take(int witness, Stamp reading, Moment askedAt) {
+  private void take(int witness, Stamp reading, ClockInstant askedAt) {
     Sampled now = sampleOwn();
-    if (now == null || askedAt.before() > now.at().after()) {
+    if (now == null || askedAt.beforeMicros() > now.at().afterMicros()) {
       return;
     }
     if (reading == null) {
@@ -166,17 +169,18 @@ public final class NarrowedClock implements Clock {
     combine(now.at());
   }
 
-  private static boolean contradict(Bounds one, Bounds other, Moment now) {
+  private static boolean contradict(Bounds one, Bounds other, ClockInstant now) {
     return one.earliest(now) > other.latest(now) || other.earliest(now) > one.latest(now);
   }
 
-  private void combine(Moment now) {
+  private void combine(ClockInstant now) {
     // Several samples of each witness are kept, so that one slow answer costs nothing.
     long turnMicros = PERIOD_MICROS * witnesses.nodes().size() / usualQuestions();
-    long life = Math.max(LEAST_SAMPLE_LIFE_MICROS, 2 * turnMicros);
+    long life = Math.max(MIN_SAMPLE_LIFE_MICROS, 2 * turnMicros);
     samples
         .values()
-        .forEach(all -> all.removeIf(one -> now.after() - one.latestAt().before() > life));
+        .forEach(
+            all -> all.removeIf(one -> now.afterMicros() - one.latestAt().beforeMicros() > life));
     samples.values().removeIf(List::isEmpty);
     int count = samples.size();
     int faults = witnesses.faults();
@@ -212,31 +216,31 @@ public final class NarrowedClock implements Clock {
 
   /** Null while this node's own clock is not trusted. */
   private Sampled sampleOwn() {
-    long before = host.loop().now();
+    long before = host.loop().nowMicros();
     Stamp own = checked.trusted();
-    long after = host.loop().now();
-    return own == null ? null : new Sampled(own, new Moment(before, own.midpoint(), after));
+    long after = host.loop().nowMicros();
+    return own == null ? null : new Sampled(own, new ClockInstant(before, own.midpoint(), after));
   }
 
   private void followLayout() {
     if (layout != host.layout()) {
       layout = host.layout();
-      witnesses = Witnesses.of(layout, host.self());
+      witnesses = ClockWitnesses.of(layout, host.self());
       samples.keySet().retainAll(witnesses.nodes());
     }
   }
 
-  private static Writer message(boolean question, long askersRun, Moment askedAt) {
-    return Topic.CLOCK
+  private static WireWriter message(boolean question, long askersRun, ClockInstant askedAt) {
+    return MessageTopic.CLOCK
         .message()
         .bool(question)
         .int64(askersRun)
-        .int64(askedAt.before())
-        .int64(askedAt.wall())
-        .int64(askedAt.after());
+        .int64(askedAt.beforeMicros())
+        .int64(askedAt.wallMicros())
+        .int64(askedAt.afterMicros());
   }
 
-  private static long readTime(Reader in) {
+  private static long readTimeMicros(WireReader in) {
     long time = in.int64();
     if (!Micros.isTime(time)) {
       throw new MalformedException("The time of a question is out of range.");

@@ -6,8 +6,8 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.List;
 
@@ -23,10 +23,10 @@ public final class ClusterStart {
   private final Disk disk;
   private final Clock clock;
   private final Worker worker;
-  private long time = Micros.NEVER;
+  private long timeMicros = Micros.NEVER;
 
   /** What the disk has or is being given. Nothing is offered or saved until it has been read. */
-  private long saved = Micros.BEGINNING;
+  private long savedMicros = Micros.BEGINNING;
 
   ClusterStart(Host host, Clock clock) {
     this.disk = host.disk();
@@ -35,43 +35,45 @@ public final class ClusterStart {
     worker.submit(
         () -> listed().stream().min(Long::compare).orElse(Micros.NEVER),
         found -> {
-          saved = found;
-          time = Math.min(time, found);
+          savedMicros = found;
+          timeMicros = Math.min(timeMicros, found);
         });
   }
 
   /** {@code Micros.NEVER} while it is not known. */
-  public long time() {
-    return time;
+  public long timeMicros() {
+    return timeMicros;
   }
 
   void review() {
-    if (saved == Micros.NEVER && time == Micros.NEVER && clock.passed() != Micros.BEGINNING) {
-      time = clock.passed();
+    if (savedMicros == Micros.NEVER
+        && timeMicros == Micros.NEVER
+        && clock.passedMicros() != Micros.BEGINNING) {
+      timeMicros = clock.passedMicros();
     }
-    if (time < saved) {
-      long earlier = time;
-      saved = earlier;
+    if (timeMicros < savedMicros) {
+      long earlier = timeMicros;
+      savedMicros = earlier;
       worker.submit(() -> save(earlier), unused -> {});
     }
   }
 
-  void writeTo(Writer out) {
-    out.int64(time);
+  void writeTo(WireWriter out) {
+    out.int64(timeMicros);
   }
 
-  void merge(Reader in) {
+  void merge(WireReader in) {
     long offered = in.int64();
     if (offered <= Micros.BEGINNING) {
       throw new MalformedException("The cluster's start is out of range.");
     }
-    time = Math.min(time, offered);
+    timeMicros = Math.min(timeMicros, offered);
   }
 
-  private Void save(long start) throws IOException {
-    disk.open(FOLDER + "/" + start).close();
+  private Void save(long startMicros) throws IOException {
+    disk.open(FOLDER + "/" + startMicros).close();
     for (long other : listed()) {
-      if (other > start) {
+      if (other > startMicros) {
         disk.delete(FOLDER + "/" + other);
       }
     }

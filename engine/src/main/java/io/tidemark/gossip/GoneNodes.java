@@ -36,24 +36,25 @@ final class GoneNodes {
   private record Declaration(long voidIfHeardAfterMicros, long inForceFromMicros) {}
 
   private final Host host;
-  private final Liveness liveness;
+  private final FailureDetector failureDetector;
   private final Worker worker;
   private final Map<Integer, Declaration> declarations = new TreeMap<>();
 
-  GoneNodes(Host host, Liveness liveness) {
+  GoneNodes(Host host, FailureDetector failureDetector) {
     this.host = host;
-    this.liveness = liveness;
+    this.failureDetector = failureDetector;
     worker = host.worker("gone-nodes", host.loop());
     worker.submit(
         this::listSaved,
         saved -> {
-          var declaration = new Declaration(Micros.BEGINNING, host.loop().now() + LISTENING_MICROS);
+          var declaration =
+              new Declaration(Micros.BEGINNING, host.loop().nowMicros() + LISTENING_MICROS);
           saved.forEach(node -> declarations.putIfAbsent(node, declaration));
         });
   }
 
   void declare(Set<Integer> nodes) {
-    long now = host.loop().now();
+    long now = host.loop().nowMicros();
     var declaration = new Declaration(now - RUNNING_MICROS, now);
     for (int node : new TreeSet<>(nodes)) {
       if (holds(node, declaration) && declarations.put(node, declaration) == null) {
@@ -71,7 +72,7 @@ final class GoneNodes {
       if (!holds(node, declaration)) {
         declarations.remove(node);
         worker.submit(() -> delete(node), unused -> {});
-      } else if (host.loop().now() >= declaration.inForceFromMicros()) {
+      } else if (host.loop().nowMicros() >= declaration.inForceFromMicros()) {
         inForce.add(node);
       }
     }
@@ -81,7 +82,7 @@ final class GoneNodes {
   private boolean holds(int node, Declaration declaration) {
     return node != host.self()
         && host.layout().isMember(node)
-        && !liveness.hasWorkedSince(node, declaration.voidIfHeardAfterMicros());
+        && !failureDetector.hasWorkedSince(node, declaration.voidIfHeardAfterMicros());
   }
 
   private Set<Integer> listSaved() throws IOException {

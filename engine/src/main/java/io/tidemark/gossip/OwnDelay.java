@@ -9,7 +9,7 @@ import java.util.Deque;
  * that peer's fault, but a delay that the answers of several peers share is this node's own.
  */
 final class OwnDelay {
-  /** Peers are asked seat by seat, so these are seldom all in one slow region. */
+  /** Peers are asked voting group by voting group, so these are seldom all in one slow region. */
   private static final int PEERS = 3;
 
   private record Answer(int peer, long atMicros, long delayMicros) {}
@@ -29,8 +29,8 @@ final class OwnDelay {
     if (peer == host.self() || peer >= host.layout().cluster().size()) {
       return;
     }
-    long now = host.loop().now();
-    long usualMicros = host.layout().cluster().roundTrip(host.self(), peer);
+    long now = host.loop().nowMicros();
+    long usualMicros = host.layout().cluster().roundTripMicros(host.self(), peer);
     answers.removeIf(answer -> answer.peer() == peer);
     answers.add(new Answer(peer, now, Math.max(0, now - askedAtMicros - usualMicros)));
     if (answers.size() > PEERS) {

@@ -34,13 +34,13 @@ public final class SlowStart {
   private static final int LAST_TURN_STEPS = 15;
 
   /** A node that is late or behind for this long in all takes its work on even so. */
-  private static final int MOST_DELAY_STEPS = 10;
+  private static final int MAX_DELAY_STEPS = 10;
 
   /** The loop is probed this often in a step, and is late if a probe takes twice its time. */
   private static final int PROBES_IN_STEP = 20;
 
   private final Host host;
-  private final Liveness liveness;
+  private final FailureDetector failureDetector;
   private final BooleanSupplier caughtUp;
   private final long stepMicros;
 
@@ -48,9 +48,9 @@ public final class SlowStart {
   private final BitSet cohort = new BitSet();
 
   private boolean wasActiveAndInTouch;
-  private long begunAt;
-  private long probedAt;
-  private long onTimeSince;
+  private long begunAtMicros;
+  private long probedAtMicros;
+  private long onTimeSinceMicros;
   private long delayMicros;
   private int stepsTaken;
   private boolean over;
@@ -59,15 +59,16 @@ public final class SlowStart {
    * The steps after the first also wait for {@code caughtUp}: that the node leads its own lane, and
    * gives the finals of its partitions.
    */
-  public SlowStart(Host host, Liveness liveness, BooleanSupplier caughtUp) {
+  public SlowStart(Host host, FailureDetector failureDetector, BooleanSupplier caughtUp) {
     this.host = host;
-    this.liveness = liveness;
+    this.failureDetector = failureDetector;
     this.caughtUp = caughtUp;
     stepMicros =
-        host.layout().settings().paced(host.layout().settings().awayAfter()) / STEPS_IN_AWAY_AFTER;
-    probedAt = host.loop().now();
+        host.layout().settings().paced(host.layout().settings().awayAfterMicros())
+            / STEPS_IN_AWAY_AFTER;
+    probedAtMicros = host.loop().nowMicros();
     begin();
-    liveness.countAsStartingWhile(() -> !over || !wasActiveAndInTouch);
+    failureDetector.countAsStartingWhile(() -> !over || !wasActiveAndInTouch);
     host.loop().every(stepMicros / PROBES_IN_STEP, this::probe);
   }
 
@@ -82,8 +83,8 @@ public final class SlowStart {
   }
 
   private void begin() {
-    begunAt = host.loop().now();
-    onTimeSince = begunAt;
+    begunAtMicros = host.loop().nowMicros();
+    onTimeSinceMicros = begunAtMicros;
     delayMicros = 0;
     stepsTaken = 0;
     over = false;
@@ -92,11 +93,12 @@ public final class SlowStart {
   }
 
   private void probe() {
-    long now = host.loop().now();
-    boolean late = now - probedAt > 2 * stepMicros / PROBES_IN_STEP;
-    probedAt = now;
+    long now = host.loop().nowMicros();
+    boolean late = now - probedAtMicros > 2 * stepMicros / PROBES_IN_STEP;
+    probedAtMicros = now;
     boolean activeAndInTouch =
-        liveness.inTouchMicros() > 0 && host.layout().state(host.self()) != MemberState.JOINING;
+        failureDetector.inTouchMicros() > 0
+            && host.layout().state(host.self()) != MemberState.JOINING;
     if (activeAndInTouch && !wasActiveAndInTouch) {
       begin();
     }
@@ -105,34 +107,36 @@ public final class SlowStart {
       return;
     }
     if (stepsTaken == 0) {
-      IntStream.of(host.layout().members()).filter(liveness::isStarting).forEach(cohort::set);
+      IntStream.of(host.layout().members())
+          .filter(failureDetector::isStarting)
+          .forEach(cohort::set);
     }
     boolean unfit = late || stepsTaken > 0 && !caughtUp.getAsBoolean();
-    if (unfit && delayMicros < MOST_DELAY_STEPS * stepMicros) {
-      delayMicros += Math.max(0, now - Math.max(onTimeSince, turnAt() - stepMicros));
-      onTimeSince = now;
-    } else if (now - onTimeSince >= stepMicros && now >= turnAt()) {
+    if (unfit && delayMicros < MAX_DELAY_STEPS * stepMicros) {
+      delayMicros += Math.max(0, now - Math.max(onTimeSinceMicros, turnAtMicros() - stepMicros));
+      onTimeSinceMicros = now;
+    } else if (now - onTimeSinceMicros >= stepMicros && now >= turnAtMicros()) {
       takeStep(now);
     }
   }
 
-  private void takeStep(long now) {
+  private void takeStep(long nowMicros) {
     stepsTaken++;
-    onTimeSince = now;
+    onTimeSinceMicros = nowMicros;
     over = isMostOfTheCluster() || stepsTaken > 1 + otherLanes().count();
     if (over) {
       LOG.debug(
           "It has taken all of its work on, in {} ms and among {} nodes that started together.",
-          (now - begunAt) / 1_000,
+          (nowMicros - begunAtMicros) / 1_000,
           cohort.cardinality());
     }
   }
 
   /** When this node may take its first step. */
-  private long turnAt() {
+  private long turnAtMicros() {
     int ahead = isMostOfTheCluster() ? 0 : cohort.get(0, host.self()).cardinality();
     long spacing = Math.min(stepMicros, LAST_TURN_STEPS * stepMicros / cohort.cardinality());
-    return begunAt + stepMicros + ahead * spacing;
+    return begunAtMicros + stepMicros + ahead * spacing;
   }
 
   /** When most nodes start together, the others can't have been doing their work. */

@@ -17,22 +17,22 @@ import org.slf4j.LoggerFactory;
 public final class Holds {
   private static final Logger LOG = LoggerFactory.getLogger(Holds.class);
 
-  static final int MOST = 4_096;
-  static final int MOST_BY_TOKEN = 1_024;
+  static final int MAX = 4_096;
+  static final int MAX_BY_TOKEN = 1_024;
 
   /**
    * In each horizon. A token that places and lifts without end must not fill the disk with logs.
    */
-  private static final int MOST_LOG_LINES_BY_TOKEN = 100;
+  private static final int MAX_LOG_LINES_BY_TOKEN = 100;
 
   /**
    * @param token the name of the token that placed it, or last moved it
    */
-  public record Hold(long from, String token, long lapsesAt) {}
+  public record Hold(long fromMicros, String token, long lapsesAtMicros) {}
 
   private final String node;
   private final Loop loop;
-  private final long horizon;
+  private final long horizonMicros;
 
   /** By name, in the order in which they lapse. */
   private final Map<String, Hold> holds = new LinkedHashMap<>();
@@ -40,29 +40,31 @@ public final class Holds {
   private final Map<String, Integer> countByToken = new HashMap<>();
   private final TreeMap<Long, Integer> countByFrom = new TreeMap<>();
   private final Map<String, Integer> logLines = new TreeMap<>();
-  private long logLinesResetAt = Long.MIN_VALUE;
+  private long logLinesResetAtMicros = Long.MIN_VALUE;
 
-  Holds(String node, Loop loop, long horizon) {
+  Holds(String node, Loop loop, long horizonMicros) {
     this.node = node;
     this.loop = loop;
-    this.horizon = horizon;
+    this.horizonMicros = horizonMicros;
   }
 
   /** Returns null once the hold is in place. */
-  Receipt.Refused place(String name, long from, String token) {
+  Receipt.Refused place(String name, long fromMicros, String token) {
     dropLapsed();
     Hold old = holds.get(name);
-    if (old == null && holds.size() >= MOST) {
-      return tooMany("This node", MOST);
+    if (old == null && holds.size() >= MAX) {
+      return tooMany("This node", MAX);
     }
     if (old == null || !old.token().equals(token)) {
-      if (countByToken.getOrDefault(token, 0) >= MOST_BY_TOKEN) {
-        return tooMany("On this node, the token '" + token + "'", MOST_BY_TOKEN);
+      if (countByToken.getOrDefault(token, 0) >= MAX_BY_TOKEN) {
+        return tooMany("On this node, the token '" + token + "'", MAX_BY_TOKEN);
       }
-      log(token, "placed the hold '" + name + "' at " + from + ", and all finals wait for it");
+      log(
+          token,
+          "placed the hold '" + name + "' at " + fromMicros + ", and all finals wait for it");
     }
     remove(name);
-    Hold hold = new Hold(from, token, loop.now() + horizon);
+    Hold hold = new Hold(fromMicros, token, loop.nowMicros() + horizonMicros);
     holds.put(name, hold);
     count(hold, 1);
     return null;
@@ -83,17 +85,17 @@ public final class Holds {
   }
 
   /** The furthest that the frontier may go. No hold keeps it more than a horizon back. */
-  long limit(long passed) {
+  long limitMicros(long passedMicros) {
     dropLapsed();
     return holds.isEmpty()
         ? Micros.NEVER
-        : Math.min(Micros.NEVER, Math.max(countByFrom.firstKey(), passed - horizon));
+        : Math.min(Micros.NEVER, Math.max(countByFrom.firstKey(), passedMicros - horizonMicros));
   }
 
   private void dropLapsed() {
     while (!holds.isEmpty()) {
       Map.Entry<String, Hold> oldest = holds.entrySet().iterator().next();
-      if (oldest.getValue().lapsesAt() > loop.now()) {
+      if (oldest.getValue().lapsesAtMicros() > loop.nowMicros()) {
         return;
       }
       remove(oldest.getKey());
@@ -110,7 +112,7 @@ public final class Holds {
 
   private void count(Hold hold, int change) {
     countByToken.merge(hold.token(), change, Holds::sumUnlessZero);
-    countByFrom.merge(hold.from(), change, Holds::sumUnlessZero);
+    countByFrom.merge(hold.fromMicros(), change, Holds::sumUnlessZero);
   }
 
   private static Integer sumUnlessZero(int count, int change) {
@@ -118,14 +120,14 @@ public final class Holds {
   }
 
   private void log(String token, String deed) {
-    if (loop.now() >= logLinesResetAt) {
-      logLinesResetAt = loop.now() + horizon;
+    if (loop.nowMicros() >= logLinesResetAtMicros) {
+      logLinesResetAtMicros = loop.nowMicros() + horizonMicros;
       logLines.clear();
     }
     int lines = logLines.merge(token, 1, Integer::sum);
-    if (lines < MOST_LOG_LINES_BY_TOKEN) {
+    if (lines < MAX_LOG_LINES_BY_TOKEN) {
       LOG.info("{}: The token '{}' {}.", node, token, deed);
-    } else if (lines == MOST_LOG_LINES_BY_TOKEN) {
+    } else if (lines == MAX_LOG_LINES_BY_TOKEN) {
       LOG.warn("{}: The token '{}' changes too many holds to log. See /v1/status.", node, token);
     }
   }

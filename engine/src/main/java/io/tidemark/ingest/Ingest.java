@@ -2,7 +2,7 @@ package io.tidemark.ingest;
 
 import io.tidemark.binary.Frame;
 import io.tidemark.clock.Clock;
-import io.tidemark.cluster.Change;
+import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
@@ -12,7 +12,7 @@ import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
-import io.tidemark.lane.Activity;
+import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
 import io.tidemark.time.Micros;
@@ -54,30 +54,36 @@ public final class Ingest {
   private final Clock clock;
   private final Lanes lanes;
   private final Lane home;
-  private final BooleanSupplier ownersStrained;
+  private final BooleanSupplier ownersOverloaded;
   private final Holds holds;
-  private final Draft draft;
+  private final EntryBuilder entryBuilder;
   private final LaneWriter writer;
 
   /** The trusted reading that has moved the frontier furthest, if any has. */
   private Clock.Reading furthest;
 
-  private final Throttle throttle;
+  private final IngestThrottle throttle;
   private boolean shuttingDown;
 
   public Ingest(
-      Host host, Clock clock, Lanes lanes, Activity activity, BooleanSupplier ownersStrained) {
+      Host host,
+      Clock clock,
+      Lanes lanes,
+      EventActivity activity,
+      BooleanSupplier ownersOverloaded) {
     this.host = host;
     this.clock = clock;
     this.lanes = lanes;
     this.home = lanes.get(host.self());
-    this.ownersStrained = ownersStrained;
+    this.ownersOverloaded = ownersOverloaded;
     Settings settings = host.layout().settings();
-    holds = new Holds(host.layout().cluster().name(host.self()), host.loop(), settings.horizon());
-    draft = new Draft(host.layout().partitions());
-    writer = new LaneWriter(host, clock, activity, home, draft, this::wantedFrontier);
+    holds =
+        new Holds(host.layout().cluster().name(host.self()), host.loop(), settings.horizonMicros());
+    entryBuilder = new EntryBuilder(host.layout().partitions());
+    writer = new LaneWriter(host, clock, activity, home, entryBuilder, this::wantedFrontier);
     throttle =
-        new Throttle(host.loop(), host.layout().cluster().size(), host.tuning(), this::congestion);
+        new IngestThrottle(
+            host.loop(), host.layout().cluster().size(), host.tuning(), this::congestion);
     lanes.onOpen(
         lane -> {
           if (lane != home) {
@@ -86,8 +92,11 @@ public final class Ingest {
                 clock,
                 activity,
                 lane,
-                new Draft(0),
-                () -> isLeaving(lane.id()) ? Micros.NEVER : clock.passed() - settings.grace());
+                new EntryBuilder(0),
+                () ->
+                    isLeaving(lane.id())
+                        ? Micros.NEVER
+                        : clock.passedMicros() - settings.graceMicros());
           }
         });
   }
@@ -95,40 +104,40 @@ public final class Ingest {
   public int submit(byte[] events, int offset, int length, Consumer<Receipts> done) {
     int count = countWhole(new EventCursor(events, offset, length));
     Clock.Reading now = clock.read();
-    Receipt.Refused obstacle = obstacle(now);
-    if (obstacle == null && (isBackedUp() || !throttle.admits(length))) {
+    Receipt.Refused blocker = blocker(now);
+    if (blocker == null && (isBackedUp() || !throttle.admits(length))) {
       // Not judged one by one: a refusal must cost far less than the work that it sheds.
       host.counters().add(Refusal.OVERLOADED, count);
       host.counters().add(Counter.EVENTS_THROTTLED, isBackedUp() ? 0 : count);
       done.accept(new Receipts(OVERLOADED, Map.of()));
       return 0;
     }
-    long frontier = promised();
+    long frontier = promisedMicros();
     Stamp stamp = now == null ? null : cutAt(frontier, now.narrowed());
 
-    Rules rules = new Rules(host.layout().settings());
+    EventValidator rules = new EventValidator(host.layout().settings());
     Submission submission = new Submission(host.counters(), now == null ? null : now.own(), done);
     EventCursor event = new EventCursor(events, offset, length);
     for (int position = 0; event.next(); position++) {
       Receipt.Refused refused = judge(rules, event, now, stamp, frontier);
       if (refused != null) {
         submission.refuse(position, refused);
-      } else if (obstacle != null) {
+      } else if (blocker != null) {
         submission.accept();
       } else if (event.hasStamp()) {
         submission.acceptWithOwnStamp(position, new Stamp(event.earliest(), event.latest()));
-        draft.add(event, event.earliest(), event.latest());
+        entryBuilder.add(event, event.earliest(), event.latest());
       } else {
         submission.accept();
-        draft.add(event, stamp.earliest(), stamp.latest());
+        entryBuilder.add(event, stamp.earliest(), stamp.latest());
       }
     }
-    if (obstacle != null) {
-      submission.finish(obstacle);
+    if (blocker != null) {
+      submission.finish(blocker);
     } else if (submission.isEmpty()) {
       submission.finish(new Receipt.Saved(stamp));
     } else {
-      draft.await(submission, stamp);
+      entryBuilder.await(submission, stamp);
       writer.wake();
     }
     return submission.ownReceipts();
@@ -140,41 +149,42 @@ public final class Ingest {
    *
    * @return empty if this node's lane takes nothing now
    */
-  public Optional<Proposal> propose(Change change) {
-    if (laneObstacle() != null || home.promised() == Micros.BEGINNING) {
+  public Optional<Proposal> propose(MemberChange change) {
+    if (laneBlocker() != null || home.promisedMicros() == Micros.BEGINNING) {
       return Optional.empty();
     }
-    Proposal proposal = new Proposal(home.promised(), host.random().nextLong(), change);
-    draft.add(proposal);
+    Proposal proposal = new Proposal(home.promisedMicros(), host.random().nextLong(), change);
+    entryBuilder.add(proposal);
     writer.wake();
     return Optional.of(proposal);
   }
 
   /** Returns null once the hold is in place. */
-  public Receipt.Refused hold(String name, long from, String token) {
+  public Receipt.Refused hold(String name, long fromMicros, String token) {
     if (shuttingDown) {
       return SHUTTING_DOWN;
     }
-    Rules rules = new Rules(host.layout().settings());
+    EventValidator rules = new EventValidator(host.layout().settings());
     byte[] spelled = name.getBytes(StandardCharsets.UTF_8);
-    if (!Rules.isName(spelled, 0, spelled.length)) {
+    if (!EventValidator.isName(spelled, 0, spelled.length)) {
       return rules.badName("name");
     }
-    if (laneObstacle() != null) {
-      return laneObstacle();
+    if (laneBlocker() != null) {
+      return laneBlocker();
     }
-    if (from < home.promised()) {
-      return rules.frontierPassed("from", Math.max(from, Micros.BEGINNING), home.promised());
+    if (fromMicros < home.promisedMicros()) {
+      return rules.frontierPassed(
+          "from", Math.max(fromMicros, Micros.BEGINNING), home.promisedMicros());
     }
-    Receipt.Refused refused = holds.place(name, from, token);
+    Receipt.Refused refused = holds.place(name, fromMicros, token);
     if (refused != null) {
       host.counters().add(Counter.HOLDS_REFUSED, 1);
     }
     return refused;
   }
 
-  public long promised() {
-    return laneObstacle() == null ? home.promised() : Micros.BEGINNING;
+  public long promisedMicros() {
+    return laneBlocker() == null ? home.promisedMicros() : Micros.BEGINNING;
   }
 
   public Holds holds() {
@@ -182,8 +192,8 @@ public final class Ingest {
   }
 
   /** Why this node takes no events now, overload apart, or null if it does. */
-  public Receipt.Refused obstacle() {
-    return obstacle(clock.read());
+  public Receipt.Refused blocker() {
+    return blocker(clock.read());
   }
 
   /** Takes no more events or holds. Those that were taken still get their receipts. */
@@ -196,27 +206,27 @@ public final class Ingest {
     return writer.owesReceipts();
   }
 
-  private Receipt.Refused obstacle(Clock.Reading now) {
+  private Receipt.Refused blocker(Clock.Reading now) {
     if (shuttingDown) {
       return SHUTTING_DOWN;
     }
     if (now == null) {
       return new Receipt.Refused(
-          Refusal.CLOCK_UNTRUSTED, clock.doubt() + ". Send to another node.");
+          Refusal.CLOCK_UNTRUSTED, clock.distrustReason() + ". Send to another node.");
     }
-    if (laneObstacle() != null) {
-      return laneObstacle();
+    if (laneBlocker() != null) {
+      return laneBlocker();
     }
     if (writer.isBackedUp() && home.isCutOff()) {
       return LaneWriter.NOT_LEADING;
     }
-    if (home.promised() > now.own().latest()) {
+    if (home.promisedMicros() > now.own().latest()) {
       return new Receipt.Refused(
           Refusal.CLOCK_UNTRUSTED,
           "This node's clock is %d ms behind its own frontier. Send to another node."
-              .formatted((home.promised() - now.own().latest()) / Micros.MILLI));
+              .formatted((home.promisedMicros() - now.own().latest()) / Micros.MILLI));
     }
-    if (home.promised() > now.narrowed().earliest() && !vouchesForFrontier(now)) {
+    if (home.promisedMicros() > now.narrowed().earliest() && !vouchesForFrontier(now)) {
       return FRONTIER_AHEAD;
     }
     return lanes.diskFull() ? DISK_FULL : null;
@@ -230,13 +240,13 @@ public final class Ingest {
   /**
    * Why this node's lane takes nothing now, or null. Finals would miss what an uncounted one took.
    */
-  private Receipt.Refused laneObstacle() {
-    if (isLeaving(host.self()) || home.leads() && home.promised() == Micros.NEVER) {
+  private Receipt.Refused laneBlocker() {
+    if (isLeaving(host.self()) || home.leads() && home.promisedMicros() == Micros.NEVER) {
       return LEAVING;
     } else if (!home.leads()) {
       return LaneWriter.NOT_LEADING;
     }
-    return home.promised() < host.layout().countedFrom(host.self()) ? JOINING : null;
+    return home.promisedMicros() < host.layout().countedFrom(host.self()) ? JOINING : null;
   }
 
   /** The lane of a node that leaves is closed, by a frontier of {@code NEVER}. */
@@ -248,7 +258,7 @@ public final class Ingest {
     if (isBackedUp()) {
       return "The lane's disks or links can't keep up";
     }
-    return ownersStrained.getAsBoolean() ? "Some keys' owners can't keep up" : null;
+    return ownersOverloaded.getAsBoolean() ? "Some keys' owners can't keep up" : null;
   }
 
   /**
@@ -258,9 +268,9 @@ public final class Ingest {
    */
   private boolean vouchesForFrontier(Clock.Reading now) {
     return furthest != null
-        && home.promised() <= furthest.narrowed().earliest()
+        && home.promisedMicros() <= furthest.narrowed().earliest()
         && now.own().latest() >= furthest.own().latest()
-        && home.promised() <= now.narrowed().latest();
+        && home.promisedMicros() <= now.narrowed().latest();
   }
 
   private static Stamp cutAt(long frontier, Stamp now) {
@@ -274,16 +284,16 @@ public final class Ingest {
       return Micros.NEVER;
     }
     Clock.Reading now = clock.read();
-    long passed = now != null ? now.narrowed().earliest() : clock.passed();
+    long passed = now != null ? now.narrowed().earliest() : clock.passedMicros();
     if (now != null && (furthest == null || passed > furthest.narrowed().earliest())) {
       furthest = now;
     }
-    return Math.min(passed - host.layout().settings().grace(), holds.limit(passed));
+    return Math.min(passed - host.layout().settings().graceMicros(), holds.limitMicros(passed));
   }
 
   /** Without a stamp the clock is not trusted, and then no time rule is applied. */
   private Receipt.Refused judge(
-      Rules rules, EventCursor event, Clock.Reading now, Stamp stamp, long frontier) {
+      EventValidator rules, EventCursor event, Clock.Reading now, Stamp stamp, long frontier) {
     Receipt.Refused refused = rules.judgeForm(event);
     if (refused != null || stamp == null) {
       return refused;
@@ -295,7 +305,7 @@ public final class Ingest {
         : refused;
   }
 
-  /** Throws before anything of a broken run is in the draft. */
+  /** Throws before anything of a broken run is in the next entry. */
   private static int countWhole(EventCursor event) {
     int count = 0;
     while (event.next()) {

@@ -45,7 +45,7 @@ final class Submission {
     return accepted == 0;
   }
 
-  /** Gives all accepted events the same fate. */
+  /** Gives all accepted events the same outcome. */
   void finish(Receipt fate) {
     if (fate instanceof Receipt.Saved) {
       counters.add(Counter.EVENTS_SAVED, accepted);

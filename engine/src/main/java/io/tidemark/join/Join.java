@@ -19,15 +19,15 @@ public final class Join {
   private static final int DIGEST = 2;
   private static final int WIDTH = 3;
 
-  private final long within;
+  private final long withinMicros;
   private final PairCounter counter;
   private long[] spans = new long[0];
   private long[] sums = new long[0];
   private int[] keyOfAuthorization = new int[8];
 
-  public Join(long within) {
-    this.within = within;
-    this.counter = new PairCounter(within);
+  public Join(long withinMicros) {
+    this.withinMicros = withinMicros;
+    this.counter = new PairCounter(withinMicros);
   }
 
   public void reset(int keys) {
@@ -48,8 +48,8 @@ public final class Join {
   /** {@code hash} stands for all that matters to a pair, apart from the stamp. */
   public void addAuthorization(int key, int group, long earliest, long latest, long hash) {
     int at = key * WIDTH;
-    spans[at + FROM] = Math.min(spans[at + FROM], earliest - within);
-    spans[at + TO] = Math.max(spans[at + TO], latest + within);
+    spans[at + FROM] = Math.min(spans[at + FROM], earliest - withinMicros);
+    spans[at + TO] = Math.max(spans[at + TO], latest + withinMicros);
     spans[at + DIGEST] += mix(hash, earliest, latest);
     int number = counter.authorizations.size;
     if (number == keyOfAuthorization.length) {

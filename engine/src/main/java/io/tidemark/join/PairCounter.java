@@ -13,10 +13,10 @@ import java.util.function.IntConsumer;
  * {@code certain} a signal can break both, which takes a Fenwick tree for each group.
  */
 final class PairCounter {
-  final Side authorizations = new Side();
-  final Side signals = new Side();
+  final JoinSide authorizations = new JoinSide();
+  final JoinSide signals = new JoinSide();
 
-  private final long within;
+  private final long withinMicros;
   private final int[][] counts = new int[Grade.values().length][0];
   private int groups;
   private int[] seen = new int[0];
@@ -24,8 +24,8 @@ final class PairCounter {
   private int[] trees = new int[0];
   private int[] treeStarts = new int[0];
 
-  PairCounter(long within) {
-    this.within = within;
+  PairCounter(long withinMicros) {
+    this.withinMicros = withinMicros;
   }
 
   /** For each authorization in the order added, its pairs of this grade or better. */
@@ -38,17 +38,18 @@ final class PairCounter {
     Arrays.setAll(counts, grade -> zeroed(counts[grade], authorizations.size));
     authorizations.sort();
     signals.sort();
-    tally(Grade.POSSIBLE, authorizations.byLatest, signals.byEarliest, within, 1);
-    tally(Grade.POSSIBLE, authorizations.byEarliest, signals.byLatest, -within - 1, -1);
-    tally(Grade.LIKELY, authorizations.byMidpoint, signals.byMidpoint, within, 1);
-    tally(Grade.LIKELY, authorizations.byMidpoint, signals.byMidpoint, -within - 1, -1);
-    if (authorizations.narrowest() + signals.narrowest() <= 2 * within) {
+    tally(Grade.POSSIBLE, authorizations.byLatest, signals.byEarliest, withinMicros, 1);
+    tally(Grade.POSSIBLE, authorizations.byEarliest, signals.byLatest, -withinMicros - 1, -1);
+    tally(Grade.LIKELY, authorizations.byMidpoint, signals.byMidpoint, withinMicros, 1);
+    tally(Grade.LIKELY, authorizations.byMidpoint, signals.byMidpoint, -withinMicros - 1, -1);
+    if (authorizations.narrowestMicros() + signals.narrowestMicros() <= 2 * withinMicros) {
       rankNarrowSignals();
       countCertain();
     }
   }
 
-  private void tally(Grade grade, Order ofAuthorizations, Order ofSignals, long slack, int sign) {
+  private void tally(
+      Grade grade, RadixSort ofAuthorizations, RadixSort ofSignals, long slackMicros, int sign) {
     int[] out = counts(grade);
     int[] passed = seen = zeroed(seen, groups);
     int[] signalGroups = signals.groups;
@@ -56,7 +57,7 @@ final class PairCounter {
     sweep(
         ofAuthorizations,
         ofSignals,
-        slack,
+        slackMicros,
         run -> {
           for (int s = signals.start(run), end = signals.end(run); s < end; s++) {
             passed[signalGroups[s]]++;
@@ -80,7 +81,7 @@ final class PairCounter {
     sweep(
         authorizations.byLatest,
         signals.byEarliest,
-        -within - 1,
+        -withinMicros - 1,
         ifNarrow(signals, s -> ranks[s] = ++seen[signals.groups[s]]),
         ifNarrow(authorizations, a -> tooEarly[a] = seen[authorizations.groups[a]]));
     treeStarts = zeroed(treeStarts, groups + 1);
@@ -97,7 +98,7 @@ final class PairCounter {
     sweep(
         authorizations.byEarliest,
         signals.byLatest,
-        within,
+        withinMicros,
         ifNarrow(signals, s -> insert(signals.groups[s], ranks[s])),
         ifNarrow(authorizations, a -> out[a] = insertedAbove(authorizations.groups[a], out[a])));
   }
@@ -119,9 +120,9 @@ final class PairCounter {
   }
 
   /** Visits a run's events, unless its stamp is too wide for any certain pair. */
-  private IntConsumer ifNarrow(Side side, IntConsumer onEvent) {
+  private IntConsumer ifNarrow(JoinSide side, IntConsumer onEvent) {
     return run -> {
-      if (side.uncertainty(run) <= 2 * within) {
+      if (side.uncertaintyMicros(run) <= 2 * withinMicros) {
         for (int i = side.start(run), end = side.end(run); i < end; i++) {
           onEvent.accept(i);
         }
@@ -131,14 +132,14 @@ final class PairCounter {
 
   /** Visits every run: each authorization after just the signals up to its time plus the slack. */
   private static void sweep(
-      Order authorizations,
-      Order signals,
-      long slack,
+      RadixSort authorizations,
+      RadixSort signals,
+      long slackMicros,
       IntConsumer onSignals,
       IntConsumer onAuthorizations) {
     int next = 0;
     for (int i = 0; i < authorizations.size; i++) {
-      long limit = authorizations.keys[i] + slack;
+      long limit = authorizations.keys[i] + slackMicros;
       while (next < signals.size && signals.keys[next] <= limit) {
         onSignals.accept(signals.items[next++]);
       }

@@ -1,10 +1,10 @@
 package io.tidemark.join;
 
-import io.tidemark.cluster.Keys;
+import io.tidemark.cluster.KeyHash;
 import io.tidemark.result.Grade;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.Base64;
 import java.util.List;
 
@@ -18,8 +18,8 @@ public final class PairCursor {
   private PairCursor() {}
 
   public static String encode(String key, long window, PairList.Entry last) {
-    Writer out = new Writer().int8(VERSION);
-    for (Place place : List.of(last.authorization(), last.signal())) {
+    WireWriter out = new WireWriter().int8(VERSION);
+    for (PairListPosition place : List.of(last.authorization(), last.signal())) {
       out.zigzag(place.earliest() - window)
           .varint(place.latest() - place.earliest())
           .string(place.id());
@@ -30,17 +30,17 @@ public final class PairCursor {
   }
 
   public static PairList.Entry decode(String key, long window, String cursor) {
-    Reader in;
+    WireReader in;
     try {
-      in = new Reader(Base64.getUrlDecoder().decode(cursor));
+      in = new WireReader(Base64.getUrlDecoder().decode(cursor));
     } catch (IllegalArgumentException e) {
       throw new MalformedException("It is not URL-safe Base64.");
     }
     if (in.int8() != VERSION) {
       throw new MalformedException("Its version is not " + VERSION + ".");
     }
-    Place authorization = place(in, window);
-    Place signal = place(in, window);
+    PairListPosition authorization = place(in, window);
+    PairListPosition signal = place(in, window);
     Grade grade = Grade.values()[in.below(Grade.values().length)];
     if (check(key, window, in.array(), in.position()) != in.int32() || in.remaining() > 0) {
       throw new MalformedException("It was altered, or is for another key or window.");
@@ -48,13 +48,13 @@ public final class PairCursor {
     return new PairList.Entry(authorization, signal, grade);
   }
 
-  private static Place place(Reader in, long window) {
+  private static PairListPosition place(WireReader in, long window) {
     long earliest = window + in.zigzag();
-    return new Place(earliest, earliest + in.varint(), in.string());
+    return new PairListPosition(earliest, earliest + in.varint(), in.string());
   }
 
   private static int check(String key, long window, byte[] bytes, int length) {
-    Writer all = new Writer().string(key).int64(window).raw(bytes, 0, length);
-    return (int) Keys.hash(all.array(), 0, all.size());
+    WireWriter all = new WireWriter().string(key).int64(window).raw(bytes, 0, length);
+    return (int) KeyHash.hash(all.array(), 0, all.size());
   }
 }

@@ -9,18 +9,19 @@ import java.util.List;
 /** One key's pairs: counted at once, and formed only a page at a time. For one thread at a time. */
 public final class PairList {
   /** A pair, and where in the list it is. */
-  public record Entry(Place authorization, Place signal, Grade grade) {}
+  public record Entry(PairListPosition authorization, PairListPosition signal, Grade grade) {}
 
-  private final long within;
-  private final Roster authorizations;
-  private final Roster signals;
+  private final long withinMicros;
+  private final SortedEvents authorizations;
+  private final SortedEvents signals;
   private final Join join;
 
-  public PairList(long within, Roster authorizations, Roster signals, int groups) {
-    this.within = within;
+  public PairList(
+      long withinMicros, SortedEvents authorizations, SortedEvents signals, int groups) {
+    this.withinMicros = withinMicros;
     this.authorizations = authorizations;
     this.signals = signals;
-    join = new Join(within);
+    join = new Join(withinMicros);
     join.reset(1);
     for (int a = 0; a < authorizations.size(); a++) {
       join.addAuthorization(
@@ -81,17 +82,18 @@ public final class PairList {
     return false;
   }
 
-  private void list(int a, Grade wanted, Place after, List<Entry> page, int limit) {
-    Place authorization = authorizations.place(a);
+  private void list(int a, Grade wanted, PairListPosition after, List<Entry> page, int limit) {
+    PairListPosition authorization = authorizations.place(a);
     long start = firstCandidate(authorization, wanted);
     int group = authorizations.group(a);
     int from = signals.firstFrom(group, after == null ? start : Math.max(start, after.earliest()));
-    int end = signals.firstFrom(group, authorization.latest() + within + 1);
+    int end = signals.firstFrom(group, authorization.latest() + withinMicros + 1);
     for (int to; from < end && page.size() < limit; from = to) {
       to = signals.runEnd(from, end);
       int first = signals.at(from);
       Grade grade =
-          PairRule.grade(authorization, signals.earliest(first), signals.latest(first), within);
+          PairRule.grade(
+              authorization, signals.earliest(first), signals.latest(first), withinMicros);
       if (!PairRule.meets(grade, wanted)) {
         continue;
       }
@@ -106,11 +108,12 @@ public final class PairList {
   }
 
   /** No signal with a lower {@code earliest} can earn the grade. */
-  private long firstCandidate(Place a, Grade grade) {
+  private long firstCandidate(PairListPosition a, Grade grade) {
     return switch (grade) {
-      case CERTAIN -> a.latest() - within;
-      case LIKELY -> Stamp.midpoint(a.earliest(), a.latest()) - within - signals.widest() / 2;
-      case POSSIBLE -> a.earliest() - within - signals.widest();
+      case CERTAIN -> a.latest() - withinMicros;
+      case LIKELY ->
+          Stamp.midpoint(a.earliest(), a.latest()) - withinMicros - signals.widestMicros() / 2;
+      case POSSIBLE -> a.earliest() - withinMicros - signals.widestMicros();
     };
   }
 }

@@ -8,16 +8,17 @@ public final class PairRule {
   private PairRule() {}
 
   /** The best grade that a signal with this stamp earns, or null if the two are no pair. */
-  public static Grade grade(Place authorization, long earliest, long latest, long within) {
+  public static Grade grade(
+      PairListPosition authorization, long earliest, long latest, long withinMicros) {
     long from = authorization.earliest();
     long to = authorization.latest();
-    if (Math.max(latest - from, to - earliest) <= within) {
+    if (Math.max(latest - from, to - earliest) <= withinMicros) {
       return Grade.CERTAIN;
     }
-    if (Math.abs(Stamp.midpoint(from, to) - Stamp.midpoint(earliest, latest)) <= within) {
+    if (Math.abs(Stamp.midpoint(from, to) - Stamp.midpoint(earliest, latest)) <= withinMicros) {
       return Grade.LIKELY;
     }
-    return Math.max(earliest - to, from - latest) <= within ? Grade.POSSIBLE : null;
+    return Math.max(earliest - to, from - latest) <= withinMicros ? Grade.POSSIBLE : null;
   }
 
   /** Whether a grade, which may be null, is the wanted one or better. */

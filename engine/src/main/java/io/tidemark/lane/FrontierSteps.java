@@ -15,7 +15,7 @@ import io.tidemark.time.Micros;
  */
 public final class FrontierSteps {
   private static final long SHORTEST_MICROS = 20 * Micros.MILLI;
-  private static final int MOST_MULTIPLES = 3;
+  private static final int MAX_MULTIPLES = 3;
 
   /** A step sends a message to each relay and each owner, so wider grids take longer steps. */
   private static final int ROWS_AND_COLUMNS_PER_MULTIPLE = 13;
@@ -33,14 +33,14 @@ public final class FrontierSteps {
   /** The usual distance between two steps, before the {@code pace} setting stretches it. */
   public static long lengthMicros(Layout layout) {
     int multiples = (layout.rows() + layout.columns()) / ROWS_AND_COLUMNS_PER_MULTIPLE;
-    return SHORTEST_MICROS * Math.min(MOST_MULTIPLES, 1 + multiples);
+    return SHORTEST_MICROS * Math.min(MAX_MULTIPLES, 1 + multiples);
   }
 
   /** The first step that is later than a frontier. */
   public static long after(Layout layout, long frontier) {
     Settings settings = layout.settings();
     long window = settings.windowOf(frontier);
-    return window + Math.min(nextOffsetMicros(layout, frontier - window), settings.window());
+    return window + Math.min(nextOffsetMicros(layout, frontier - window), settings.windowMicros());
   }
 
   private static long nextOffsetMicros(Layout layout, long offsetMicros) {
@@ -58,16 +58,16 @@ public final class FrontierSteps {
    * The first frontier, from this one on, that finals wait for. They do from a window's end until
    * its last early step.
    */
-  public static long nextAwaited(Layout layout, long frontier) {
+  public static long nextAwaitedMicros(Layout layout, long frontier) {
     Settings settings = layout.settings();
     long window = settings.windowOf(frontier);
     return frontier - window < settings.paced(LAST_EARLY_STEP_MICROS)
         ? frontier
-        : window + settings.window();
+        : window + settings.windowMicros();
   }
 
   /** Whether a frontier that moves from one time to the other reaches a step. */
-  public static boolean passes(Layout layout, long from, long to) {
-    return to > from && to >= after(layout, from);
+  public static boolean passes(Layout layout, long fromMicros, long toMicros) {
+    return toMicros > fromMicros && toMicros >= after(layout, fromMicros);
   }
 }

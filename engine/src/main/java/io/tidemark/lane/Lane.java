@@ -9,10 +9,11 @@ import java.util.function.Consumer;
  * Entries are numbered from 1, and committed ones are the same on every holder for ever.
  *
  * <p>The home node leads whenever it is well. Otherwise another holder does, only to keep the
- * frontier moving. A leader appends at least every {@link #IDLE_PERIOD}, so silence means trouble.
+ * frontier moving. A leader appends at least every {@link #IDLE_PERIOD_MICROS}, so silence means
+ * trouble.
  */
 public interface Lane {
-  long IDLE_PERIOD = 100 * Micros.MILLI;
+  long IDLE_PERIOD_MICROS = 100 * Micros.MILLI;
 
   /** The home node's number. */
   int id();
@@ -44,16 +45,16 @@ public interface Lane {
   Loss loss();
 
   /** While leading: the frontier of the log's last entry, committed or not. */
-  long promised();
+  long promisedMicros();
 
   /** While leading: the reach of the log's last entry, committed or not. */
-  long reach();
+  long reachMicros();
 
   /**
    * Calls back once: with true when the entry is synced on a majority, or with false if it was
    * dropped, or this node can no longer find out.
    */
-  void append(Entry entry, Consumer<Boolean> committed);
+  void append(LaneEntry entry, Consumer<Boolean> committed);
 
   /** The highest number known to be committed that {@link #read} can serve. */
   long committed();
@@ -87,29 +88,29 @@ public interface Lane {
    * ones are handed over before this returns. The list is empty if the first is damaged, removed,
    * or not in this copy, or if the disk can't be read just now.
    */
-  void read(long after, int maxBytes, Consumer<List<Entry>> done);
+  void read(long after, int maxBytes, Consumer<List<LaneEntry>> done);
 
-  /** Where to start reading so as to miss no event with {@code earliest >= time}. */
-  Start seek(long time);
+  /** Where to start reading so as to miss no event with {@code earliest >= timeMicros}. */
+  Start seek(long timeMicros);
 
   /**
    * @param after a committed number, perhaps a little earlier than need be; 0 for the beginning
    * @param frontier the frontier of that entry
-   * @param reach the reach of that entry. It is {@code time} or more only if {@code keep} has
+   * @param reachMicros the reach of that entry. It is {@code time} or more only if {@code keep} has
    *     removed entries that were asked for
    * @param unbroken whether this copy has all later entries that are not lost. If not, the time may
    *     lie in a gap, and another copy may know a much later start
    */
-  record Start(long after, long frontier, long reach, boolean unbroken) {}
+  record Start(long after, long frontier, long reachMicros, boolean unbroken) {}
 
   /**
    * The last time that the lane went on without a majority of its disks.
    *
    * @param count how often that has happened
    * @param keptEntries the entries after this number were replaced by others
-   * @param resumeAt a frontier beyond any that the lost disks can have promised
+   * @param resumeAtMicros a frontier beyond any that the lost disks can have promised
    */
-  record Loss(int count, long keptEntries, long resumeAt) {
+  record Loss(int count, long keptEntries, long resumeAtMicros) {
     public static final Loss NONE = new Loss(0, 0, Micros.BEGINNING);
   }
 }

@@ -2,8 +2,8 @@ package io.tidemark.lane;
 
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 
 /**
  * Where one disk's copy of a lane begins. Both times are the reach of an entry, which is the
@@ -14,7 +14,7 @@ import io.tidemark.wire.Writer;
  * @param removedUpToMicros that of the entries which {@code keep} has ever removed from the copy
  */
 public record LaneStart(int lane, long lacksUpToMicros, long removedUpToMicros) {
-  public static LaneStart read(Reader in) {
+  public static LaneStart read(WireReader in) {
     var start = new LaneStart(in.natural(), in.int64(), in.int64());
     if (!Micros.isTime(start.lacksUpToMicros) || !Micros.isTime(start.removedUpToMicros)) {
       throw new MalformedException("The start of a lane's copy is out of range.");
@@ -22,7 +22,7 @@ public record LaneStart(int lane, long lacksUpToMicros, long removedUpToMicros) 
     return start;
   }
 
-  public Writer writeTo(Writer out) {
+  public WireWriter writeTo(WireWriter out) {
     return out.varint(lane).int64(lacksUpToMicros).int64(removedUpToMicros);
   }
 

@@ -1,7 +1,7 @@
 package io.tidemark.lane;
 
-import io.tidemark.host.Topic;
-import io.tidemark.wire.Reader;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.wire.WireReader;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -40,7 +40,7 @@ public interface Lanes {
   void handOver(Runnable done);
 
   /** Takes a message of topic {@code LANE} or {@code LANE_REPAIR}. */
-  void receive(Topic topic, int from, Reader message);
+  void receive(MessageTopic topic, int from, WireReader message);
 
   /** Takes the hint that a node has probably died, so that its lanes are taken over at once. */
   void connectionLost(int peer);
@@ -58,11 +58,11 @@ public interface Lanes {
   Optional<String> missingMemberships();
 
   /** What keeps lanes from going on after an operator has accepted a loss, in words. */
-  List<String> obstaclesToForcing();
+  List<String> blockersToForcing();
 
   /** True while too much waits in memory for this node's own disk, even if others have saved it. */
   boolean diskBackedUp();
 
-  /** Frees, when it suits, entries whose reach and frontier are both before {@code time}. */
-  void removeBefore(long time);
+  /** Frees, when it suits, entries whose reach and frontier are both before {@code timeMicros}. */
+  void removeBefore(long timeMicros);
 }

@@ -4,12 +4,12 @@ import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Host;
-import io.tidemark.host.Topic;
+import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +34,9 @@ public final class ChangeLog {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeLog.class);
 
   /** A start of the whole cluster reads up to this much of the lanes again, to look for changes. */
-  private static final long LONGEST_UNSAVED_MICROS = 30 * Micros.SECOND;
+  private static final long MAX_UNSAVED_MICROS = 30 * Micros.SECOND;
 
-  private static final long VERDICT_PATIENCE_MICROS = 10 * Micros.SECOND;
+  private static final long VERDICT_TIMEOUT_MICROS = 10 * Micros.SECOND;
   private static final ChangeOutcome STALLED =
       new ChangeOutcome.Unknown(
           "Finals are stalled or held back, and the members change only once they go on. Ask again.");
@@ -49,14 +49,14 @@ public final class ChangeLog {
   public record Pending(int version, long knownBeforeMicros, List<Proposal> undecided) {
     public static final Pending NONE = new Pending(0, Micros.BEGINNING, List.of());
 
-    public Writer writeTo(Writer out) {
+    public WireWriter writeTo(WireWriter out) {
       return out.varint(version)
           .int64(knownBeforeMicros)
           .list(undecided, (to, one) -> one.writeTo(to));
     }
 
-    public static Pending read(Reader in) {
-      return new Pending(in.natural(), time(in), in.list(Proposal::read));
+    public static Pending read(WireReader in) {
+      return new Pending(in.natural(), timeMicros(in), in.list(Proposal::read));
     }
   }
 
@@ -170,18 +170,18 @@ public final class ChangeLog {
     awaited.put(proposal, done);
     host.loop()
         .schedule(
-            host.layout().settings().paced(VERDICT_PATIENCE_MICROS), () -> tell(proposal, STALLED));
+            host.layout().settings().paced(VERDICT_TIMEOUT_MICROS), () -> tell(proposal, STALLED));
   }
 
   /** Adds to a gossip message how far this node has come. */
-  public void writeSummary(Writer out) {
+  public void writeSummary(WireWriter out) {
     out.varint(host.layout().version()).int64(knownBeforeMicros);
   }
 
   /** Takes a peer's summary, and sends it the changes if it lacks some. */
-  public void mergeSummary(int peer, Reader in) {
+  public void mergeSummary(int peer, WireReader in) {
     int version = in.natural();
-    long theirKnownBeforeMicros = time(in);
+    long theirKnownBeforeMicros = timeMicros(in);
     if (version <= host.layout().version()) {
       advance(theirKnownBeforeMicros);
     }
@@ -191,13 +191,13 @@ public final class ChangeLog {
   }
 
   public void sendHistory(int peer) {
-    Writer out = Topic.CHANGES.message().int64(knownBeforeMicros);
+    WireWriter out = MessageTopic.CHANGES.message().int64(knownBeforeMicros);
     host.network().send(peer, out.list(host.layout().history(), (to, one) -> one.writeTo(to)));
   }
 
-  /** Takes a message of {@link Topic#CHANGES}. */
-  public void receive(Reader in) {
-    long theirKnownBeforeMicros = time(in);
+  /** Takes a message of {@link MessageTopic#CHANGES}. */
+  public void receive(WireReader in) {
+    long theirKnownBeforeMicros = timeMicros(in);
     learn(in.list(Proposal::read), theirKnownBeforeMicros);
   }
 
@@ -248,7 +248,7 @@ public final class ChangeLog {
   }
 
   private void saveIfDue() {
-    long periodMicros = Math.min(LONGEST_UNSAVED_MICROS, host.layout().settings().horizon());
+    long periodMicros = Math.min(MAX_UNSAVED_MICROS, host.layout().settings().horizonMicros());
     if (!saving
         && (host.layout().version() > saved.layout().version()
             || knownBeforeMicros - saved.knownBeforeMicros() >= periodMicros)) {
@@ -263,7 +263,7 @@ public final class ChangeLog {
     }
   }
 
-  private static long time(Reader in) {
+  private static long timeMicros(WireReader in) {
     long micros = in.int64();
     if (micros < Micros.BEGINNING || micros >= Micros.NEVER) {
       throw new MalformedException("The time of a peer's changes is out of range.");

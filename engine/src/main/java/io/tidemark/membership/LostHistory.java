@@ -5,8 +5,8 @@ import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.Worker;
 import io.tidemark.lane.MissingEntries;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -46,11 +46,11 @@ public final class LostHistory {
     savedItems = items.size();
   }
 
-  public static List<Item> read(Reader in) {
+  public static List<Item> read(WireReader in) {
     return in.list(one -> new Item(one.natural(), one.natural(), MissingEntries.read(one)));
   }
 
-  public Writer writeTo(Writer out) {
+  public WireWriter writeTo(WireWriter out) {
     return out.list(
         List.copyOf(items),
         (to, item) -> item.entries().writeTo(to.varint(item.lane()).varint(item.timesForced())));
@@ -94,7 +94,7 @@ public final class LostHistory {
     }
     saving = true;
     int count = items.size();
-    Writer content = writeTo(new Writer());
+    WireWriter content = writeTo(new WireWriter());
     saver.submit(
         () -> {
           try {

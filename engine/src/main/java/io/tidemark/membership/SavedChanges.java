@@ -5,8 +5,8 @@ import io.tidemark.host.AtomicFiles;
 import io.tidemark.host.Disk;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.Optional;
 
@@ -25,7 +25,7 @@ public record SavedChanges(Layout layout, long knownBeforeMicros) {
     return AtomicFiles.readChecked(disk, PATH, SavedChanges::decode);
   }
 
-  private static SavedChanges decode(Reader in) {
+  private static SavedChanges decode(WireReader in) {
     int format = in.int8();
     long knownBeforeMicros = in.int64();
     if (format != FORMAT || !Micros.isTime(knownBeforeMicros)) {
@@ -37,7 +37,7 @@ public record SavedChanges(Layout layout, long knownBeforeMicros) {
   /** After a crash the file has its old content or its new. */
   SavedChanges write(Disk disk) throws IOException {
     AtomicFiles.replaceChecked(
-        disk, PATH, layout.writeTo(new Writer().int8(FORMAT).int64(knownBeforeMicros)));
+        disk, PATH, layout.writeTo(new WireWriter().int8(FORMAT).int64(knownBeforeMicros)));
     return this;
   }
 }

@@ -5,8 +5,8 @@ import io.tidemark.cluster.PartitionSet;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.query.Answer;
-import io.tidemark.query.Asker;
 import io.tidemark.query.Query;
+import io.tidemark.query.QuerySender;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.LinkedHashMap;
@@ -36,53 +36,53 @@ public final class DigestCheck {
   private static final long HISTORY_STEP_MICROS = 250 * Micros.MILLI;
 
   private static final long BETWEEN_PASSES_MICROS = 600 * Micros.SECOND;
-  private static final long PATIENCE_MICROS = 5 * Micros.SECOND;
+  private static final long TIMEOUT_MICROS = 5 * Micros.SECOND;
 
-  private record Replica(int partition, int node) {}
+  private record OtherOwner(int partition, int node) {}
 
   private final Host host;
   private final Clock clock;
-  private final Asker asker;
+  private final QuerySender querySender;
   private final Supplier<PartitionSet> partitions;
   private final IntFunction<List<Integer>> owners;
 
   /** In the order in which they get their next step through history. */
-  private final Map<Replica, Comparison> comparisons = new LinkedHashMap<>();
+  private final Map<OtherOwner, Comparison> comparisons = new LinkedHashMap<>();
 
   private DigestCheck(
       Host host,
       Clock clock,
-      Asker asker,
+      QuerySender querySender,
       Supplier<PartitionSet> partitions,
       IntFunction<List<Integer>> owners) {
     this.partitions = partitions;
     this.owners = owners;
     this.host = host;
     this.clock = clock;
-    this.asker = asker;
+    this.querySender = querySender;
   }
 
   public static void start(
       Host host,
       Clock clock,
-      Asker asker,
+      QuerySender querySender,
       Supplier<PartitionSet> partitions,
       IntFunction<List<Integer>> owners) {
-    DigestCheck check = new DigestCheck(host, clock, asker, partitions, owners);
+    DigestCheck check = new DigestCheck(host, clock, querySender, partitions, owners);
     host.loop().every(host.layout().settings().paced(RECENT_PERIOD_MICROS), check::compareRecent);
     host.loop().every(host.layout().settings().paced(HISTORY_STEP_MICROS), check::compareHistory);
   }
 
   private void compareRecent() {
-    long passed = clock.passed();
+    long passed = clock.passedMicros();
     if (passed == Micros.BEGINNING) {
       return;
     }
-    Set<Replica> replicas = replicas();
+    Set<OtherOwner> replicas = replicas();
     comparisons.keySet().retainAll(replicas);
     long recentFrom =
-        host.layout().settings().windowOf(passed - host.layout().settings().horizon());
-    for (Replica replica : replicas) {
+        host.layout().settings().windowOf(passed - host.layout().settings().horizonMicros());
+    for (OtherOwner replica : replicas) {
       comparisons
           .computeIfAbsent(replica, unused -> new Comparison(replica, recentFrom))
           .recent
@@ -90,13 +90,13 @@ public final class DigestCheck {
     }
   }
 
-  private Set<Replica> replicas() {
+  private Set<OtherOwner> replicas() {
 
-    Set<Replica> replicas = new LinkedHashSet<>();
+    Set<OtherOwner> replicas = new LinkedHashSet<>();
     for (int partition : partitions.get().stream().toArray()) {
       for (int node : owners.apply(partition)) {
         if (node != host.self()) {
-          replicas.add(new Replica(partition, node));
+          replicas.add(new OtherOwner(partition, node));
         }
       }
     }
@@ -116,20 +116,20 @@ public final class DigestCheck {
 
   /** How far one partition has been compared with one other owner. */
   private final class Comparison {
-    private final Replica replica;
+    private final OtherOwner replica;
     private final Cursor recent;
     private Cursor history;
-    private long passBeganAt;
+    private long passBeganAtMicros;
 
-    Comparison(Replica replica, long recentFrom) {
+    Comparison(OtherOwner replica, long recentFromMicros) {
       this.replica = replica;
-      this.recent = new Cursor(replica, recentFrom, Micros.NEVER);
+      this.recent = new Cursor(replica, recentFromMicros, Micros.NEVER);
       beginPass();
     }
 
     boolean hasHistoryDue() {
       return history.isAtEnd()
-          ? host.loop().now() - passBeganAt >= BETWEEN_PASSES_MICROS
+          ? host.loop().nowMicros() - passBeganAtMicros >= BETWEEN_PASSES_MICROS
           : !history.isAsking();
     }
 
@@ -141,75 +141,76 @@ public final class DigestCheck {
     }
 
     private void beginPass() {
-      history = new Cursor(replica, Micros.BEGINNING, recent.from);
-      passBeganAt = host.loop().now();
+      history = new Cursor(replica, Micros.BEGINNING, recent.fromMicros);
+      passBeganAtMicros = host.loop().nowMicros();
     }
   }
 
-  /** The windows that are still to be compared: from {@code from} up to {@code end}. */
+  /** The windows that are still to be compared: from {@code fromMicros} up to {@code endMicros}. */
   private final class Cursor {
-    private final Replica replica;
-    private final long end;
-    private long from;
+    private final OtherOwner replica;
+    private final long endMicros;
+    private long fromMicros;
     private Cancellable asking = Cancellable.NOTHING;
-    private long askedAt = Micros.BEGINNING;
+    private long askedAtMicros = Micros.BEGINNING;
 
-    Cursor(Replica replica, long from, long end) {
+    Cursor(OtherOwner replica, long fromMicros, long endMicros) {
       this.replica = replica;
-      this.from = host.layout().settings().windowOf(from);
-      this.end = end;
+      this.fromMicros = host.layout().settings().windowOf(fromMicros);
+      this.endMicros = endMicros;
     }
 
     boolean isAtEnd() {
-      return from >= end;
+      return fromMicros >= endMicros;
     }
 
     boolean isAsking() {
-      return host.loop().now() - askedAt < PATIENCE_MICROS;
+      return host.loop().nowMicros() - askedAtMicros < TIMEOUT_MICROS;
     }
 
     void step() {
       if (!isAsking()) {
         asking.cancel();
-        ask(host.self(), end, null);
+        ask(host.self(), endMicros, null);
       }
     }
 
     /** {@code other} is what the other of the two owners has said about the same windows. */
-    private void ask(int node, long until, Answer.Digest other) {
-      askedAt = host.loop().now();
-      Query query = new Query.Digest(replica.partition(), from, until);
-      asking = asker.ask(node, query, 0, answer -> onAnswer(node, until, other, answer));
+    private void ask(int node, long untilMicros, Answer.Digest other) {
+      askedAtMicros = host.loop().nowMicros();
+      Query query = new Query.Digest(replica.partition(), fromMicros, untilMicros);
+      asking =
+          querySender.ask(node, query, 0, answer -> onAnswer(node, untilMicros, other, answer));
     }
 
-    private void onAnswer(int node, long asked, Answer.Digest other, Answer answer) {
-      askedAt = Micros.BEGINNING;
+    private void onAnswer(int node, long askedMicros, Answer.Digest other, Answer answer) {
+      askedAtMicros = Micros.BEGINNING;
       if (answer instanceof Answer.Removed removed) {
-        from = Math.max(from, removed.oldestWindow());
+        fromMicros = Math.max(fromMicros, removed.oldestWindow());
       } else if (answer instanceof Answer.Missing gap) {
         // A later pass through history compares these, once they have been filled.
-        from = Math.max(from, gap.until());
+        fromMicros = Math.max(fromMicros, gap.untilMicros());
       } else if (answer instanceof Answer.Digest digest
-          && digest.until() > from
-          && digest.until() <= asked) {
-        if (other == null || digest.until() < other.until()) {
-          ask(node == host.self() ? replica.node() : host.self(), digest.until(), digest);
+          && digest.untilMicros() > fromMicros
+          && digest.untilMicros() <= askedMicros) {
+        if (other == null || digest.untilMicros() < other.untilMicros()) {
+          ask(node == host.self() ? replica.node() : host.self(), digest.untilMicros(), digest);
           return;
         }
         if (digest.checksum() != other.checksum()) {
-          raiseAlarm(digest.until());
+          raiseAlarm(digest.untilMicros());
         }
-        from = digest.until();
+        fromMicros = digest.untilMicros();
       }
     }
 
-    private void raiseAlarm(long until) {
+    private void raiseAlarm(long untilMicros) {
       host.counters().add(Counter.DIGEST_MISMATCHES, 1);
       LOG.error(
           "The finals of partition {} from {} up to {} differ from those on {}. Run 'tidemark audit'.",
           replica.partition(),
-          Math.max(0, from),
-          until,
+          Math.max(0, fromMicros),
+          untilMicros,
           host.layout().cluster().name(replica.node()));
     }
   }

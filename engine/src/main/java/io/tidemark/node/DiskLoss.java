@@ -2,7 +2,7 @@ package io.tidemark.node;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.lane.MissingEntries;
-import io.tidemark.lane.store.Ranges;
+import io.tidemark.lane.store.EntryRanges;
 import io.tidemark.membership.LostHistory;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -32,7 +32,7 @@ public record DiskLoss(
   public record Tail(int lane, long fromMicros) {}
 
   /** How far an operator's word goes. */
-  public enum Word {
+  public enum Declaration {
     /** It only asks what would happen. */
     DRY_RUN,
     /** The disks are gone, provided that no saved event goes with them. */
@@ -43,12 +43,12 @@ public record DiskLoss(
 
   static DiskLoss of(
       Layout layout,
-      Collection<Sighting> survey,
+      Collection<PeerStatus> survey,
       Set<Integer> named,
       boolean repeated,
       List<Integer> lanesWithoutMajority,
       LostHistory accepted) {
-    Set<Integer> heard = survey.stream().map(Sighting::node).collect(Collectors.toSet());
+    Set<Integer> heard = survey.stream().map(PeerStatus::node).collect(Collectors.toSet());
     Map<Integer, List<StoredLane>> copies =
         survey.stream()
             .flatMap(one -> one.copies().stored().stream())
@@ -58,7 +58,7 @@ public record DiskLoss(
     return new DiskLoss(
         survey.stream()
             .filter(one -> !repeated && named.contains(one.node()) && one.copies().hasItsData())
-            .map(Sighting::node)
+            .map(PeerStatus::node)
             .toList(),
         IntStream.of(layout.members())
             .filter(node -> !named.contains(node) && !heard.contains(node))
@@ -71,9 +71,10 @@ public record DiskLoss(
   }
 
   /** Whether a node acts on that word. */
-  public boolean allows(Word word) {
+  public boolean allows(Declaration word) {
     return intact.isEmpty()
-        && (word == Word.ACCEPT_LOSS || word == Word.GONE && tails.isEmpty() && history.isEmpty());
+        && (word == Declaration.ACCEPT_LOSS
+            || word == Declaration.GONE && tails.isEmpty() && history.isEmpty());
   }
 
   /** A copy that has missed a forced change may have entries that the lane went on without. */
@@ -90,12 +91,14 @@ public record DiskLoss(
   private static List<LostHistory.Item> onNoDisk(List<StoredLane> copies, LostHistory accepted) {
     StoredLane longest =
         copies.stream().max(Comparator.comparingLong(StoredLane::committed)).orElseThrow();
-    Ranges lost = Ranges.of(longest.missing());
+    EntryRanges lost = EntryRanges.of(longest.missing());
     copies.forEach(
         copy ->
             lost.removeAll(
-                new Ranges().add(0, copy.committed()).removeAll(Ranges.of(copy.missing()))));
-    lost.removeAll(Ranges.of(accepted.entries(longest.lane(), longest.timesForced())));
+                new EntryRanges()
+                    .add(0, copy.committed())
+                    .removeAll(EntryRanges.of(copy.missing()))));
+    lost.removeAll(EntryRanges.of(accepted.entries(longest.lane(), longest.timesForced())));
     List<LostHistory.Item> items = new ArrayList<>();
     for (long after = lost.absentUpTo(0); after != Long.MAX_VALUE; ) {
       long upTo = lost.unbrokenUpTo(after);

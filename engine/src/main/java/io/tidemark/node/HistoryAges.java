@@ -2,8 +2,8 @@ package io.tidemark.node;
 
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,7 +22,7 @@ final class HistoryAges {
   /** A peer's monotonic clock may run a little faster than ours, so its ages are cut by a part. */
   private static final int PEER_DISCOUNT = 500;
 
-  private record Mark(long madeAt, long storedBefore) {}
+  private record Mark(long madeAtMicros, long storedBeforeMicros) {}
 
   /** The oldest first. Both parts of a mark grow along the list. */
   private List<Mark> marks = new ArrayList<>();
@@ -30,9 +30,9 @@ final class HistoryAges {
   private long runningMicros;
 
   /** Counts some running time, at the end of which all windows before a time had been stored. */
-  void advance(long elapsedMicros, long storedBefore) {
+  void advance(long elapsedMicros, long storedBeforeMicros) {
     runningMicros += elapsedMicros;
-    marks.add(new Mark(runningMicros, storedBefore));
+    marks.add(new Mark(runningMicros, storedBeforeMicros));
     thin();
   }
 
@@ -40,26 +40,26 @@ final class HistoryAges {
   long olderThan(long ageMicros) {
     long time = Micros.BEGINNING;
     for (Mark mark : marks) {
-      if (runningMicros - mark.madeAt() >= ageMicros) {
-        time = mark.storedBefore();
+      if (runningMicros - mark.madeAtMicros() >= ageMicros) {
+        time = mark.storedBeforeMicros();
       }
     }
     return time;
   }
 
-  Writer writeTo(Writer out) {
+  WireWriter writeTo(WireWriter out) {
     out.varint(marks.size());
     long previous = 0;
     for (Mark mark : marks) {
-      out.varint((runningMicros - mark.madeAt()) / Micros.MILLI)
-          .zigzag(mark.storedBefore() - previous);
-      previous = mark.storedBefore();
+      out.varint((runningMicros - mark.madeAtMicros()) / Micros.MILLI)
+          .zigzag(mark.storedBeforeMicros() - previous);
+      previous = mark.storedBeforeMicros();
     }
     return out;
   }
 
   /** Adds what {@link #writeTo} wrote, here before a restart or on a peer. */
-  void merge(Reader in, boolean fromPeer) {
+  void merge(WireReader in, boolean fromPeer) {
     List<Mark> read = new ArrayList<>();
     long storedBefore = 0;
     for (int left = in.count(); left > 0; left--) {
@@ -74,7 +74,7 @@ final class HistoryAges {
       read.add(new Mark(runningMicros - age + (fromPeer ? age / PEER_DISCOUNT : 0), storedBefore));
     }
     marks.addAll(read);
-    marks.sort(Comparator.comparingLong(Mark::madeAt));
+    marks.sort(Comparator.comparingLong(Mark::madeAtMicros));
     thin();
   }
 
@@ -82,11 +82,12 @@ final class HistoryAges {
     List<Mark> kept = new ArrayList<>(marks.size());
     for (Mark mark : marks) {
       int last = kept.size() - 1;
-      if (mark.storedBefore() <= (last < 0 ? Micros.BEGINNING : kept.get(last).storedBefore())) {
+      if (mark.storedBeforeMicros()
+          <= (last < 0 ? Micros.BEGINNING : kept.get(last).storedBeforeMicros())) {
         continue;
       }
-      long allowedGap = (runningMicros - mark.madeAt()) / RESOLUTION;
-      if (last > 0 && mark.madeAt() - kept.get(last - 1).madeAt() <= allowedGap) {
+      long allowedGap = (runningMicros - mark.madeAtMicros()) / RESOLUTION;
+      if (last > 0 && mark.madeAtMicros() - kept.get(last - 1).madeAtMicros() <= allowedGap) {
         kept.remove(last);
       }
       kept.add(mark);

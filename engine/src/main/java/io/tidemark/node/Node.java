@@ -2,48 +2,48 @@ package io.tidemark.node;
 
 import io.tidemark.clock.CheckedClock;
 import io.tidemark.clock.Clock;
+import io.tidemark.clock.ClockVoters;
 import io.tidemark.clock.NarrowedClock;
-import io.tidemark.clock.Seats;
-import io.tidemark.cluster.Change;
 import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
+import io.tidemark.gossip.ClusterProgress;
+import io.tidemark.gossip.FailureDetector;
 import io.tidemark.gossip.Gossip;
-import io.tidemark.gossip.Liveness;
-import io.tidemark.gossip.Progress;
-import io.tidemark.gossip.RegionSilence;
-import io.tidemark.gossip.SavedProgress;
+import io.tidemark.gossip.RegionFailureDetector;
+import io.tidemark.gossip.SavedClusterProgress;
 import io.tidemark.gossip.SlowStart;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
+import io.tidemark.host.MessageTopic;
 import io.tidemark.host.PacedHost;
-import io.tidemark.host.Topic;
 import io.tidemark.ingest.Ingest;
-import io.tidemark.lane.Activity;
+import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.lane.store.EntryRanges;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LaneLog;
 import io.tidemark.lane.store.LaneStore;
-import io.tidemark.lane.store.Ranges;
 import io.tidemark.membership.ChangeLog;
 import io.tidemark.membership.LostHistory;
 import io.tidemark.owner.Owner;
-import io.tidemark.owner.archive.Reach;
-import io.tidemark.query.Asker;
+import io.tidemark.owner.archive.InfluenceBounds;
+import io.tidemark.query.QuerySender;
+import io.tidemark.route.FeedRouting;
 import io.tidemark.route.Feeds;
-import io.tidemark.route.Routes;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
+import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,9 +56,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One node: every part, wired in the order in which an event meets them. */
-public final class Node implements Service {
+public final class Node implements NodeService {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-  private static final Topic[] TOPICS = Topic.values();
+  private static final MessageTopic[] TOPICS = MessageTopic.values();
 
   /** A stream that has waited this long is ended, if the node is out of touch by then. */
   private static final long CUT_OFF_MICROS = 3 * Micros.SECOND;
@@ -72,16 +72,16 @@ public final class Node implements Service {
   private final ChangeLog changes;
   private final LostHistory lostHistory;
   private final Gossip gossip;
-  private final Progress progress;
+  private final ClusterProgress progress;
   private final LaneStore store;
   private final Lanes lanes;
   private final Ingest ingest;
-  private final Routes routes;
-  private final RegionSilence regionSilence;
+  private final FeedRouting routing;
+  private final RegionFailureDetector regionSilence;
   private final Owner owner;
-  private final Queries queries;
-  private final Survey survey;
-  private final MemberSteps memberSteps;
+  private final QueryTransport queries;
+  private final ClusterSurvey survey;
+  private final MemberChangeDriver memberSteps;
   private final Retention retention;
 
   /** Reads the disk, and starts. Call it on the node's loop. */
@@ -99,70 +99,87 @@ public final class Node implements Service {
     this.store = store;
     changes = new ChangeLog(host);
     lostHistory = changes.lostHistory();
-    Seats seats = new Seats(host::layout);
-    progress = new Progress(host.layout());
-    SavedProgress.keep(host, progress);
-    checkedClock = new CheckedClock(host, seats);
+    ClockVoters voters = new ClockVoters(host::layout);
+    progress = new ClusterProgress(host.layout());
+    SavedClusterProgress.keep(host, progress);
+    checkedClock = new CheckedClock(host, voters);
     clock = new NarrowedClock(host, checkedClock);
-    gossip = new Gossip(host, seats, checkedClock, progress, changes);
-    gossip.liveness().countAsAwayWhile(store::isStalled);
-    SlowStart slowStart = new SlowStart(host, gossip.liveness(), this::leadsAndGivesFinals);
+    gossip = new Gossip(host, voters, checkedClock, progress, changes);
+    gossip.failureDetector().countAsAwayWhile(store::isStalled);
+    SlowStart slowStart = new SlowStart(host, gossip.failureDetector(), this::leadsAndGivesFinals);
     lanes =
         new FencedLanes(
-            PacedHost.of(host), store, clock::passed, gossip.liveness(), slowStart::defers);
-    Reach reach = new Reach(host.layout().settings());
-    store.takeHints(() -> reach.oldestReplayed(progress.storedBefore()), gossip.liveness()::isAway);
-    store.takeGoneNodes(gossip.liveness()::isGone);
+            PacedHost.of(host),
+            store,
+            clock::passedMicros,
+            gossip.failureDetector(),
+            slowStart::defers);
+    InfluenceBounds influence = new InfluenceBounds(host.layout().settings());
+    store.takeHints(
+        () -> influence.oldestReplayedMicros(progress.storedBeforeMicros()),
+        gossip.failureDetector()::isAway);
+    store.takeGoneNodes(gossip.failureDetector()::isGone);
     store.takeLostEntries(this::lostEntries);
-    Activity activity = gossip.activity();
-    routes =
-        new Routes(
-            PacedHost.of(host), clock, lanes, progress, gossip.liveness(), activity, changes);
+    EventActivity activity = gossip.activity();
+    routing =
+        new FeedRouting(
+            PacedHost.of(host),
+            clock,
+            lanes,
+            progress,
+            gossip.failureDetector(),
+            activity,
+            changes);
 
-    regionSilence = new RegionSilence(host, activity, this::connectionLost);
-    ingest = new Ingest(host, clock, lanes, activity, routes::ownersStrained);
+    regionSilence = new RegionFailureDetector(host, activity, this::connectionLost);
+    ingest = new Ingest(host, clock, lanes, activity, routing::ownersOverloaded);
     retention = new Retention(host, clock, progress, this::removeBefore);
     owner =
         Owner.open(
             host,
             clock,
-            routes,
-            gossip.liveness(),
+            routing,
+            gossip.failureDetector(),
             progress,
             store.copyThrottle(),
             retention::mayHaveAgedBeforeMicros);
     owner.takeLaneStarts(store::laneStarts);
     owner.takeLostEntries(lostHistory::entries);
-    Queries.Local lookUps = new LookUps(host, clock, owner::ask, owner::feeds);
+    QueryTransport.Local lookUps = new LinearizableLookUps(host, clock, owner::ask, owner::feeds);
     queries =
-        new Queries(
+        new QueryTransport(
             host, new WindowsBeforeStart(host.layout().settings(), gossip.clusterStart(), lookUps));
     DigestCheck.start(host, clock, queries, owner::partitions, owner::computing);
     memberSteps =
-        new MemberSteps(
-            host, gossip.liveness(), lanes, lostHistory, () -> notWhole().isEmpty(), this::propose);
-    survey = new Survey(host, this::sighting);
+        new MemberChangeDriver(
+            host,
+            gossip.failureDetector(),
+            lanes,
+            lostHistory,
+            () -> notWhole().isEmpty(),
+            this::propose);
+    survey = new ClusterSurvey(host, this::peerStatus);
   }
 
   /** Takes a message from another node, or from this one. */
   public void receive(int from, byte[] message) {
     try {
-      Reader in = new Reader(message);
-      Topic topic = TOPICS[in.below(TOPICS.length)];
-      if (topic != Topic.CHANGES && !host.layout().isMember(from)) {
+      WireReader in = new WireReader(message);
+      MessageTopic topic = TOPICS[in.below(TOPICS.length)];
+      if (topic != MessageTopic.CHANGES && !host.layout().isMember(from)) {
         // One of the two is behind. If that is the sender, it now learns that it was removed.
-        if (topic == Topic.GOSSIP && from < host.layout().cluster().size()) {
+        if (topic == MessageTopic.GOSSIP && from < host.layout().cluster().size()) {
           changes.sendHistory(from);
         }
         return;
       }
-      routes.heardFrom(from);
+      routing.heardFrom(from);
       regionSilence.heardFrom(from);
       switch (topic) {
         case CHANGES -> changes.receive(in);
         case MEMBER_STEPS -> memberSteps.receive(from, in);
         case LANE, LANE_REPAIR -> lanes.receive(topic, from, in);
-        case ROUTE, RELIEF -> routes.receive(topic, from, in);
+        case ROUTE, BACKPRESSURE -> routing.receive(topic, from, in);
         case GOSSIP -> gossip.receive(from, in);
         case QUERY -> queries.receive(from, in);
         case ARCHIVE -> owner.receive(from, in);
@@ -185,13 +202,13 @@ public final class Node implements Service {
   }
 
   @Override
-  public Receipt.Refused hold(String name, long from, String token) {
-    return ingest.hold(name, from, token);
+  public Receipt.Refused hold(String name, long fromMicros, String token) {
+    return ingest.hold(name, fromMicros, token);
   }
 
   @Override
-  public long promised() {
-    return ingest.promised();
+  public long promisedMicros() {
+    return ingest.promisedMicros();
   }
 
   @Override
@@ -205,7 +222,7 @@ public final class Node implements Service {
   }
 
   @Override
-  public Asker asker(String token) {
+  public QuerySender querySender(String token) {
     return queries.forToken(token);
   }
 
@@ -214,21 +231,22 @@ public final class Node implements Service {
    */
   public void connectionLost(int peer) {
     lanes.connectionLost(peer);
-    routes.connectionLost(peer);
+    routing.connectionLost(peer);
   }
 
   @Override
-  public Asker asker() {
+  public QuerySender querySender() {
     return queries;
   }
 
   @Override
   public String whyBehind(long window, long waitedMicros) {
     Settings settings = host.layout().settings();
-    if (waitedMicros > settings.paced(CUT_OFF_MICROS) && gossip.liveness().inTouchMicros() == 0) {
+    if (waitedMicros > settings.paced(CUT_OFF_MICROS)
+        && gossip.failureDetector().inTouchMicros() == 0) {
       return "This node does not hear from most of the cluster, so it may have fallen behind.";
     }
-    long overdue = progress.frontier() - window - settings.window();
+    long overdue = progress.frontier() - window - settings.windowMicros();
     return Math.min(overdue, waitedMicros) > settings.paced(OVERDUE_MICROS)
         ? "The cluster's frontier is %d s past window %d, but this node can't get its finals."
             .formatted(overdue / Micros.SECOND, window)
@@ -236,15 +254,15 @@ public final class Node implements Service {
   }
 
   @Override
-  public void survey(Consumer<List<Sighting>> done) {
+  public void survey(Consumer<List<PeerStatus>> done) {
     survey.all(done);
   }
 
   @Override
-  public Status status() {
+  public NodeStatus status() {
     Feeds feeds = owner.feeds();
     Clock.Reading now = clock.read();
-    return new Status(
+    return new NodeStatus(
         name(host.self()),
         copies(),
         feeds.frontier(),
@@ -252,12 +270,12 @@ public final class Node implements Service {
         now == null ? host.clock().read() : now.own(),
         now == null ? null : now.narrowed(),
         checkedClock.jumpMicros(),
-        checkedClock.estimate(),
+        checkedClock.estimateMicros(),
         owner.caughtUp(),
         lanes.all().stream()
             .map(
                 lane ->
-                    new Status.LaneStatus(
+                    new NodeStatus.LaneStatus(
                         name(lane.id()),
                         lane.leads(),
                         lane.caughtUp(),
@@ -269,7 +287,7 @@ public final class Node implements Service {
   }
 
   @Override
-  public void propose(Change change, Consumer<ChangeOutcome> done) {
+  public void propose(MemberChange change, Consumer<ChangeOutcome> done) {
     Optional<String> objection = host.layout().objection(change);
     Optional<Proposal> saved =
         objection.isPresent() ? Optional.empty() : ingest.propose(avoidingAbsentNodes(change));
@@ -287,7 +305,7 @@ public final class Node implements Service {
 
   @Override
   public void considerGone(
-      Set<Integer> nodes, DiskLoss.Word word, boolean repeated, Consumer<DiskLoss> done) {
+      Set<Integer> nodes, DiskLoss.Declaration word, boolean repeated, Consumer<DiskLoss> done) {
     survey.all(
         seen -> {
           Layout layout = host.layout();
@@ -295,7 +313,7 @@ public final class Node implements Service {
               lanes.atRiskWithout(nodes).stream().map(layout.cluster()::numberOf).toList();
           DiskLoss loss = DiskLoss.of(layout, seen, nodes, repeated, withoutMajority, lostHistory);
           if (loss.allows(word)) {
-            declareGone(nodes, word == DiskLoss.Word.ACCEPT_LOSS);
+            declareGone(nodes, word == DiskLoss.Declaration.ACCEPT_LOSS);
             // A node that did not answer may have the entries, so they are not given up yet.
             if (loss.unheard().isEmpty()) {
               lostHistory.addAll(loss.history());
@@ -311,12 +329,12 @@ public final class Node implements Service {
     return lanes.declareGone(nodes, acceptLoss);
   }
 
-  private Change avoidingAbsentNodes(Change change) {
-    return change instanceof Change.Join join
-        ? new Change.Join(
+  private MemberChange avoidingAbsentNodes(MemberChange change) {
+    return change instanceof MemberChange.Join join
+        ? new MemberChange.Join(
             join.nodes(),
             Arrays.stream(host.layout().members())
-                .filter(gossip.liveness()::isAway)
+                .filter(gossip.failureDetector()::isAway)
                 .boxed()
                 .toList())
         : change;
@@ -330,15 +348,15 @@ public final class Node implements Service {
   /** Passes this node's work on, and calls back when the process may end. */
   public void shutDown(Runnable done) {
     gossip.announceShutdown();
-    Shutdown.run(host.loop(), ingest, lanes, routes, queries, done);
+    GracefulShutdown.run(host.loop(), ingest, lanes, routing, queries, done);
   }
 
   public Owner owner() {
     return owner;
   }
 
-  public Liveness liveness() {
-    return gossip.liveness();
+  public FailureDetector failureDetector() {
+    return gossip.failureDetector();
   }
 
   public Lanes lanes() {
@@ -349,16 +367,16 @@ public final class Node implements Service {
     return lanes.get(host.self()).leads() && owner.caughtUp();
   }
 
-  private void removeBefore(long time) {
-    lanes.removeBefore(Math.min(time, changes.savedBeforeMicros()));
-    owner.removeBefore(time);
+  private void removeBefore(long timeMicros) {
+    lanes.removeBefore(Math.min(timeMicros, changes.savedBeforeMicros()));
+    owner.removeBefore(timeMicros);
   }
 
   private List<String> notReady() {
     List<String> reasons = new ArrayList<>();
-    Receipt.Refused obstacle = ingest.obstacle();
-    if (obstacle != null) {
-      reasons.add(obstacle.detail());
+    Receipt.Refused blocker = ingest.blocker();
+    if (blocker != null) {
+      reasons.add(blocker.detail());
     }
     if (store.diskFull()) {
       reasons.add("Its own disk is full.");
@@ -366,7 +384,7 @@ public final class Node implements Service {
     if (store.isStalled()) {
       reasons.add("Its own disk has stopped finishing writes.");
     }
-    reasons.addAll(lanes.obstaclesToForcing());
+    reasons.addAll(lanes.blockersToForcing());
     store
         .unavailableEntries()
         .forEach(entries -> reasons.add(entries.describe(host.layout().cluster())));
@@ -414,27 +432,27 @@ public final class Node implements Service {
     return reasons;
   }
 
-  private Sighting sighting() {
+  private PeerStatus peerStatus() {
     Counters counters = host.counters();
     Clock.Reading now = clock.read();
-    return new Sighting(
+    return new PeerStatus(
         host.self(),
         now == null ? host.clock().read() : now.own(),
         now == null ? null : now.narrowed(),
         counters.get(Counter.EVENTS_SAVED),
         Arrays.stream(Refusal.values()).mapToLong(counters::get).sum(),
         copies(),
-        gossip.liveness().gone());
+        gossip.failureDetector().gone());
   }
 
-  private Copies copies() {
+  private ReplicaStatus copies() {
     Layout layout = host.layout();
-    return new Copies(
+    return new ReplicaStatus(
         layout.version(),
         lanes.all().stream()
             .map(
                 lane ->
-                    new Copies.LaneCopy(
+                    new ReplicaStatus.HeldLane(
                         lane.id(), lane.caughtUp(), IntStream.of(lane.holders()).boxed().toList()))
             .toList(),
         owner.caughtUpPartitions(),
@@ -469,8 +487,8 @@ public final class Node implements Service {
             .allMatch(
                 lane ->
                     store.log(lane).committed() > 0
-                        && Ranges.of(store.missingEntries(lane))
-                            .removeAll(Ranges.of(lostEntries(lane)))
+                        && EntryRanges.of(store.missingEntries(lane))
+                            .removeAll(EntryRanges.of(lostEntries(lane)))
                             .isEmpty());
   }
 
@@ -483,9 +501,11 @@ public final class Node implements Service {
     if (loss.count() > 0
         && loss.keptEntries() == 0
         && lostHistory.entries(lane, loss.count()).stream().noneMatch(lost -> lost.upTo() == 0)) {
-      long stored = progress.storedBefore();
+      long stored = progress.storedBeforeMicros();
       long untilMicros =
-          stored == Micros.BEGINNING ? loss.resumeAt() : Math.min(loss.resumeAt(), stored - 1);
+          stored == Micros.BEGINNING
+              ? loss.resumeAtMicros()
+              : Math.min(loss.resumeAtMicros(), stored - 1);
       var past = new MissingEntries(0, 0, Micros.BEGINNING, untilMicros);
       lostHistory.addAll(List.of(new LostHistory.Item(lane, loss.count(), past)));
     }

@@ -1,6 +1,6 @@
 package io.tidemark.node;
 
-import io.tidemark.clock.Seats;
+import io.tidemark.clock.ClockVoters;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import java.util.ArrayList;
@@ -23,15 +23,15 @@ import java.util.stream.IntStream;
  */
 public final class Redundancy {
   private final Layout layout;
-  private final Map<Integer, Sighting> seen = new TreeMap<>();
-  private final Map<Integer, Map<Integer, Copies.LaneCopy>> copiesByLane = new TreeMap<>();
+  private final Map<Integer, PeerStatus> seen = new TreeMap<>();
+  private final Map<Integer, Map<Integer, ReplicaStatus.HeldLane>> copiesByLane = new TreeMap<>();
   private final List<String> missingCopies = new ArrayList<>();
   private final List<String> stalls = new ArrayList<>();
   private final SortedMap<Integer, List<String>> singlePoints = new TreeMap<>();
 
-  public Redundancy(Layout layout, Collection<Sighting> sightings) {
+  public Redundancy(Layout layout, Collection<PeerStatus> peerStatuses) {
     this.layout = layout;
-    for (Sighting one : sightings) {
+    for (PeerStatus one : peerStatuses) {
       if (layout.isMember(one.node())) {
         seen.put(one.node(), one);
         one.copies()
@@ -118,23 +118,25 @@ public final class Redundancy {
   }
 
   private void judgeClocks() {
-    Seats seats = new Seats(() -> layout);
-    seats.leaveOut(goneForAll());
+    ClockVoters voters = new ClockVoters(() -> layout);
+    voters.leaveOut(goneForAll());
     List<List<Integer>> heard =
-        IntStream.range(0, seats.count())
+        IntStream.range(0, voters.count())
             .mapToObj(
-                seat -> IntStream.of(seats.nodes(seat)).filter(seen::containsKey).boxed().toList())
+                seat -> IntStream.of(voters.nodes(seat)).filter(seen::containsKey).boxed().toList())
             .filter(nodes -> !nodes.isEmpty())
             .toList();
-    if (heard.size() < majorityOf(seats.count())) {
+    if (heard.size() < majorityOf(voters.count())) {
       stalls.add(
           "Only %d of %d regions are there to agree on the time."
-              .formatted(heard.size(), seats.count()));
-    } else if (heard.size() == majorityOf(seats.count())) {
+              .formatted(heard.size(), voters.count()));
+    } else if (heard.size() == majorityOf(voters.count())) {
       heard.stream()
           .filter(nodes -> nodes.size() == 1)
           .forEach(
-              nodes -> blame(nodes.get(0), "Too few regions would be left to agree on the time."));
+              nodes ->
+                  addSinglePoint(
+                      nodes.get(0), "Too few regions would be left to agree on the time."));
     }
   }
 
@@ -151,11 +153,11 @@ public final class Redundancy {
     if (working.size() < needed) {
       stalls.add(stall);
     } else if (working.size() == needed) {
-      working.forEach(node -> blame(node, risk));
+      working.forEach(node -> addSinglePoint(node, risk));
     }
   }
 
-  private void blame(int node, String risk) {
+  private void addSinglePoint(int node, String risk) {
     singlePoints.computeIfAbsent(node, key -> new ArrayList<>()).add(risk);
   }
 
@@ -165,7 +167,7 @@ public final class Redundancy {
    */
   private List<Integer> holders(int lane) {
     return copiesByLane.getOrDefault(lane, Map.of()).values().stream()
-        .map(Copies.LaneCopy::holders)
+        .map(ReplicaStatus.HeldLane::holders)
         .filter(
             holders ->
                 !holders.isEmpty()
@@ -183,7 +185,7 @@ public final class Redundancy {
   }
 
   private boolean votes(int node, int lane) {
-    Copies.LaneCopy copy = copiesByLane.getOrDefault(lane, Map.of()).get(node);
+    ReplicaStatus.HeldLane copy = copiesByLane.getOrDefault(lane, Map.of()).get(node);
     return copy != null && copy.votes();
   }
 

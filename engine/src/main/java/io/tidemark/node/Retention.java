@@ -2,17 +2,17 @@ package io.tidemark.node;
 
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Settings;
-import io.tidemark.gossip.Progress;
+import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.host.AtomicFiles;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
-import io.tidemark.host.Topic;
+import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -30,27 +30,27 @@ import org.slf4j.LoggerFactory;
 final class Retention {
   private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
   private static final String PATH = "retention/ages";
-  private static final int MOST_FILE_BYTES = 1 << 20;
+  private static final int MAX_FILE_BYTES = 1 << 20;
   private static final long TICK_MICROS = Micros.SECOND;
   private static final long FIRST_SAVE_MICROS = 2 * Micros.SECOND;
-  private static final long LONGEST_UNSAVED_MICROS = 600 * Micros.SECOND;
+  private static final long MAX_UNSAVED_MICROS = 600 * Micros.SECOND;
 
   /** At most this part of {@code keep} passes between two saves. */
   private static final int SAVES_PER_KEEP = 32;
 
   private final Host host;
   private final Clock clock;
-  private final Progress progress;
+  private final ClusterProgress progress;
   private final LongConsumer removeBefore;
   private final Worker worker;
   private final HistoryAges ages = new HistoryAges();
-  private long tickedAt;
+  private long tickedAtMicros;
   private long upMicros;
   private long saveAtUpMicros = FIRST_SAVE_MICROS;
   private boolean saving;
   private volatile long mayHaveAgedBeforeMicros;
 
-  Retention(Host host, Clock clock, Progress progress, LongConsumer removeBefore) {
+  Retention(Host host, Clock clock, ClusterProgress progress, LongConsumer removeBefore) {
     this.host = host;
     this.clock = clock;
     this.progress = progress;
@@ -58,7 +58,7 @@ final class Retention {
     worker = host.worker("retention", host.loop());
     load();
     noteAges();
-    tickedAt = host.loop().now();
+    tickedAtMicros = host.loop().nowMicros();
     host.loop().every(TICK_MICROS, this::tick);
   }
 
@@ -72,20 +72,19 @@ final class Retention {
 
   private void noteAges() {
     long uncountedMicros = savePeriodMicros() + 2 * TICK_MICROS;
-    mayHaveAgedBeforeMicros = ages.olderThan(host.layout().settings().keep() - uncountedMicros);
+    mayHaveAgedBeforeMicros =
+        ages.olderThan(host.layout().settings().keepMicros() - uncountedMicros);
   }
 
   private long savePeriodMicros() {
-    long keep = host.layout().settings().keep();
-    return keep == 0
-        ? LONGEST_UNSAVED_MICROS
-        : Math.min(LONGEST_UNSAVED_MICROS, keep / SAVES_PER_KEEP);
+    long keep = host.layout().settings().keepMicros();
+    return keep == 0 ? MAX_UNSAVED_MICROS : Math.min(MAX_UNSAVED_MICROS, keep / SAVES_PER_KEEP);
   }
 
   /** A message is either a peer's request for our ages, or its answer to ours. */
-  void receive(int from, Reader in) {
+  void receive(int from, WireReader in) {
     if (in.bool()) {
-      host.network().send(from, ages.writeTo(Topic.RETENTION.message().bool(false)));
+      host.network().send(from, ages.writeTo(MessageTopic.RETENTION.message().bool(false)));
     } else {
       // The ages are counted from the last tick, so that the next does not add time twice.
       count();
@@ -103,11 +102,13 @@ final class Retention {
       askPeers();
     }
     Settings settings = host.layout().settings();
-    if (settings.keep() == 0) {
+    if (settings.keepMicros() == 0) {
       return;
     }
-    long oldestKept = Math.min(clock.passed() - settings.keep(), ages.olderThan(settings.keep()));
-    oldestKept = Math.min(oldestKept, progress.storedBefore());
+    long oldestKept =
+        Math.min(
+            clock.passedMicros() - settings.keepMicros(), ages.olderThan(settings.keepMicros()));
+    oldestKept = Math.min(oldestKept, progress.storedBeforeMicros());
     if (oldestKept > 0) {
       removeBefore.accept(oldestKept - settings.recomputeMicros());
     }
@@ -115,24 +116,24 @@ final class Retention {
 
   /** A late tick counts as a short one: neither a pause nor a leap of this clock is running. */
   private void count() {
-    long now = host.loop().now();
-    long elapsed = Math.min(now - tickedAt, 2 * TICK_MICROS);
-    tickedAt = now;
+    long now = host.loop().nowMicros();
+    long elapsed = Math.min(now - tickedAtMicros, 2 * TICK_MICROS);
+    tickedAtMicros = now;
     upMicros += elapsed;
-    ages.advance(elapsed, progress.storedBefore());
+    ages.advance(elapsed, progress.storedBeforeMicros());
   }
 
   private void askPeers() {
     for (int peer : host.layout().holders(host.self())) {
       if (peer != host.self()) {
-        host.network().send(peer, Topic.RETENTION.message().bool(true));
+        host.network().send(peer, MessageTopic.RETENTION.message().bool(true));
       }
     }
   }
 
   private void load() {
     try {
-      AtomicFiles.read(host.disk(), PATH, MOST_FILE_BYTES)
+      AtomicFiles.read(host.disk(), PATH, MAX_FILE_BYTES)
           .ifPresent(bytes -> ages.merge(Checksums.verified(bytes), false));
     } catch (IOException | DiskUnavailableException | MalformedException e) {
       LOG.warn("Can't read {}, so peers must tell how old the history is: {}", PATH, e.toString());
@@ -142,7 +143,7 @@ final class Retention {
   private void save() {
     if (!saving) {
       saving = true;
-      Writer content = Checksums.prefixed(ages.writeTo(new Writer()).toBytes());
+      WireWriter content = Checksums.prefixed(ages.writeTo(new WireWriter()).toBytes());
       // A failure stops nothing, since a full disk is when history must go on being removed.
       worker.attempt(
           () -> {

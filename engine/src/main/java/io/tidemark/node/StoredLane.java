@@ -1,8 +1,8 @@
 package io.tidemark.node;
 
 import io.tidemark.lane.MissingEntries;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.List;
 
 /**
@@ -14,12 +14,12 @@ import java.util.List;
  */
 public record StoredLane(
     int lane, int timesForced, long committed, long frontierMicros, List<MissingEntries> missing) {
-  static StoredLane read(Reader in) {
+  static StoredLane read(WireReader in) {
     return new StoredLane(
         in.natural(), in.natural(), in.varint(), in.int64(), in.list(MissingEntries::read));
   }
 
-  Writer writeTo(Writer out) {
+  WireWriter writeTo(WireWriter out) {
     return out.varint(lane)
         .varint(timesForced)
         .varint(committed)

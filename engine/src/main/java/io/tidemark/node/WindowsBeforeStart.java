@@ -14,15 +14,15 @@ import java.util.function.Consumer;
  * horizon before the cluster first started. No node can have taken an event that old. The owner is
  * still asked, so that a start that some clock got wrong can never hide a result.
  */
-final class WindowsBeforeStart implements Queries.Local {
+final class WindowsBeforeStart implements QueryTransport.Local {
   private static final Answer START_UNKNOWN =
       new Answer.Unavailable("This node has not heard from its peers yet. Ask another.");
 
   private final Settings settings;
   private final ClusterStart start;
-  private final Queries.Local owner;
+  private final QueryTransport.Local owner;
 
-  WindowsBeforeStart(Settings settings, ClusterStart start, Queries.Local owner) {
+  WindowsBeforeStart(Settings settings, ClusterStart start, QueryTransport.Local owner) {
     this.settings = settings;
     this.start = start;
     this.owner = owner;
@@ -34,8 +34,9 @@ final class WindowsBeforeStart implements Queries.Local {
   }
 
   private Answer checked(Query query, Answer answer) {
-    long time = start.time();
-    if (windowOf(query) >= time - settings.horizon() - settings.window() || !isEmpty(answer)) {
+    long time = start.timeMicros();
+    if (windowOf(query) >= time - settings.horizonMicros() - settings.windowMicros()
+        || !isEmpty(answer)) {
       return answer;
     }
     return time == Micros.NEVER ? START_UNKNOWN : new Answer.BeforeStart(time);

@@ -1,17 +1,17 @@
 package io.tidemark.owner;
 
-import io.tidemark.host.Topic;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 
-/** The messages of {@link Topic#ARCHIVE}. Each names its kind, and then a partition. */
+/** The messages of {@link MessageTopic#ARCHIVE}. Each names its kind, and then a partition. */
 enum ArchiveMessage {
   /** What the sender has of the partition. It asks for a {@link #STANDING} in return. */
   ANNOUNCE,
   STANDING,
   /** Asks for the windows of some gaps. It and its answer name their {@link Route} next. */
   FETCH,
-  EXCERPT,
+  CHUNK,
   /** The question of a {@link RemovalSurvey}. It and its answer name their {@link Route} next. */
   SURVEY,
   OLDEST_HISTORY,
@@ -27,16 +27,16 @@ enum ArchiveMessage {
       return new Route(receiver, sender);
     }
 
-    Writer writeTo(Writer out) {
+    WireWriter writeTo(WireWriter out) {
       return out.varint(sender).varint(receiver);
     }
 
-    static Route read(Reader in) {
+    static Route read(WireReader in) {
       return new Route(in.natural(), in.natural());
     }
   }
 
-  Writer about(int partition) {
-    return Topic.ARCHIVE.message().varint(ordinal()).varint(partition);
+  WireWriter about(int partition) {
+    return MessageTopic.ARCHIVE.message().varint(ordinal()).varint(partition);
   }
 }

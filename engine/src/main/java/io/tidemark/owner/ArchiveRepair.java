@@ -4,26 +4,26 @@ import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
-import io.tidemark.gossip.Liveness;
+import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.CopyThrottle;
 import io.tidemark.host.Counter;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.Network;
-import io.tidemark.host.Size;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Worker;
 import io.tidemark.lane.LaneStart;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.owner.ArchiveMessage.Route;
 import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.ArchiveChunk;
 import io.tidemark.owner.archive.ArchiveFolder;
-import io.tidemark.owner.archive.Excerpt;
-import io.tidemark.owner.archive.Gaps;
-import io.tidemark.owner.ledger.Station;
+import io.tidemark.owner.archive.ArchiveGaps;
+import io.tidemark.owner.state.ShardContext;
 import io.tidemark.route.Feeds;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,21 +46,21 @@ final class ArchiveRepair {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveRepair.class);
 
   /** Requests beyond these are dropped, and their senders ask another node. */
-  private static final int MOST_OPEN_READS = 64;
+  private static final int MAX_OPEN_READS = 64;
 
   /** After this long, a recomputation gives way to a reader who waits for other windows. */
-  private static final long READERS_PATIENCE_MICROS = 5 * Micros.SECOND;
+  private static final long READERS_TIMEOUT_MICROS = 5 * Micros.SECOND;
 
   private final Host host;
   private final Settings settings;
   private final Clock clock;
   private final Feeds.Opener opener;
-  private final Liveness liveness;
+  private final FailureDetector failureDetector;
   private final OtherOwners others;
   private final CopyThrottle throttle;
-  private final Function<ArchiveFolder, Station> stations;
+  private final Function<ArchiveFolder, ShardContext> contexts;
   private final Worker reader;
-  private final Map<Integer, Backfill> backfills = new TreeMap<>();
+  private final Map<Integer, ArchiveBackfill> backfills = new TreeMap<>();
   private Recomputation recomputation;
   private int openReads;
   private Supplier<List<MissingEntries>> lost = List::of;
@@ -70,24 +70,24 @@ final class ArchiveRepair {
       Host host,
       Clock clock,
       Feeds.Opener opener,
-      Liveness liveness,
+      FailureDetector failureDetector,
       OtherOwners others,
       CopyThrottle throttle,
-      Function<ArchiveFolder, Station> stations) {
+      Function<ArchiveFolder, ShardContext> contexts) {
     this.host = host;
     this.settings = host.layout().settings();
     this.clock = clock;
     this.opener = opener;
-    this.liveness = liveness;
+    this.failureDetector = failureDetector;
     this.others = others;
     this.throttle = throttle;
-    this.stations = stations;
+    this.contexts = contexts;
     this.reader = host.worker("archive-copies", host.loop());
   }
 
   /** {@code shards} are those that the node runs now. */
   void tick(List<ShardHandle> shards) {
-    for (Backfill backfill : List.copyOf(backfills.values())) {
+    for (ArchiveBackfill backfill : List.copyOf(backfills.values())) {
       if (!shards.contains(backfill.shard)) {
         backfills.remove(backfill.shard.partition());
         finishRecomputing(backfill.shard.partition());
@@ -95,7 +95,7 @@ final class ArchiveRepair {
     }
     for (ShardHandle shard : shards) {
       backfills
-          .computeIfAbsent(shard.partition(), unused -> new Backfill(host, this, shard))
+          .computeIfAbsent(shard.partition(), unused -> new ArchiveBackfill(host, this, shard))
           .tick();
     }
     if (recomputation == null || recomputation.isOver()) {
@@ -104,7 +104,7 @@ final class ArchiveRepair {
         && backfills.values().stream()
             .anyMatch(
                 one ->
-                    one.demandUnmetMicros() > settings.paced(READERS_PATIENCE_MICROS)
+                    one.demandUnmetMicros() > settings.paced(READERS_TIMEOUT_MICROS)
                         && !recomputation.isAboutToFill(
                             one.shard.partition(), one.demandedWindow()))) {
       recomputation.close();
@@ -113,15 +113,15 @@ final class ArchiveRepair {
 
   /** One runs at a time, for all partitions of a column that need it. Null if none does. */
   private Recomputation startRecomputation() {
-    List<Backfill> needy =
+    List<ArchiveBackfill> needy =
         backfills.values().stream().filter(one -> one.toRecompute().isPresent()).toList();
     if (needy.isEmpty()) {
       return null;
     }
-    boolean urgent = needy.stream().anyMatch(Backfill::isUrgent);
-    Map<Integer, Gaps.Range> ranges = new TreeMap<>();
+    boolean urgent = needy.stream().anyMatch(ArchiveBackfill::isUrgent);
+    Map<Integer, ArchiveGaps.Range> ranges = new TreeMap<>();
     int column = -1;
-    for (Backfill backfill : needy) {
+    for (ArchiveBackfill backfill : needy) {
       int partition = backfill.shard.partition();
       if (backfill.isUrgent() == urgent
           && (column < 0 || column == host.layout().columnOfPartition(partition))) {
@@ -137,7 +137,7 @@ final class ArchiveRepair {
         opener,
         throttle,
         ranges,
-        partition -> stations.apply(ArchiveFolder.recomputed(partition)));
+        partition -> contexts.apply(ArchiveFolder.recomputed(partition)));
   }
 
   void takeLostEntries(Supplier<List<MissingEntries>> lost) {
@@ -150,12 +150,12 @@ final class ArchiveRepair {
 
   /** Any of these may have history, however long it has been silent. */
   IntStream membersWithDisks() {
-    return IntStream.of(host.layout().members()).filter(node -> !liveness.isGone(node));
+    return IntStream.of(host.layout().members()).filter(node -> !failureDetector.isGone(node));
   }
 
   /** Those of the windows that depend on no lost entry. */
-  Gaps computable(Gaps windows) {
-    Gaps left = windows;
+  ArchiveGaps computable(ArchiveGaps windows) {
+    ArchiveGaps left = windows;
     for (MissingEntries entries : lost.get()) {
       left =
           left.without(
@@ -166,7 +166,7 @@ final class ArchiveRepair {
   }
 
   void demand(int partition, long window) {
-    Backfill backfill = backfills.get(partition);
+    ArchiveBackfill backfill = backfills.get(partition);
     if (backfill != null) {
       backfill.demand(window);
     }
@@ -180,20 +180,20 @@ final class ArchiveRepair {
     Layout layout = host.layout();
     return IntStream.of(layout.owners(partition)).anyMatch(owner -> owner == host.self())
         || IntStream.of(others.placed(partition)).anyMatch(node -> node == host.self())
-            && IntStream.of(layout.owners(partition)).anyMatch(this::hasOutstayedDelay);
+            && IntStream.of(layout.owners(partition)).anyMatch(this::isPastDelay);
   }
 
-  private boolean hasOutstayedDelay(int owner) {
+  private boolean isPastDelay(int owner) {
     int[] region = host.layout().nodesIn(host.layout().cluster().region(owner));
-    return liveness.isAway(owner)
-        && liveness.silenceMicros(owner) >= settings.copyDelayMicros()
-        && (region.length == 1 || IntStream.of(region).anyMatch(liveness::isAvailable));
+    return failureDetector.isAway(owner)
+        && failureDetector.silenceMicros(owner) >= settings.copyDelayMicros()
+        && (region.length == 1 || IntStream.of(region).anyMatch(failureDetector::isAvailable));
   }
 
   /** With all owners away, readers can get an old window only if a stand-in fetches it. */
   boolean fillsOnDemand(int partition) {
     return fillsAll(partition)
-        || IntStream.of(host.layout().owners(partition)).allMatch(liveness::isAway);
+        || IntStream.of(host.layout().owners(partition)).allMatch(failureDetector::isAway);
   }
 
   /** Where a partition's windows may be had. This node stands for its own recomputation. */
@@ -206,8 +206,8 @@ final class ArchiveRepair {
   }
 
   /** By the clock, this node's {@code keep} has passed all before this time. */
-  long keptFrom() {
-    return settings.keptFrom(clock.passed());
+  long keptFromMicros() {
+    return settings.keptFrom(clock.passedMicros());
   }
 
   Recomputation recomputation() {
@@ -224,7 +224,7 @@ final class ArchiveRepair {
     return throttle;
   }
 
-  boolean isCurrent(Backfill backfill) {
+  boolean isCurrent(ArchiveBackfill backfill) {
     return backfills.get(backfill.shard.partition()) == backfill;
   }
 
@@ -236,30 +236,32 @@ final class ArchiveRepair {
     List<Integer> sources = others.sources(partition);
     Cluster cluster = host.layout().cluster();
     return IntStream.of(host.layout().members())
-        .filter(node -> node != host.self() && node != source && liveness.isAvailable(node))
+        .filter(node -> node != host.self() && node != source && failureDetector.isAvailable(node))
         .boxed()
         .sorted(
             Comparator.<Integer, Boolean>comparing(sources::contains)
                 .thenComparingLong(
-                    node -> cluster.roundTrip(host.self(), node) + cluster.roundTrip(node, source)))
+                    node ->
+                        cluster.roundTripMicros(host.self(), node)
+                            + cluster.roundTripMicros(node, source)))
         .toList();
   }
 
   /** Takes a request or an answer from the node {@code hop}, or passes it on. */
-  void receive(int hop, ArchiveMessage type, int partition, Reader in) {
+  void receive(int hop, ArchiveMessage type, int partition, WireReader in) {
     Route route = Route.read(in);
     if (!host.layout().isMember(route.sender()) || !host.layout().isMember(route.receiver())) {
       return;
     }
     if (route.receiver() != host.self()) {
       if (hop == route.sender()) {
-        int payloadBytes = type == ArchiveMessage.EXCERPT ? in.remaining() : 0;
+        int payloadBytes = type == ArchiveMessage.CHUNK ? in.remaining() : 0;
         host.network().send(route.receiver(), in.array(), payloadBytes);
       }
     } else if (type == ArchiveMessage.FETCH) {
       onFetch(hop, route, partition, in);
-    } else if (type == ArchiveMessage.EXCERPT) {
-      onExcerpt(hop, partition, in);
+    } else if (type == ArchiveMessage.CHUNK) {
+      onChunk(hop, partition, in);
     } else if (type == ArchiveMessage.SURVEY) {
       onSurvey(hop, route, partition, RemovalSurvey.Question.read(in));
     } else if (backfills.containsKey(partition)) {
@@ -269,7 +271,7 @@ final class ArchiveRepair {
 
   /** A node that can't read its archive just now says nothing, since it may have the windows. */
   private void onSurvey(int hop, Route route, int partition, RemovalSurvey.Question question) {
-    if (openReads >= MOST_OPEN_READS) {
+    if (openReads >= MAX_OPEN_READS) {
       return;
     }
     openReads++;
@@ -277,7 +279,8 @@ final class ArchiveRepair {
     reader.submit(
         () -> {
           try (Archive archive = new Archive(host.disk(), settings, folder, host.tableHash())) {
-            return OptionalLong.of(archive.firstSealed(question.oldest(), question.gapFrom()));
+            return OptionalLong.of(
+                archive.firstSealedMicros(question.oldestMicros(), question.gapFromMicros()));
           } catch (IOException | DiskUnavailableException unreadable) {
             return OptionalLong.empty();
           }
@@ -287,57 +290,61 @@ final class ArchiveRepair {
           if (first.isPresent()) {
             var answer =
                 new RemovalSurvey.OldestHistory(question.id(), first.getAsLong(), laneStarts.get());
-            Writer out = route.back().writeTo(ArchiveMessage.OLDEST_HISTORY.about(partition));
+            WireWriter out = route.back().writeTo(ArchiveMessage.OLDEST_HISTORY.about(partition));
             host.network().send(hop, answer.writeTo(out));
           }
         });
   }
 
   /** The answer goes back by the way that the request came. */
-  private void onFetch(int hop, Route route, int partition, Reader in) {
+  private void onFetch(int hop, Route route, int partition, WireReader in) {
     long request = in.int64();
-    Gaps wanted = Gaps.read(in);
-    Excerpt.Resume resume = Excerpt.Resume.read(in);
-    if (openReads < MOST_OPEN_READS) {
+    ArchiveGaps wanted = ArchiveGaps.read(in);
+    ArchiveChunk.Resume resume = ArchiveChunk.Resume.read(in);
+    if (openReads < MAX_OPEN_READS) {
       read(
           ArchiveFolder.finals(partition),
           wanted,
           resume,
-          excerpt -> {
-            Writer out =
-                route.back().writeTo(ArchiveMessage.EXCERPT.about(partition)).int64(request);
+          chunk -> {
+            WireWriter out =
+                route.back().writeTo(ArchiveMessage.CHUNK.about(partition)).int64(request);
             int header = out.size();
-            boolean fits = excerpt.bytes() < Network.MAX_MESSAGE_BYTES / 2;
-            byte[] message = (fits ? excerpt : Excerpt.EMPTY).writeTo(out).toBytes();
+            boolean fits = chunk.bytes() < Network.MAX_MESSAGE_BYTES / 2;
+            byte[] message = (fits ? chunk : ArchiveChunk.EMPTY).writeTo(out).toBytes();
             host.network().send(hop, message, message.length - header);
           });
     }
   }
 
-  private void onExcerpt(int hop, int partition, Reader in) {
+  private void onChunk(int hop, int partition, WireReader in) {
     long request = in.int64();
-    Excerpt excerpt = Excerpt.read(in, settings);
-    Backfill backfill = backfills.get(partition);
+    ArchiveChunk chunk = ArchiveChunk.read(in, settings);
+    ArchiveBackfill backfill = backfills.get(partition);
     if (backfill != null) {
-      backfill.take(hop, request, excerpt);
+      backfill.take(hop, request, chunk);
     }
   }
 
   /** An archive that can't be read just now counts as having nothing. */
-  void read(ArchiveFolder folder, Gaps wanted, Excerpt.Resume resume, Consumer<Excerpt> done) {
-    int maxBytes = host.tuning().get(Size.ARCHIVE_COPY_BYTES);
+  void read(
+      ArchiveFolder folder,
+      ArchiveGaps wanted,
+      ArchiveChunk.Resume resume,
+      Consumer<ArchiveChunk> done) {
+    int maxBytes = host.tuning().get(SizeLimit.ARCHIVE_COPY_BYTES);
     openReads++;
     reader.submit(
         () -> {
           try (Archive archive = new Archive(host.disk(), settings, folder, host.tableHash())) {
-            return Excerpt.of(archive, wanted, resume, maxBytes);
+            return ArchiveChunk.of(archive, wanted, resume, maxBytes);
           } catch (IOException | DiskUnavailableException unreadable) {
-            return Excerpt.EMPTY;
+            return ArchiveChunk.EMPTY;
           }
         },
-        excerpt -> {
+        chunk -> {
           openReads--;
-          done.accept(excerpt);
+          done.accept(chunk);
         });
   }
 }

@@ -2,7 +2,7 @@ package io.tidemark.owner;
 
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
-import io.tidemark.owner.ledger.Usage;
+import io.tidemark.owner.state.ShardMemoryUsage;
 import io.tidemark.route.FeedPosition;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
@@ -21,7 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings a new crew's shards up to the point at which their feeds are opened. For each shard it
+ * Brings a new shard group's shards up to the point at which their feeds are opened. For each shard
+ * it
  *
  * <ol>
  *   <li>asks the partition's other owners how they stand, which tells it how far back to start;
@@ -40,7 +41,7 @@ final class CatchUp {
    */
   private static final long STEP_MICROS = 25 * Micros.MILLI;
 
-  /** How it ended, from best to worst. A crew's outcome is the worst of its shards'. */
+  /** How it ended, from best to worst. A shard group's outcome is the worst of its shards'. */
   enum Outcome {
     /** The shard is level with another node's. */
     INSTALLED,
@@ -54,8 +55,8 @@ final class CatchUp {
 
   private final Host host;
   private final OtherOwners others;
-  private final Crew crew;
-  private final Supplier<Usage> nodeUsage;
+  private final ShardGroup shardGroup;
+  private final Supplier<ShardMemoryUsage> nodeUsage;
   private final Consumer<ShardHandle> openShard;
   private final BiConsumer<Outcome, FeedPosition> done;
   private final long startedAtMicros;
@@ -69,20 +70,20 @@ final class CatchUp {
   CatchUp(
       Host host,
       OtherOwners others,
-      Crew crew,
-      Supplier<Usage> nodeUsage,
+      ShardGroup shardGroup,
+      Supplier<ShardMemoryUsage> nodeUsage,
       Consumer<ShardHandle> openShard,
       BiConsumer<Outcome, FeedPosition> done) {
     this.host = host;
     this.others = others;
-    this.crew = crew;
+    this.shardGroup = shardGroup;
     this.nodeUsage = nodeUsage;
     this.openShard = openShard;
     this.done = done;
-    this.startedAtMicros = host.loop().now();
+    this.startedAtMicros = host.loop().nowMicros();
     this.timer = host.loop().every(STEP_MICROS, this::step);
-    for (ShardHandle shard : crew.shards()) {
-      others.announce(shard.partition(), OtherOwners.Standing.STARTING);
+    for (ShardHandle shard : shardGroup.shards()) {
+      others.announce(shard.partition(), OtherOwners.OwnerStatus.STARTING);
     }
   }
 
@@ -92,7 +93,7 @@ final class CatchUp {
 
   /** The lowest frontier among the shards that are open, or {@code NEVER}. */
   long frontierMicros() {
-    return crew.shards().stream()
+    return shardGroup.shards().stream()
         .flatMap(shard -> fetch(shard.partition()).stream())
         .mapToLong(fetch -> fetch.position().frontierMicros())
         .min()
@@ -101,7 +102,7 @@ final class CatchUp {
 
   private void step() {
     List<SnapshotFetch> running = new ArrayList<>();
-    for (ShardHandle shard : crew.shards()) {
+    for (ShardHandle shard : shardGroup.shards()) {
       step(shard).ifPresent(running::add);
     }
     boolean mismatch =
@@ -109,10 +110,10 @@ final class CatchUp {
     if (mismatch) {
       close();
       done.accept(Outcome.MISMATCH, FeedPosition.at(Micros.BEGINNING));
-    } else if (running.size() == crew.shards().size()
+    } else if (running.size() == shardGroup.shards().size()
         && running.stream().noneMatch(one -> one.state() == SnapshotFetch.State.COPYING)) {
       close();
-      List<Outcome> outcomes = crew.shards().stream().map(this::conclude).toList();
+      List<Outcome> outcomes = shardGroup.shards().stream().map(this::conclude).toList();
       done.accept(
           Collections.max(outcomes),
           running.stream()
@@ -144,7 +145,7 @@ final class CatchUp {
   private boolean hasHeardEnough(int partition) {
     return others.snapshotSources(partition).size() >= 2
         || others.haveAllAnswered(partition)
-        || host.loop().now() - startedAtMicros
+        || host.loop().nowMicros() - startedAtMicros
             > host.layout().settings().paced(OtherOwners.ANNOUNCE_PERIOD_MICROS);
   }
 
@@ -155,7 +156,7 @@ final class CatchUp {
       LOG.info(
           "Partition {} has started from a snapshot, in {} ms.",
           partition,
-          (host.loop().now() - startedAtMicros) / Micros.MILLI);
+          (host.loop().nowMicros() - startedAtMicros) / Micros.MILLI);
       return Outcome.INSTALLED;
     } else if (others.anyCaughtUp(partition)) {
       LOG.warn("No node gave a snapshot of partition {}, so it replays the lanes.", partition);

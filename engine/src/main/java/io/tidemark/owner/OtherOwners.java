@@ -1,11 +1,11 @@
 package io.tidemark.owner;
 
-import io.tidemark.gossip.Liveness;
+import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -30,46 +30,52 @@ final class OtherOwners {
    * How a node stands with a partition.
    *
    * @param computes false if it only keeps an archive
-   * @param storedBefore all earlier windows are synced in its archive, or in some other node's
+   * @param storedBeforeMicros all earlier windows are synced in its archive, or in some other
+   *     node's
    * @param whole it has caught up, and its archive has no gap
    */
-  record Standing(
-      boolean computes, boolean caughtUp, long frontier, long storedBefore, boolean whole) {
-    static final Standing ARCHIVE_ONLY =
-        new Standing(false, false, Micros.BEGINNING, Micros.BEGINNING, false);
-    static final Standing STARTING =
-        new Standing(true, false, Micros.BEGINNING, Micros.BEGINNING, false);
+  record OwnerStatus(
+      boolean computes, boolean caughtUp, long frontier, long storedBeforeMicros, boolean whole) {
+    static final OwnerStatus ARCHIVE_ONLY =
+        new OwnerStatus(false, false, Micros.BEGINNING, Micros.BEGINNING, false);
+    static final OwnerStatus STARTING =
+        new OwnerStatus(true, false, Micros.BEGINNING, Micros.BEGINNING, false);
 
-    Writer writeTo(Writer out) {
-      return out.bool(computes).bool(caughtUp).int64(frontier).int64(storedBefore).bool(whole);
+    WireWriter writeTo(WireWriter out) {
+      return out.bool(computes)
+          .bool(caughtUp)
+          .int64(frontier)
+          .int64(storedBeforeMicros)
+          .bool(whole);
     }
 
-    static Standing read(Reader in) {
-      Standing standing = new Standing(in.bool(), in.bool(), in.int64(), in.int64(), in.bool());
-      if (!Micros.isTime(standing.frontier) || !Micros.isTime(standing.storedBefore)) {
+    static OwnerStatus read(WireReader in) {
+      OwnerStatus standing =
+          new OwnerStatus(in.bool(), in.bool(), in.int64(), in.int64(), in.bool());
+      if (!Micros.isTime(standing.frontier) || !Micros.isTime(standing.storedBeforeMicros)) {
         throw new MalformedException("The times of an owner's standing are out of range.");
       }
       return standing;
     }
   }
 
-  private record Heard(Standing standing, long at) {}
+  private record Heard(OwnerStatus standing, long atMicros) {}
 
   private final Host host;
-  private final Liveness liveness;
+  private final FailureDetector failureDetector;
   private final Map<Integer, Map<Integer, Heard>> heard = new TreeMap<>();
 
-  OtherOwners(Host host, Liveness liveness) {
+  OtherOwners(Host host, FailureDetector failureDetector) {
     this.host = host;
-    this.liveness = liveness;
+    this.failureDetector = failureDetector;
   }
 
   /** The nodes that should compute a partition now, which may include this one. */
   int[] placed(int partition) {
-    return host.layout().owners(partition, liveness);
+    return host.layout().owners(partition, failureDetector);
   }
 
-  void announce(int partition, Standing own) {
+  void announce(int partition, OwnerStatus own) {
     IntStream.concat(IntStream.of(host.layout().owners(partition)), IntStream.of(placed(partition)))
         .distinct()
         .filter(node -> node != host.self())
@@ -78,21 +84,21 @@ final class OtherOwners {
                 host.network().send(node, own.writeTo(ArchiveMessage.ANNOUNCE.about(partition))));
   }
 
-  void hear(int partition, int node, Standing standing) {
+  void hear(int partition, int node, OwnerStatus standing) {
     heard
         .computeIfAbsent(partition, unused -> new TreeMap<>())
-        .put(node, new Heard(standing, host.loop().now()));
+        .put(node, new Heard(standing, host.loop().nowMicros()));
   }
 
   void forgetOldNews() {
-    long limit = host.loop().now() - host.layout().settings().paced(LIFE_MICROS);
-    heard.values().forEach(nodes -> nodes.values().removeIf(news -> news.at() < limit));
+    long limit = host.loop().nowMicros() - host.layout().settings().paced(LIFE_MICROS);
+    heard.values().forEach(nodes -> nodes.values().removeIf(news -> news.atMicros() < limit));
     heard.values().removeIf(Map::isEmpty);
   }
 
   /** The nodes that a reader may ask. */
   List<Integer> computing(int partition) {
-    return IntStream.concat(IntStream.of(placed(partition)), that(partition, Standing::computes))
+    return IntStream.concat(IntStream.of(placed(partition)), that(partition, OwnerStatus::computes))
         .distinct()
         .boxed()
         .toList();
@@ -101,7 +107,7 @@ final class OtherOwners {
   /** The other nodes that may have some of a partition's archive, nearest first. */
   List<Integer> sources(int partition) {
     return IntStream.concat(
-            IntStream.of(placed(partition)).filter(liveness::isAvailable),
+            IntStream.of(placed(partition)).filter(failureDetector::isAvailable),
             that(partition, any -> true))
         .distinct()
         .filter(node -> node != host.self())
@@ -116,34 +122,35 @@ final class OtherOwners {
    */
   List<Integer> snapshotSources(int partition) {
     long level = frontier(partition) - host.layout().settings().paced(LEVEL_MICROS);
-    return that(partition, Standing::caughtUp)
+    return that(partition, OwnerStatus::caughtUp)
         .boxed()
         .sorted(
             Comparator.<Integer, Boolean>comparing(
                     node -> heard.get(partition).get(node).standing().frontier() < level)
-                .thenComparing(liveness::isStarting)
+                .thenComparing(failureDetector::isStarting)
                 .thenComparing(nearestFirst()))
         .toList();
   }
 
   private Comparator<Integer> nearestFirst() {
-    return Comparator.comparingLong(node -> host.layout().cluster().roundTrip(host.self(), node));
+    return Comparator.comparingLong(
+        node -> host.layout().cluster().roundTripMicros(host.self(), node));
   }
 
   /** The highest frontier of another node that gives the partition's finals. */
   long frontier(int partition) {
-    return highest(partition, Standing::frontier);
+    return highestMicros(partition, OwnerStatus::frontier);
   }
 
   /** Some node has stored each of the partition's windows before this. */
   long storedBefore(int partition) {
-    return highest(partition, Standing::storedBefore);
+    return highestMicros(partition, OwnerStatus::storedBeforeMicros);
   }
 
-  private long highest(int partition, ToLongFunction<Standing> time) {
+  private long highestMicros(int partition, ToLongFunction<OwnerStatus> time) {
     return heard.getOrDefault(partition, Map.of()).values().stream()
         .map(Heard::standing)
-        .filter(Standing::caughtUp)
+        .filter(OwnerStatus::caughtUp)
         .mapToLong(time)
         .max()
         .orElse(Micros.BEGINNING);
@@ -157,7 +164,7 @@ final class OtherOwners {
   }
 
   boolean anyCaughtUp(int partition) {
-    return that(partition, Standing::caughtUp).findAny().isPresent();
+    return that(partition, OwnerStatus::caughtUp).findAny().isPresent();
   }
 
   /**
@@ -167,21 +174,21 @@ final class OtherOwners {
   boolean haveTakenOver(int partition, long frontier) {
     long level = frontier - host.layout().settings().paced(LEVEL_MICROS);
     int[] placed = placed(partition);
-    return IntStream.of(placed).noneMatch(liveness::isStarting)
+    return IntStream.of(placed).noneMatch(failureDetector::isStarting)
         && all(placed, partition, standing -> standing.caughtUp() && standing.frontier() >= level);
   }
 
   /** Whether the partition's owners, and not their stand-ins, each have all of its history. */
   boolean ownersAreWhole(int partition) {
-    return all(host.layout().owners(partition), partition, Standing::whole);
+    return all(host.layout().owners(partition), partition, OwnerStatus::whole);
   }
 
-  private boolean all(int[] nodes, int partition, Predicate<Standing> test) {
+  private boolean all(int[] nodes, int partition, Predicate<OwnerStatus> test) {
     return nodes.length > 0
         && IntStream.of(nodes).allMatch(node -> that(partition, test).anyMatch(one -> one == node));
   }
 
-  private IntStream that(int partition, Predicate<Standing> test) {
+  private IntStream that(int partition, Predicate<OwnerStatus> test) {
     return heard.getOrDefault(partition, Map.of()).entrySet().stream()
         .filter(news -> test.test(news.getValue().standing()))
         .mapToInt(Map.Entry::getKey);

@@ -4,8 +4,8 @@ import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
-import io.tidemark.gossip.Liveness;
-import io.tidemark.gossip.Progress;
+import io.tidemark.gossip.ClusterProgress;
+import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.CopyThrottle;
 import io.tidemark.host.Host;
 import io.tidemark.lane.LaneStart;
@@ -14,17 +14,17 @@ import io.tidemark.owner.SnapshotMessages.ChunkReply;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
 import io.tidemark.owner.SnapshotMessages.DigestRequest;
-import io.tidemark.owner.answers.Desk;
+import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.archive.ArchiveFolder;
-import io.tidemark.owner.archive.Gaps;
-import io.tidemark.owner.ledger.Station;
-import io.tidemark.owner.ledger.Usage;
+import io.tidemark.owner.archive.ArchiveGaps;
+import io.tidemark.owner.state.ShardContext;
+import io.tidemark.owner.state.ShardMemoryUsage;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.route.Feeds;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.Reader;
+import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -60,13 +60,13 @@ public final class Owner {
   private final Host host;
   private final Settings settings;
   private final Clock clock;
-  private final Liveness liveness;
+  private final FailureDetector failureDetector;
   private final LongSupplier mayHaveAgedBeforeMicros;
   private final OtherOwners others;
   private final ArchiveRepair repair;
   private final SnapshotSource snapshotSource;
   private final PartitionGroup.Context context;
-  private final Map<ArchiveFolder, Station> stations = new HashMap<>();
+  private final Map<ArchiveFolder, ShardContext> contexts = new HashMap<>();
   private final List<PartitionGroup> groups = new ArrayList<>();
 
   /** Since when, in loop time, others have been doing all the work on a partition. */
@@ -89,18 +89,19 @@ public final class Owner {
       Host host,
       Clock clock,
       Feeds.Opener opener,
-      Liveness liveness,
-      Progress progress,
+      FailureDetector failureDetector,
+      ClusterProgress progress,
       CopyThrottle throttle,
       LongSupplier mayHaveAgedBeforeMicros) {
     this.host = host;
     this.settings = host.layout().settings();
     this.clock = clock;
-    this.liveness = liveness;
+    this.failureDetector = failureDetector;
     this.mayHaveAgedBeforeMicros = mayHaveAgedBeforeMicros;
-    this.others = new OtherOwners(host, liveness);
-    this.repair = new ArchiveRepair(host, clock, opener, liveness, others, throttle, this::station);
-    this.snapshotSource = new SnapshotSource(host, liveness, this::crewOf);
+    this.others = new OtherOwners(host, failureDetector);
+    this.repair =
+        new ArchiveRepair(host, clock, opener, failureDetector, others, throttle, this::context);
+    this.snapshotSource = new SnapshotSource(host, failureDetector, this::shardGroupOf);
     this.context = new PartitionGroup.Context(host, clock, opener, progress, others, this::usage);
   }
 
@@ -109,12 +110,13 @@ public final class Owner {
       Host host,
       Clock clock,
       Feeds.Opener opener,
-      Liveness liveness,
-      Progress progress,
+      FailureDetector failureDetector,
+      ClusterProgress progress,
       CopyThrottle throttle,
       LongSupplier mayHaveAgedBeforeMicros) {
     Owner owner =
-        new Owner(host, clock, opener, liveness, progress, throttle, mayHaveAgedBeforeMicros);
+        new Owner(
+            host, clock, opener, failureDetector, progress, throttle, mayHaveAgedBeforeMicros);
     owner.startPlacedPartitions(true);
     if (owner.groups.isEmpty()) {
       int column = host.self() % host.layout().columns();
@@ -147,13 +149,16 @@ public final class Owner {
   private Answer withDirections(Query query, PartitionGroup group, Answer answer) {
     if (answer instanceof Answer.Missing missing) {
       if (!(query instanceof Query.Digest)) {
-        repair.demand(query.partition(), missing.from());
+        repair.demand(query.partition(), missing.fromMicros());
       }
       return new Answer.Missing(
-          missing.detail(), missing.from(), missing.until(), computing(query.partition()));
-    } else if (answer == Desk.CATCHING_UP && !group.isNeededForReady()) {
+          missing.detail(),
+          missing.fromMicros(),
+          missing.untilMicros(),
+          computing(query.partition()));
+    } else if (answer == PendingQueries.CATCHING_UP && !group.isNeededForReady()) {
       return new Answer.Missing(
-          Desk.CATCHING_UP.detail(),
+          PendingQueries.CATCHING_UP.detail(),
           Micros.BEGINNING,
           Micros.BEGINNING,
           computing(query.partition()));
@@ -185,18 +190,18 @@ public final class Owner {
   }
 
   /** Takes a message of {@link Topic#ARCHIVE}, after its topic byte. */
-  public void receive(int from, Reader in) {
+  public void receive(int from, WireReader in) {
     ArchiveMessage type = in.oneOf(ArchiveMessage.values());
     int partition = in.below(host.layout().partitions());
     switch (type) {
-      case FETCH, EXCERPT, SURVEY, OLDEST_HISTORY -> repair.receive(from, type, partition, in);
+      case FETCH, CHUNK, SURVEY, OLDEST_HISTORY -> repair.receive(from, type, partition, in);
       case SNAPSHOT_FETCH -> snapshotSource.answer(from, partition, ChunkRequest.read(in));
       case SNAPSHOT_CHECK -> snapshotSource.answer(from, partition, DigestRequest.read(in));
       case SNAPSHOT_CHUNK -> snapshotFetch(partition).ifPresent(to -> to.take(ChunkReply.read(in)));
       case SNAPSHOT_DIGEST ->
           snapshotFetch(partition).ifPresent(to -> to.take(DigestReply.read(in)));
       case ANNOUNCE, STANDING -> {
-        others.hear(partition, from, OtherOwners.Standing.read(in));
+        others.hear(partition, from, OtherOwners.OwnerStatus.read(in));
         if (type == ArchiveMessage.ANNOUNCE && groupOf(partition) != null) {
           host.network()
               .send(from, standing(partition).writeTo(ArchiveMessage.STANDING.about(partition)));
@@ -214,7 +219,7 @@ public final class Owner {
   /** The feeds of one partition. They know nothing if this node does not compute it. */
   public Feeds feeds(int partition) {
     PartitionGroup group = groupOf(partition);
-    return group == null ? Unopened.FEEDS : group.feeds();
+    return group == null ? UnopenedFeeds.FEEDS : group.feeds();
   }
 
   /** Whether it gives finals. A partition that it has taken on since it started does not count. */
@@ -231,7 +236,8 @@ public final class Owner {
         .forEach(
             partition -> {
               PartitionGroup group = groupOf(partition);
-              Gaps lacking = group == null ? Gaps.NONE : repair.computable(gaps(partition));
+              ArchiveGaps lacking =
+                  group == null ? ArchiveGaps.NONE : repair.computable(gaps(partition));
               if (group == null || !group.caughtUp()) {
                 missing.add("Partition " + partition + " is catching up.");
               } else if (!lacking.isEmpty()) {
@@ -240,7 +246,7 @@ public final class Owner {
                         .formatted(
                             partition,
                             lacking.ranges().stream()
-                                .map(Gaps.Range::toString)
+                                .map(ArchiveGaps.Range::toString)
                                 .collect(Collectors.joining(", and "))));
               }
             });
@@ -262,9 +268,9 @@ public final class Owner {
   }
 
   /** Stops serving earlier windows, and frees the disk of those that nothing needs any more. */
-  public void removeBefore(long time) {
-    groups.forEach(group -> group.crew().tellAll(shard -> shard.removeBefore(time)));
-    deleteFormerArchives(partition -> formerArchives.get(partition) < time);
+  public void removeBefore(long timeMicros) {
+    groups.forEach(group -> group.shardGroup().tellAll(shard -> shard.removeBefore(timeMicros)));
+    deleteFormerArchives(partition -> formerArchives.get(partition) < timeMicros);
   }
 
   private void tick() {
@@ -272,7 +278,7 @@ public final class Owner {
     startPlacedPartitions(false);
     for (PartitionGroup group : groups) {
       if (group.isFarBehind(
-          Math.max(clock.passed() - settings.grace(), context.progress().frontier()))) {
+          Math.max(clock.passedMicros() - settings.graceMicros(), context.progress().frontier()))) {
         // The answers tell whether another owner could give a snapshot.
         group.partitions().forEach(partition -> others.announce(partition, standing(partition)));
       }
@@ -288,11 +294,11 @@ public final class Owner {
 
   private void startPlacedPartitions(boolean atStart) {
     Layout layout = host.layout();
-    if (layout.version() == layoutVersion && liveness.version() == livenessVersion) {
+    if (layout.version() == layoutVersion && failureDetector.version() == livenessVersion) {
       return;
     }
     layoutVersion = layout.version();
-    livenessVersion = liveness.version();
+    livenessVersion = failureDetector.version();
     placed =
         PartitionSet.of(
             IntStream.range(0, layout.partitions())
@@ -300,16 +306,16 @@ public final class Owner {
                     partition ->
                         IntStream.of(others.placed(partition))
                             .anyMatch(node -> node == host.self())));
-    Map<Integer, List<Station>> byColumn = new TreeMap<>();
+    Map<Integer, List<ShardContext>> byColumn = new TreeMap<>();
     placed.stream()
         .filter(partition -> groupOf(partition) == null)
-        .filter(partition -> owns(partition) || liveness.mayStandIn())
+        .filter(partition -> owns(partition) || failureDetector.mayStandIn())
         .forEach(
             partition -> {
               formerArchives.remove(partition);
               byColumn
                   .computeIfAbsent(layout.columnOfPartition(partition), unused -> new ArrayList<>())
-                  .add(station(ArchiveFolder.finals(partition)));
+                  .add(context(ArchiveFolder.finals(partition)));
             });
     byColumn.forEach(
         (column, fresh) -> {
@@ -322,7 +328,7 @@ public final class Owner {
   }
 
   private void releaseTakenOver(PartitionGroup group) {
-    long now = host.loop().now();
+    long now = host.loop().nowMicros();
     List<Integer> released = new ArrayList<>();
     for (int partition : group.partitions()) {
       if (!placed.contains(partition) && !group.caughtUp() && others.anyCaughtUp(partition)) {
@@ -332,12 +338,12 @@ public final class Owner {
         formerArchives.put(partition, Micros.NEVER);
         released.add(partition);
       } else if (placed.contains(partition)
-          || !others.haveTakenOver(partition, group.crew().frontier())) {
+          || !others.haveTakenOver(partition, group.shardGroup().frontier())) {
         takenOverAt.remove(partition);
       } else if (now - takenOverAt.computeIfAbsent(partition, unused -> now)
           >= settings.paced(LINGER_MICROS)) {
         takenOverAt.remove(partition);
-        formerArchives.put(partition, group.crew().frontier());
+        formerArchives.put(partition, group.shardGroup().frontier());
         released.add(partition);
       }
     }
@@ -379,32 +385,34 @@ public final class Owner {
 
   private void announce() {
     for (ShardHandle shard : shards()) {
-      OtherOwners.Standing standing = standing(shard.partition());
+      OtherOwners.OwnerStatus standing = standing(shard.partition());
       if (!standing.whole() || !owns(shard.partition())) {
         others.announce(shard.partition(), standing);
       }
     }
     formerArchives.replaceAll(
         (partition, end) ->
-            end == Micros.NEVER && clock.passed() > Micros.BEGINNING ? clock.passed() : end);
+            end == Micros.NEVER && clock.passedMicros() > Micros.BEGINNING
+                ? clock.passedMicros()
+                : end);
     formerArchives
         .keySet()
-        .forEach(partition -> others.announce(partition, OtherOwners.Standing.ARCHIVE_ONLY));
+        .forEach(partition -> others.announce(partition, OtherOwners.OwnerStatus.ARCHIVE_ONLY));
   }
 
-  private OtherOwners.Standing standing(int partition) {
+  private OtherOwners.OwnerStatus standing(int partition) {
     PartitionGroup group = groupOf(partition);
-    return new OtherOwners.Standing(
+    return new OtherOwners.OwnerStatus(
         true,
         group.caughtUp(),
-        group.crew().frontier(),
-        group.crew().shard(partition).report().syncedBefore(),
+        group.shardGroup().frontier(),
+        group.shardGroup().shard(partition).report().syncedBeforeMicros(),
         group.caughtUp() && gaps(partition).isEmpty());
   }
 
-  private Gaps gaps(int partition) {
-    Shard.Report report = groupOf(partition).crew().shard(partition).report();
-    return report.gaps().within(report.oldest(), Micros.NEVER);
+  private ArchiveGaps gaps(int partition) {
+    Shard.ShardStatus report = groupOf(partition).shardGroup().shard(partition).report();
+    return report.gaps().within(report.oldestMicros(), Micros.NEVER);
   }
 
   /** Scratch archives that a crash has left behind are deleted. */
@@ -415,10 +423,10 @@ public final class Owner {
             () -> ArchiveFolder.findAll(host.disk(), partitions),
             found -> {
               for (ArchiveFolder folder : found) {
-                if (stations.containsKey(folder)) {
+                if (contexts.containsKey(folder)) {
                   continue;
                 } else if (folder.isScratch()) {
-                  station(folder).deleteArchive();
+                  context(folder).deleteArchive();
                 } else {
                   formerArchives.put(folder.partition(), Micros.NEVER);
                 }
@@ -430,21 +438,22 @@ public final class Owner {
     for (int partition : formerArchives.keySet().stream().filter(unneeded).toList()) {
       LOG.info("It deletes its archive of partition {}, which is no longer needed.", partition);
       formerArchives.remove(partition);
-      station(ArchiveFolder.finals(partition)).deleteArchive();
+      context(ArchiveFolder.finals(partition)).deleteArchive();
     }
   }
 
-  private Station station(ArchiveFolder folder) {
-    return stations.computeIfAbsent(
+  private ShardContext context(ArchiveFolder folder) {
+    return contexts.computeIfAbsent(
         folder,
         unused ->
-            new Station(host, folder, host.ownerLoop(stations.size()), mayHaveAgedBeforeMicros));
+            new ShardContext(
+                host, folder, host.ownerLoop(contexts.size()), mayHaveAgedBeforeMicros));
   }
 
   /** Null if this node does not compute the partition. */
   private PartitionGroup groupOf(int partition) {
     for (PartitionGroup group : groups) {
-      if (group.crew().shard(partition) != null) {
+      if (group.shardGroup().shard(partition) != null) {
         return group;
       }
     }
@@ -452,9 +461,9 @@ public final class Owner {
   }
 
   /** Null if this node does not compute the partition. */
-  private Crew crewOf(int partition) {
+  private ShardGroup shardGroupOf(int partition) {
     PartitionGroup group = groupOf(partition);
-    return group == null ? null : group.crew();
+    return group == null ? null : group.shardGroup();
   }
 
   private Optional<SnapshotFetch> snapshotFetch(int partition) {
@@ -462,13 +471,13 @@ public final class Owner {
   }
 
   private List<ShardHandle> shards() {
-    return groups.stream().flatMap(group -> group.crew().shards().stream()).toList();
+    return groups.stream().flatMap(group -> group.shardGroup().shards().stream()).toList();
   }
 
-  private Usage usage() {
-    Usage usage = Usage.NONE;
+  private ShardMemoryUsage usage() {
+    ShardMemoryUsage usage = ShardMemoryUsage.NONE;
     for (PartitionGroup group : groups) {
-      usage = usage.plus(group.crew().usage());
+      usage = usage.plus(group.shardGroup().usage());
     }
     return usage;
   }

@@ -2,13 +2,13 @@ package io.tidemark.owner;
 
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Settings;
-import io.tidemark.gossip.Progress;
+import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.owner.archive.DamagedException;
-import io.tidemark.owner.archive.Reach;
-import io.tidemark.owner.ledger.Station;
-import io.tidemark.owner.ledger.Usage;
+import io.tidemark.owner.archive.InfluenceBounds;
+import io.tidemark.owner.state.ShardContext;
+import io.tidemark.owner.state.ShardMemoryUsage;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.route.FeedPosition;
@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * stall. In calm a node has one group for each column. A partition that it takes on later gets a
  * group of its own, so that its catch-up does not touch the feeds of the others.
  */
-final class PartitionGroup implements Crew.Policy {
+final class PartitionGroup implements ShardGroup.Policy {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionGroup.class);
   private static final long SHORT_LEAD_MICROS = 2 * Micros.SECOND;
   private static final long SPARE_LEAD_MICROS = 10 * Micros.SECOND;
@@ -40,67 +40,67 @@ final class PartitionGroup implements Crew.Policy {
       Host host,
       Clock clock,
       Feeds.Opener opener,
-      Progress progress,
+      ClusterProgress progress,
       OtherOwners others,
-      Supplier<Usage> nodeUsage) {}
+      Supplier<ShardMemoryUsage> nodeUsage) {}
 
   final int column;
 
   private final Context context;
   private final Host host;
   private final Settings settings;
-  private final Reach reach;
+  private final InfluenceBounds influence;
   private final Clock clock;
   private boolean neededForReady;
-  private Crew exact;
-  private Preview preview;
+  private ShardGroup exact;
+  private ProvisionalPreview preview;
 
-  /** Null unless the crew's shards are on their way to having feeds. */
+  /** Null unless the shard group's shards are on their way to having feeds. */
   private CatchUp catchUp;
 
-  /** When the crew was made, or if it had a catch-up, when that ended. */
-  private long startedAt;
+  /** When the shard group was made, or if it had a catch-up, when that ended. */
+  private long startedAtMicros;
 
   /** After a snapshot has failed, the next is put off, for twice as long each time. */
-  private long snapshotDueAt = Micros.BEGINNING;
+  private long snapshotDueAtMicros = Micros.BEGINNING;
 
   private long snapshotBackoffMicros;
   private long frontierLastSecond = Micros.BEGINNING;
   private boolean stoodStill;
 
   /** {@code neededForReady} is for the partitions that the node owns when it starts. */
-  PartitionGroup(Context context, int column, List<Station> stations, boolean neededForReady) {
+  PartitionGroup(Context context, int column, List<ShardContext> contexts, boolean neededForReady) {
     this.context = context;
     this.host = context.host();
     this.settings = host.layout().settings();
-    this.reach = new Reach(settings);
+    this.influence = new InfluenceBounds(settings);
     this.clock = context.clock();
     this.column = column;
     this.neededForReady = neededForReady;
     this.stoodStill = neededForReady;
-    start(stations, -1, Micros.NEVER);
+    start(contexts, -1, Micros.NEVER);
   }
 
-  private void start(List<Station> stations, int damagedPartition, long damagedFrom) {
+  private void start(List<ShardContext> contexts, int damagedPartition, long damagedFromMicros) {
     long idBudget =
         host.memoryBudget()
             / 2
             / Math.max(
-                stations.size(), Math.max(1, host.layout().partitionsOf(host.self()).length));
+                contexts.size(), Math.max(1, host.layout().partitionsOf(host.self()).length));
     Consumer<ShardHandle> openShard =
         handle -> {
-          long cut = handle.partition() == damagedPartition ? damagedFrom : Micros.NEVER;
+          long cut = handle.partition() == damagedPartition ? damagedFromMicros : Micros.NEVER;
           long neededFrom = neededFrom(List.of(handle.partition()));
           handle.tell(shard -> shard.openExact(cut, neededFrom, idBudget));
         };
-    startedAt = host.loop().now();
-    exact = new Crew(host, context.opener(), this);
-    if (stations.isEmpty()) {
+    startedAtMicros = host.loop().nowMicros();
+    exact = new ShardGroup(host, context.opener(), this);
+    if (contexts.isEmpty()) {
       followPresentOnceKnown();
-    } else if (host.loop().now() < snapshotDueAt) {
-      exact.open(stations, openShard);
+    } else if (host.loop().nowMicros() < snapshotDueAtMicros) {
+      exact.open(contexts, openShard);
     } else {
-      exact.addShards(stations);
+      exact.addShards(contexts);
       catchUp = new CatchUp(host, context.others(), exact, this::usage, openShard, this::started);
     }
   }
@@ -111,20 +111,20 @@ final class PartitionGroup implements Crew.Policy {
    * check this node's clock also bring that news.
    */
   private void followPresentOnceKnown() {
-    if (clock.passed() > Micros.BEGINNING) {
+    if (clock.passedMicros() > Micros.BEGINNING) {
       exact.openWithoutShards(Math.max(neededFrom(List.of()), context.progress().frontier()));
     }
   }
 
   private void started(CatchUp.Outcome outcome, FeedPosition position) {
     catchUp = null;
-    startedAt = host.loop().now();
+    startedAtMicros = host.loop().nowMicros();
     snapshotBackoffMicros =
         switch (outcome) {
           case INSTALLED, ALONE -> 0;
           case REFUSED, MISMATCH -> Math.max(Feeds.BACKLOG_MICROS, 2 * snapshotBackoffMicros);
         };
-    snapshotDueAt = host.loop().now() + snapshotBackoffMicros;
+    snapshotDueAtMicros = host.loop().nowMicros() + snapshotBackoffMicros;
     if (outcome == CatchUp.Outcome.MISMATCH) {
       restart(-1, Micros.NEVER);
       return;
@@ -137,9 +137,9 @@ final class PartitionGroup implements Crew.Policy {
     exact.openFeeds(position);
   }
 
-  private void restart(int damagedPartition, long damagedFrom) {
+  private void restart(int damagedPartition, long damagedFromMicros) {
     closeExact();
-    start(exact.stations(), damagedPartition, damagedFrom);
+    start(exact.contexts(), damagedPartition, damagedFromMicros);
   }
 
   private void closeExact() {
@@ -158,12 +158,12 @@ final class PartitionGroup implements Crew.Policy {
   private long neededFrom(List<Integer> partitions) {
     long stored =
         Math.max(
-            context.progress().storedBefore(column),
+            context.progress().storedBeforeMicros(column),
             partitions.stream()
                 .mapToLong(context.others()::storedBefore)
                 .min()
                 .orElse(Micros.BEGINNING));
-    return reach.firstComputedWindow(stored);
+    return influence.firstComputedWindow(stored);
   }
 
   /** Starts again near the present, if that saves more than it costs. */
@@ -173,14 +173,14 @@ final class PartitionGroup implements Crew.Policy {
       restart(-1, Micros.NEVER);
       return;
     }
-    long start = neededFrom(partitions()) - reach.warmUp();
-    if (start - reach.storePeriod() > knownFrontierMicros()) {
+    long start = neededFrom(partitions()) - influence.warmUpMicros();
+    if (start - influence.storePeriodMicros() > knownFrontierMicros()) {
       LOG.info(
           "Partitions {} are far behind, and skip to {}. Older windows will be copied.",
           partitions(),
           start);
       restart(-1, Micros.NEVER);
-    } else if (host.loop().now() >= snapshotDueAt && isFarBehindOtherOwners()) {
+    } else if (host.loop().nowMicros() >= snapshotDueAtMicros && isFarBehindOtherOwners()) {
       LOG.info("Partitions {} are far behind their other owners, and start again.", partitions());
       restart(-1, Micros.NEVER);
     }
@@ -191,11 +191,14 @@ final class PartitionGroup implements Crew.Policy {
     if (catchUp != null) {
       // Its own delays are not held against a catch-up, or it might never get to a replay. It is
       // far behind only if it began before this node knew how much is stored.
-      return catchUp.frontierMicros() + host.loop().now() - startedAt + Feeds.BACKLOG_MICROS;
+      return catchUp.frontierMicros()
+          + host.loop().nowMicros()
+          - startedAtMicros
+          + Feeds.BACKLOG_MICROS;
     }
     boolean known =
         exact.frontier() > Micros.BEGINNING
-            || host.loop().now() - startedAt > settings.paced(FIRST_FRONTIER_MICROS);
+            || host.loop().nowMicros() - startedAtMicros > settings.paced(FIRST_FRONTIER_MICROS);
     return exact.feeds() != null && known ? exact.frontier() : Micros.NEVER;
   }
 
@@ -216,7 +219,8 @@ final class PartitionGroup implements Crew.Policy {
 
   void everySecond() {
     long frontier = exact.frontier();
-    boolean heldBack = frontier + exact.lead() < clock.passed() - settings.grace();
+    boolean heldBack =
+        frontier + exact.leadMicros() < clock.passedMicros() - settings.graceMicros();
     stoodStill = frontier == frontierLastSecond;
     boolean stuck = stoodStill && frontier > Micros.BEGINNING;
     frontierLastSecond = frontier;
@@ -224,15 +228,15 @@ final class PartitionGroup implements Crew.Policy {
       LOG.warn(
           "Finals are stuck at {} and memory is short. Newer events wait in the lanes, and give provisional results only.",
           frontier);
-      preview = new Preview(host, clock, exact.stations(), context.opener());
-    } else if (frontier + SHORT_LEAD_MICROS >= clock.passed() - settings.grace()) {
+      preview = new ProvisionalPreview(host, clock, exact.contexts(), context.opener());
+    } else if (frontier + SHORT_LEAD_MICROS >= clock.passedMicros() - settings.graceMicros()) {
       closePreview();
     }
   }
 
   Cancellable ask(Query query, String token, long waitMicros, Consumer<Answer> reply) {
     if (query instanceof Query.Changes && isPreviewing()) {
-      return preview.crew().ask(query, token, waitMicros, true, reply);
+      return preview.shardGroup().ask(query, token, waitMicros, true, reply);
     }
     Cancellable[] asked = new Cancellable[1];
     asked[0] =
@@ -243,9 +247,9 @@ final class PartitionGroup implements Crew.Policy {
             caughtUp(),
             answer -> {
               if (isPreviewing()
-                  && preview.crew().shard(query.partition()) != null
+                  && preview.shardGroup().shard(query.partition()) != null
                   && preview.improvesOn(query, answer)) {
-                asked[0] = preview.crew().ask(query, token, 0, true, reply);
+                asked[0] = preview.shardGroup().ask(query, token, 0, true, reply);
               } else {
                 reply.accept(answer);
               }
@@ -253,7 +257,7 @@ final class PartitionGroup implements Crew.Policy {
     return () -> asked[0].cancel();
   }
 
-  Crew crew() {
+  ShardGroup shardGroup() {
     return exact;
   }
 
@@ -262,7 +266,7 @@ final class PartitionGroup implements Crew.Policy {
   }
 
   Feeds feeds() {
-    return exact.feeds() == null ? Unopened.FEEDS : exact.feeds();
+    return exact.feeds() == null ? UnopenedFeeds.FEEDS : exact.feeds();
   }
 
   boolean caughtUp() {
@@ -303,21 +307,21 @@ final class PartitionGroup implements Crew.Policy {
 
   private void closePreview() {
     if (preview != null) {
-      preview.crew().close();
+      preview.shardGroup().close();
       preview = null;
     }
   }
 
   private boolean isPreviewing() {
-    return preview != null && preview.crew().caughtUp();
+    return preview != null && preview.shardGroup().caughtUp();
   }
 
   private boolean isShortOfRoom() {
-    return usage().unfinished() > host.memoryBudget() / 4;
+    return usage().unfinishedBytes() > host.memoryBudget() / 4;
   }
 
   @Override
-  public Usage usage() {
+  public ShardMemoryUsage usage() {
     return context.nodeUsage().get();
   }
 
@@ -327,14 +331,14 @@ final class PartitionGroup implements Crew.Policy {
    * called back, and arrives whether there is room or not.
    */
   @Override
-  public long lead(Crew crew) {
+  public long leadMicros(ShardGroup shardGroup) {
     if (isShortOfRoom()) {
       return SHORT_LEAD_MICROS;
     } else if (preview != null) {
       return SPARE_LEAD_MICROS;
     }
-    long toPresent = stoodStill ? clock.passed() - crew.frontier() : 0;
-    return Math.max(settings.horizon(), toPresent) + SPARE_LEAD_MICROS;
+    long toPresent = stoodStill ? clock.passedMicros() - shardGroup.frontier() : 0;
+    return Math.max(settings.horizonMicros(), toPresent) + SPARE_LEAD_MICROS;
   }
 
   /** A catch-up is no reason to refuse events while others give the finals. */

@@ -2,11 +2,11 @@ package io.tidemark.owner;
 
 import io.tidemark.host.CopyThrottle;
 import io.tidemark.host.Host;
+import io.tidemark.owner.archive.ArchiveGaps;
 import io.tidemark.owner.archive.DamagedException;
-import io.tidemark.owner.archive.Gaps;
-import io.tidemark.owner.archive.Reach;
-import io.tidemark.owner.ledger.Station;
-import io.tidemark.owner.ledger.Usage;
+import io.tidemark.owner.archive.InfluenceBounds;
+import io.tidemark.owner.state.ShardContext;
+import io.tidemark.owner.state.ShardMemoryUsage;
 import io.tidemark.route.Feeds;
 import io.tidemark.time.Micros;
 import java.util.List;
@@ -16,20 +16,20 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /**
- * Computes from the lanes some windows that no archive has. It is an ordinary crew of shards that
+ * Computes from the lanes some windows that no archive has. It is an ordinary group of shards that
  * write to scratch archives, from which the windows are then copied as from another node.
  */
-final class Recomputation implements Crew.Policy {
-  private static final long LEAST_LEAD_MICROS = 2 * Micros.SECOND;
-  private static final long MOST_LEAD_MICROS = 40 * Micros.SECOND;
+final class Recomputation implements ShardGroup.Policy {
+  private static final long MIN_LEAD_MICROS = 2 * Micros.SECOND;
+  private static final long MAX_LEAD_MICROS = 40 * Micros.SECOND;
 
   private final Host host;
-  private final Reach reach;
+  private final InfluenceBounds influence;
   private final CopyThrottle throttle;
-  private final Crew crew;
+  private final ShardGroup shardGroup;
 
   /** For each partition, the windows that have not been copied out yet. */
-  private final Map<Integer, Gaps.Range> left;
+  private final Map<Integer, ArchiveGaps.Range> left;
 
   private boolean throttled;
   private boolean hasDelivered;
@@ -39,17 +39,17 @@ final class Recomputation implements Crew.Policy {
       Host host,
       Feeds.Opener opener,
       CopyThrottle throttle,
-      Map<Integer, Gaps.Range> ranges,
-      IntFunction<Station> scratch) {
+      Map<Integer, ArchiveGaps.Range> ranges,
+      IntFunction<ShardContext> scratch) {
     this.host = host;
-    this.reach = new Reach(host.layout().settings());
+    this.influence = new InfluenceBounds(host.layout().settings());
     this.throttle = throttle;
 
     this.left = new TreeMap<>(ranges);
-    this.crew = new Crew(host, opener, this);
-    List<Station> stations = left.keySet().stream().map(scratch::apply).toList();
-    stations.forEach(Station::deleteArchive);
-    crew.open(stations, shard -> shard.tell(opening(shard.partition())));
+    this.shardGroup = new ShardGroup(host, opener, this);
+    List<ShardContext> contexts = left.keySet().stream().map(scratch::apply).toList();
+    contexts.forEach(ShardContext::deleteArchive);
+    shardGroup.open(contexts, shard -> shard.tell(opening(shard.partition())));
   }
 
   boolean covers(int partition) {
@@ -61,7 +61,7 @@ final class Recomputation implements Crew.Policy {
    * the folder may still hold that of an earlier one, which is waiting to be deleted.
    */
   boolean isReadable(int partition) {
-    return covers(partition) && crew.shard(partition).openedFrom().isPresent();
+    return covers(partition) && shardGroup.shard(partition).openedFrom().isPresent();
   }
 
   /**
@@ -69,19 +69,20 @@ final class Recomputation implements Crew.Policy {
    * BEGINNING}.
    */
   long lacksEventsBefore(int partition) {
-    return crew.shard(partition)
+    return shardGroup
+        .shard(partition)
         .report()
         .gaps()
-        .within(left.get(partition).from(), Micros.NEVER)
-        .end();
+        .within(left.get(partition).fromMicros(), Micros.NEVER)
+        .endMicros();
   }
 
   /** Whether a new recomputation would not come to the window any sooner. */
   boolean isAboutToFill(int partition, long window) {
-    Gaps.Range range = left.get(partition);
+    ArchiveGaps.Range range = left.get(partition);
     return range != null
-        && window >= range.from()
-        && window < Math.min(range.until(), crew.frontier() + reach.warmUp());
+        && window >= range.fromMicros()
+        && window < Math.min(range.untilMicros(), shardGroup.frontier() + influence.warmUpMicros());
   }
 
   /** Until then it must not give way, or two readers could keep each other waiting for ever. */
@@ -94,60 +95,69 @@ final class Recomputation implements Crew.Policy {
   }
 
   /** Which of a partition's gaps this will fill. Whatever lies before them is let go. */
-  Gaps narrowTo(int partition, Gaps gaps) {
-    Gaps.Range range = left.get(partition);
-    Gaps wanted = gaps.within(range.from(), range.until());
+  ArchiveGaps narrowTo(int partition, ArchiveGaps gaps) {
+    ArchiveGaps.Range range = left.get(partition);
+    ArchiveGaps wanted = gaps.within(range.fromMicros(), range.untilMicros());
     if (!wanted.isEmpty()) {
-      long from = wanted.firstFrom(range.from());
-      hasDelivered |= from > range.from();
-      left.put(partition, new Gaps.Range(from, range.until()));
-      crew.shard(partition).tell(shard -> shard.removeBefore(from - reach.margin()));
+      long from = wanted.firstFrom(range.fromMicros());
+      hasDelivered |= from > range.fromMicros();
+      left.put(partition, new ArchiveGaps.Range(from, range.untilMicros()));
+      shardGroup
+          .shard(partition)
+          .tell(shard -> shard.removeBefore(from - influence.marginMicros()));
     }
     return wanted;
   }
 
   /** Whether the scratch archive has all that it will ever have of the partition's windows. */
   boolean hasStoredAll(int partition) {
-    return crew.shard(partition).report().storedBefore() >= left.get(partition).until();
+    return shardGroup.shard(partition).report().storedBeforeMicros()
+        >= left.get(partition).untilMicros();
   }
 
   void finish(int partition) {
     if (left.size() == 1 && covers(partition)) {
       close();
     } else if (left.remove(partition) != null) {
-      Station station = crew.shard(partition).station;
-      crew.release(List.of(partition));
-      station.deleteArchive();
+      ShardContext context = shardGroup.shard(partition).context;
+      shardGroup.release(List.of(partition));
+      context.deleteArchive();
     }
   }
 
   void close() {
     left.clear();
-    crew.close();
-    crew.stations().forEach(Station::deleteArchive);
+    shardGroup.close();
+    shardGroup.contexts().forEach(ShardContext::deleteArchive);
   }
 
   private Consumer<Shard> opening(int partition) {
-    Gaps.Range range = left.get(partition);
+    ArchiveGaps.Range range = left.get(partition);
     long idBudget = host.memoryBudget() / 4 / left.size();
     return shard -> {
-      shard.storeBy(range.until());
-      shard.openExact(Micros.NEVER, range.from(), idBudget);
+      shard.storeBy(range.untilMicros());
+      shard.openExact(Micros.NEVER, range.fromMicros(), idBudget);
     };
   }
 
   @Override
-  public long lead(Crew ignored) {
-    long end = left.values().stream().mapToLong(Gaps.Range::until).max().orElse(Micros.BEGINNING);
+  public long leadMicros(ShardGroup ignored) {
+    long end =
+        left.values().stream()
+            .mapToLong(ArchiveGaps.Range::untilMicros)
+            .max()
+            .orElse(Micros.BEGINNING);
     long needed =
-        usage().unfinished() > host.memoryBudget() / 4 ? 0 : end + reach.margin() - crew.frontier();
-    return Math.max(LEAST_LEAD_MICROS, Math.min(MOST_LEAD_MICROS, needed));
+        usage().unfinishedBytes() > host.memoryBudget() / 4
+            ? 0
+            : end + influence.marginMicros() - shardGroup.frontier();
+    return Math.max(MIN_LEAD_MICROS, Math.min(MAX_LEAD_MICROS, needed));
   }
 
   /** It counts four times, so that the shards spill to the disk at a quarter of the budget. */
   @Override
-  public Usage usage() {
-    Usage twice = crew.usage().plus(crew.usage());
+  public ShardMemoryUsage usage() {
+    ShardMemoryUsage twice = shardGroup.usage().plus(shardGroup.usage());
     return twice.plus(twice);
   }
 

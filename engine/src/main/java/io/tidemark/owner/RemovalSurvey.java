@@ -1,10 +1,10 @@
 package io.tidemark.owner;
 
 import io.tidemark.lane.LaneStart;
-import io.tidemark.owner.archive.Reach;
+import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,16 +19,16 @@ import java.util.stream.IntStream;
  */
 final class RemovalSurvey {
   /**
-   * @param oldest the asker's oldest window
-   * @param gapFrom the first window from there on that the asker lacks
+   * @param oldestMicros the asker's oldest window
+   * @param gapFromMicros the first window from there on that the asker lacks
    */
-  record Question(long id, long oldest, long gapFrom) {
-    static Question read(Reader in) {
+  record Question(long id, long oldestMicros, long gapFromMicros) {
+    static Question read(WireReader in) {
       return new Question(in.int64(), Micros.read(in), Micros.read(in));
     }
 
-    Writer writeTo(Writer out) {
-      return out.int64(id).int64(oldest).int64(gapFrom);
+    WireWriter writeTo(WireWriter out) {
+      return out.int64(id).int64(oldestMicros).int64(gapFromMicros);
     }
   }
 
@@ -39,11 +39,11 @@ final class RemovalSurvey {
    *     A removal takes all before it too, so that is also any earlier window that is not empty
    */
   record OldestHistory(long id, long firstWindow, List<LaneStart> lanes) {
-    static OldestHistory read(Reader in) {
+    static OldestHistory read(WireReader in) {
       return new OldestHistory(in.int64(), Micros.read(in), in.list(LaneStart::read));
     }
 
-    Writer writeTo(Writer out) {
+    WireWriter writeTo(WireWriter out) {
       return out.int64(id).int64(firstWindow).list(lanes, (to, lane) -> lane.writeTo(to));
     }
   }
@@ -71,18 +71,19 @@ final class RemovalSurvey {
 
   /**
    * The first window that can still be served in full, or {@code BEGINNING} if the gap is not to be
-   * given up. Events from before {@code keptFrom} are no reason to, since the asker's own {@code
-   * keep} is about to pass their windows.
+   * given up. Events from before {@code keptFromMicros} are no reason to, since the asker's own
+   * {@code keep} is about to pass their windows.
    */
-  long removedBefore(Reach reach, long keptFrom) {
+  long removedBefore(InfluenceBounds influence, long keptFromMicros) {
     long eventsRemovedUpTo =
         lanes.values().stream()
             .mapToLong(lane -> Math.min(lane.lacksUpToMicros(), lane.removedUpToMicros()))
             .max()
             .orElse(Micros.BEGINNING);
-    long available = Math.min(firstWindow, reach.roundUp(eventsRemovedUpTo + 1) + reach.warmUp());
-    return eventsRemovedUpTo > keptFrom && available > question.gapFrom()
-        ? available + reach.margin()
+    long available =
+        Math.min(firstWindow, influence.roundUp(eventsRemovedUpTo + 1) + influence.warmUpMicros());
+    return eventsRemovedUpTo > keptFromMicros && available > question.gapFromMicros()
+        ? available + influence.marginMicros()
         : Micros.BEGINNING;
   }
 }

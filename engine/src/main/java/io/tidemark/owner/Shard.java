@@ -3,24 +3,24 @@ package io.tidemark.owner;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Milestone;
-import io.tidemark.owner.answers.Desk;
-import io.tidemark.owner.answers.Question;
+import io.tidemark.owner.answers.PendingQueries;
+import io.tidemark.owner.answers.PendingQuery;
+import io.tidemark.owner.archive.ArchiveChunk;
+import io.tidemark.owner.archive.ArchiveGaps;
 import io.tidemark.owner.archive.ArchiveWriter;
 import io.tidemark.owner.archive.DamagedException;
-import io.tidemark.owner.archive.Excerpt;
-import io.tidemark.owner.archive.Gaps;
-import io.tidemark.owner.ledger.Housekeeper;
-import io.tidemark.owner.ledger.Jobs;
-import io.tidemark.owner.ledger.Ledger;
-import io.tidemark.owner.ledger.Once;
-import io.tidemark.owner.ledger.Recovery;
-import io.tidemark.owner.ledger.Scrubber;
-import io.tidemark.owner.ledger.Sealer;
-import io.tidemark.owner.ledger.Snapshot;
-import io.tidemark.owner.ledger.Station;
-import io.tidemark.owner.ledger.Usage;
+import io.tidemark.owner.state.ArchiveScrubber;
+import io.tidemark.owner.state.Deduplicator;
+import io.tidemark.owner.state.MemoryEvictor;
+import io.tidemark.owner.state.PartitionState;
+import io.tidemark.owner.state.ShardContext;
+import io.tidemark.owner.state.ShardJobs;
+import io.tidemark.owner.state.ShardMemoryUsage;
+import io.tidemark.owner.state.ShardRecovery;
+import io.tidemark.owner.state.Snapshot;
+import io.tidemark.owner.state.WindowFinalizer;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireWriter;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -41,36 +41,36 @@ final class Shard {
    * How a shard stands.
    *
    * @param owedBytes work that the shard must get through before it is given more
-   * @param fillableBefore the gaps before this are ready to be filled
+   * @param fillableBeforeMicros the gaps before this are ready to be filled
    */
-  record Report(
-      Usage usage,
+  record ShardStatus(
+      ShardMemoryUsage usage,
       long owedBytes,
-      long workedBefore,
-      long storedBefore,
-      long syncedBefore,
-      long oldest,
-      Gaps gaps,
-      long fillableBefore) {
-    static final Report NONE =
-        new Report(
-            Usage.NONE,
+      long workedBeforeMicros,
+      long storedBeforeMicros,
+      long syncedBeforeMicros,
+      long oldestMicros,
+      ArchiveGaps gaps,
+      long fillableBeforeMicros) {
+    static final ShardStatus NONE =
+        new ShardStatus(
+            ShardMemoryUsage.NONE,
             0,
             Micros.BEGINNING,
             Micros.BEGINNING,
             Micros.BEGINNING,
             Micros.BEGINNING,
-            Gaps.NONE,
+            ArchiveGaps.NONE,
             Micros.BEGINNING);
   }
 
   /** Called on the shard's loop. */
   interface Listener {
-    void opened(long from);
+    void opened(long fromMicros);
 
     void took(long bytes);
 
-    void reported(Report report);
+    void reported(ShardStatus report);
 
     /** The shard can't go on, and must be made again without the archive from there on. */
     void damaged(DamagedException damage);
@@ -81,87 +81,89 @@ final class Shard {
   private static final long REPORT_MICROS = 100 * Micros.MILLI;
   private static final int SHORT_RUN_BYTES = 2048;
 
-  private final Station station;
+  private final ShardContext context;
   private final Listener listener;
-  private final Jobs jobs;
+  private final ShardJobs jobs;
   private final ArchiveWriter writer;
   private final long incarnation;
-  private final Writer shortRuns = new Writer();
-  private Ledger ledger;
-  private Once once;
-  private Desk desk;
-  private Sealer sealer;
-  private Housekeeper housekeeper;
-  private Scrubber scrubber;
-  private Usage nodeUsage = Usage.NONE;
-  private long fedBefore;
-  private long storeBy = Micros.BEGINNING;
+  private final WireWriter shortRuns = new WireWriter();
+  private PartitionState state;
+  private Deduplicator deduplicator;
+  private PendingQueries pendingQueries;
+  private WindowFinalizer finalizer;
+  private MemoryEvictor evictor;
+  private ArchiveScrubber scrubber;
+  private ShardMemoryUsage nodeUsage = ShardMemoryUsage.NONE;
+  private long fedBeforeMicros;
+  private long storeByMicros = Micros.BEGINNING;
   private boolean current;
   private boolean reportDue;
   private boolean closed;
 
   /** {@code incarnation} is a random number that tells this shard's tokens from any other's. */
-  Shard(Station station, Listener listener, long incarnation) {
-    this.station = station;
+  Shard(ShardContext context, Listener listener, long incarnation) {
+    this.context = context;
     this.listener = listener;
     this.incarnation = incarnation;
-    this.jobs = new Jobs(station, this::damaged);
-    this.writer = new ArchiveWriter(station.host.disk(), station.settings, station.folder);
+    this.jobs = new ShardJobs(context, this::damaged);
+    this.writer = new ArchiveWriter(context.host.disk(), context.settings, context.folder);
   }
 
   /**
-   * Goes on from the archive, without what it holds from {@code damagedFrom} on. It may leave out
-   * the windows before {@code neededFrom}.
+   * Goes on from the archive, without what it holds from {@code damagedFromMicros} on. It may leave
+   * out the windows before {@code neededFromMicros}.
    */
-  void openExact(long damagedFrom, long neededFrom, long idBudget) {
-    Recovery recovery = new Recovery(station, writer, idBudget);
+  void openExact(long damagedFromMicros, long neededFromMicros, long idBudget) {
+    ShardRecovery recovery = new ShardRecovery(context, writer, idBudget);
     jobs.run(
-        Jobs.Line.WRITE,
-        () -> recovery.run(damagedFrom, neededFrom),
+        ShardJobs.Line.WRITE,
+        () -> recovery.run(damagedFromMicros, neededFromMicros),
         recovered -> {
-          sealer = new Sealer(recovered, jobs, station.loop, writer, this::advance);
-          housekeeper = new Housekeeper(recovered, jobs, station, writer);
-          scrubber = new Scrubber(recovered, jobs, station.loop, this::damaged);
-          sealer.storeBy(storeBy);
+          finalizer = new WindowFinalizer(recovered, jobs, context.loop, writer, this::advance);
+          evictor = new MemoryEvictor(recovered, jobs, context, writer);
+          scrubber = new ArchiveScrubber(recovered, jobs, context.loop, this::damaged);
+          finalizer.storeBy(storeByMicros);
           open(recovered, recovered.frontier());
           scrubber.beginPass();
         });
   }
 
-  /** Has the windows before {@code time} stored without delay. Call it before opening. */
-  void storeBy(long time) {
-    storeBy = time;
+  /** Has the windows before {@code timeMicros} stored without delay. Call it before opening. */
+  void storeBy(long timeMicros) {
+    storeByMicros = timeMicros;
   }
 
-  void openPreview(long from) {
-    open(new Ledger(station.settings, station.partition, station.host.tableHash()), from);
+  void openPreview(long fromMicros) {
+    open(
+        new PartitionState(context.settings, context.partition, context.host.tableHash()),
+        fromMicros);
   }
 
-  private void open(Ledger opened, long from) {
-    ledger = opened;
-    fedBefore = from;
+  private void open(PartitionState opened, long fromMicros) {
+    state = opened;
+    fedBeforeMicros = fromMicros;
     Counters counters =
-        sealer == null || station.folder.isScratch() ? new Counters() : station.host.counters();
-    once =
-        new Once(
-            ledger,
-            (reading, done) -> jobs.read(Jobs.Line.CONFIRM, reading, done),
+        finalizer == null || context.folder.isScratch() ? new Counters() : context.host.counters();
+    deduplicator =
+        new Deduplicator(
+            state,
+            (reading, done) -> jobs.read(ShardJobs.Line.CONFIRM, reading, done),
             counters,
             this::advance);
-    desk = new Desk(station, ledger, jobs, incarnation, this::damaged);
+    pendingQueries = new PendingQueries(context, state, jobs, incarnation, this::damaged);
     report();
-    listener.opened(from);
+    listener.opened(fromMicros);
   }
 
   /** Takes events, after which all before {@code frontier} have come, or in a preview are old. */
-  void deliver(List<Run> runs, long frontier, Usage nodeUsage, boolean current) {
+  void deliver(List<Run> runs, long frontier, ShardMemoryUsage nodeUsage, boolean current) {
     if (closed) {
       return;
     }
     take(runs);
     this.nodeUsage = nodeUsage;
     this.current = current;
-    fedBefore = Math.max(fedBefore, frontier);
+    fedBeforeMicros = Math.max(fedBeforeMicros, frontier);
     advance();
   }
 
@@ -171,7 +173,7 @@ final class Shard {
     for (Run run : runs) {
       bytes += run.length();
       if (run.length() > SHORT_RUN_BYTES) {
-        once.take(run.bytes(), run.offset(), run.length(), fedBefore);
+        deduplicator.take(run.bytes(), run.offset(), run.length(), fedBeforeMicros);
       } else if (shortRuns.raw(run.bytes(), run.offset(), run.length()).size()
           > 8 * SHORT_RUN_BYTES) {
         takeShortRuns();
@@ -179,13 +181,13 @@ final class Shard {
     }
     if (bytes > 0) {
       takeShortRuns();
-      station.host.counters().add(Counter.EVENT_BYTES_COMPUTED, bytes);
+      context.host.counters().add(Counter.EVENT_BYTES_COMPUTED, bytes);
       listener.took(bytes);
     }
   }
 
   private void takeShortRuns() {
-    once.take(shortRuns.array(), 0, shortRuns.size(), fedBefore);
+    deduplicator.take(shortRuns.array(), 0, shortRuns.size(), fedBeforeMicros);
     shortRuns.clear();
   }
 
@@ -193,20 +195,20 @@ final class Shard {
     if (closed) {
       return;
     }
-    long totalsFinalBefore = ledger.totalsFinalBefore();
-    if (sealer == null) {
-      ledger.expireBefore(station.settings.windowOf(fedBefore));
+    long totalsFinalBefore = state.totalsFinalBeforeMicros();
+    if (finalizer == null) {
+      state.expireBefore(context.settings.windowOf(fedBeforeMicros));
     } else {
-      ledger.settleBefore(Math.min(fedBefore, once.settledBefore()));
-      sealer.advance();
+      state.settleBefore(Math.min(fedBeforeMicros, deduplicator.settledBeforeMicros()));
+      finalizer.advance();
     }
-    desk.wake();
-    if (current && ledger.totalsFinalBefore() > totalsFinalBefore) {
-      station.host.reached(Milestone.COMPUTED, ledger.totalsFinalBefore());
+    pendingQueries.wake();
+    if (current && state.totalsFinalBeforeMicros() > totalsFinalBefore) {
+      context.host.reached(Milestone.COMPUTED, state.totalsFinalBeforeMicros());
     }
     if (!reportDue) {
       reportDue = true;
-      station.loop.schedule(REPORT_MICROS, this::report);
+      context.loop.schedule(REPORT_MICROS, this::report);
     }
   }
 
@@ -215,37 +217,38 @@ final class Shard {
     if (closed) {
       return;
     }
-    boolean exact = sealer != null;
+    boolean exact = finalizer != null;
     if (exact) {
-      housekeeper.tidy(nodeUsage);
+      evictor.evict(nodeUsage);
     }
-    Usage usage = Housekeeper.usageOf(ledger);
+    ShardMemoryUsage usage = MemoryEvictor.usageOf(state);
     boolean behind =
         exact
-            && sealer.isBusy()
-            && ledger.totalsFinalBefore() - ledger.storedBefore() > 2 * station.settings.window();
+            && finalizer.isBusy()
+            && state.totalsFinalBeforeMicros() - state.storedBeforeMicros()
+                > 2 * context.settings.windowMicros();
     long owed =
-        once.doubtBytes()
-            + (behind && nodeUsage.unfinished() > station.host.memoryBudget() / 4
-                ? usage.unfinished()
+        deduplicator.pendingCheckBytes()
+            + (behind && nodeUsage.unfinishedBytes() > context.host.memoryBudget() / 4
+                ? usage.unfinishedBytes()
                 : 0);
     listener.reported(
-        new Report(
+        new ShardStatus(
             usage,
             owed,
-            exact ? sealer.workedBefore() : Micros.NEVER,
-            ledger.storedBefore(),
-            exact ? sealer.syncedBefore() : Micros.BEGINNING,
-            ledger.oldest(),
-            ledger.gaps(),
-            ledger.fillableBefore()));
+            exact ? finalizer.workedBeforeMicros() : Micros.NEVER,
+            state.storedBeforeMicros(),
+            exact ? finalizer.syncedBeforeMicros() : Micros.BEGINNING,
+            state.oldestMicros(),
+            state.gaps(),
+            state.fillableBeforeMicros()));
   }
 
-  void ask(Question question) {
-    if (desk == null || closed) {
-      question.answer(Desk.CATCHING_UP);
+  void ask(PendingQuery pending) {
+    if (pendingQueries == null || closed) {
+      pending.answer(PendingQueries.CATCHING_UP);
     } else {
-      desk.take(question);
+      pendingQueries.take(pending);
     }
   }
 
@@ -255,9 +258,9 @@ final class Shard {
    */
   <T> void readSnapshot(long fromMicros, Snapshot.Reading<T> reading, Consumer<Optional<T>> done) {
     if (!closed) {
-      Snapshot snapshot = new Snapshot(ledger, incarnation, fromMicros, fedBefore);
+      Snapshot snapshot = new Snapshot(state, incarnation, fromMicros, fedBeforeMicros);
       jobs.tryToRead(
-          Jobs.Line.SNAPSHOT,
+          ShardJobs.Line.SNAPSHOT,
           archive -> reading.from(snapshot, archive),
           done,
           damage -> done.accept(Optional.empty()),
@@ -265,18 +268,19 @@ final class Shard {
     }
   }
 
-  /** The lanes no longer have all events before {@code time}. */
-  void missesEventsBefore(long time) {
-    if (time > fedBefore) {
-      ledger.missEventsBefore(time);
+  /** The lanes no longer have all events before {@code timeMicros}. */
+  void missesEventsBefore(long timeMicros) {
+    if (timeMicros > fedBeforeMicros) {
+      state.missEventsBefore(timeMicros);
       // This saves the gap, ahead of the seals that would else be taken for damage after a crash.
       report();
     }
   }
 
-  void removeBefore(long time) {
-    if (ledger != null) {
-      ledger.removeBefore(Math.min(station.settings.windowOf(time), ledger.storedBefore()));
+  void removeBefore(long timeMicros) {
+    if (state != null) {
+      state.removeBefore(
+          Math.min(context.settings.windowOf(timeMicros), state.storedBeforeMicros()));
     }
   }
 
@@ -284,14 +288,14 @@ final class Shard {
    * Stores windows from another archive, and then reports. {@code done} gets null if the disk would
    * not take them.
    */
-  void copyIn(Excerpt excerpt, Consumer<ArchiveWriter.Copied> done) {
+  void copyIn(ArchiveChunk chunk, Consumer<ArchiveWriter.Copied> done) {
     if (!closed) {
       jobs.run(
-          Jobs.Line.WRITE,
-          () -> writer.copyIn(excerpt),
+          ShardJobs.Line.WRITE,
+          () -> writer.copyIn(chunk),
           copied -> {
             if (copied != null) {
-              copied.filled().forEach(ledger::fill);
+              copied.filled().forEach(state::fill);
             }
             report();
             done.accept(copied);
@@ -299,14 +303,17 @@ final class Shard {
     }
   }
 
-  /** Damage to what the ledger still relies on takes a rebuild. Older damage is only a gap. */
+  /**
+   * Damage to what the partition state still relies on takes a rebuild. Older damage is only a gap.
+   */
   private void damaged(DamagedException damage) {
-    if (damage.window() >= ledger.expiredBefore()) {
+    if (damage.window() >= state.expiredBeforeMicros()) {
       listener.damaged(damage);
-    } else if (damage.until() > ledger.neededFrom() && !ledger.gaps().contains(damage.window())) {
+    } else if (damage.untilMicros() > state.neededFromMicros()
+        && !state.gaps().contains(damage.window())) {
       LOG.error("{} It will be copied from another owner, or computed again.", damage.getMessage());
-      station.host.counters().add(Counter.ARCHIVE_REBUILDS, 1);
-      ledger.lose(damage.window(), Math.min(damage.until(), ledger.expiredBefore()));
+      context.host.counters().add(Counter.ARCHIVE_REBUILDS, 1);
+      state.lose(damage.window(), Math.min(damage.untilMicros(), state.expiredBeforeMicros()));
       report();
     }
   }
@@ -317,11 +324,11 @@ final class Shard {
     if (scrubber != null) {
       scrubber.stop();
     }
-    if (desk != null) {
-      desk.close();
+    if (pendingQueries != null) {
+      pendingQueries.close();
     }
     jobs.run(
-        Jobs.Line.WRITE,
+        ShardJobs.Line.WRITE,
         () -> {
           writer.close();
           return writer;

@@ -1,14 +1,14 @@
 package io.tidemark.owner;
 
 import io.tidemark.host.Host;
-import io.tidemark.host.Size;
-import io.tidemark.owner.answers.Question;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.owner.answers.PendingQuery;
+import io.tidemark.owner.archive.ArchiveChunk;
 import io.tidemark.owner.archive.ArchiveWriter;
 import io.tidemark.owner.archive.DamagedException;
-import io.tidemark.owner.archive.Excerpt;
-import io.tidemark.owner.ledger.Snapshot;
-import io.tidemark.owner.ledger.Station;
-import io.tidemark.owner.ledger.Usage;
+import io.tidemark.owner.state.ShardContext;
+import io.tidemark.owner.state.ShardMemoryUsage;
+import io.tidemark.owner.state.Snapshot;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.time.Cancellable;
@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 
 /** A {@link Shard} as the node's loop sees it: the way to the shard's loop, and its last report. */
 final class ShardHandle {
-  final Station station;
+  final ShardContext context;
 
   private final Host host;
   private final Shard shard;
@@ -35,25 +35,25 @@ final class ShardHandle {
   /** Tasks that take turns with other shards' tasks. Used only on the shard's loop. */
   private final Deque<Runnable> queued = new ArrayDeque<>();
 
-  private Crew crew;
+  private ShardGroup shardGroup;
   private List<Shard.Run> gathered = new ArrayList<>();
-  private Shard.Report report = Shard.Report.NONE;
+  private Shard.ShardStatus report = Shard.ShardStatus.NONE;
   private OptionalLong openedFrom = OptionalLong.empty();
   private long fedBytes;
   private boolean closed;
 
-  ShardHandle(Station station, Crew crew) {
-    this.station = station;
-    this.host = station.host;
-    this.crew = crew;
-    this.shard = new Shard(station, new Reports(), host.random().nextLong());
+  ShardHandle(ShardContext context, ShardGroup shardGroup) {
+    this.context = context;
+    this.host = context.host;
+    this.shardGroup = shardGroup;
+    this.shard = new Shard(context, new StatusForwarder(), host.random().nextLong());
   }
 
   int partition() {
-    return station.partition;
+    return context.partition;
   }
 
-  Shard.Report report() {
+  Shard.ShardStatus report() {
     return report;
   }
 
@@ -70,8 +70,8 @@ final class ShardHandle {
     return fedBytes;
   }
 
-  void moveTo(Crew other) {
-    crew = other;
+  void moveTo(ShardGroup other) {
+    shardGroup = other;
   }
 
   void gather(Shard.Run run) {
@@ -85,14 +85,14 @@ final class ShardHandle {
   }
 
   /** A catch-up is passed on in slices, so that it does not hold up other shards on its thread. */
-  void deliver(long frontier, Usage nodeUsage, boolean current) {
+  void deliver(long frontier, ShardMemoryUsage nodeUsage, boolean current) {
     List<Shard.Run> runs = gathered;
     gathered = new ArrayList<>();
     int first = 0;
     long bytes = 0;
     for (int i = 0; !current && i < runs.size() - 1; i++) {
       bytes += runs.get(i).length();
-      if (bytes >= host.tuning().get(Size.CATCH_UP_SLICE_BYTES)) {
+      if (bytes >= host.tuning().get(SizeLimit.CATCH_UP_SLICE_BYTES)) {
         List<Shard.Run> slice = runs.subList(first, i + 1);
         post(() -> shard.deliver(slice, Micros.BEGINNING, nodeUsage, false), true);
         first = i + 1;
@@ -105,20 +105,20 @@ final class ShardHandle {
 
   Cancellable ask(
       Query query, String token, long waitMicros, boolean current, Consumer<Answer> reply) {
-    Question question =
-        new Question(
+    PendingQuery pending =
+        new PendingQuery(
             query,
             token,
             waitMicros,
             current,
             answer -> host.loop().execute(() -> reply.accept(answer)));
-    tell(shard -> shard.ask(question));
-    return () -> post(question::end, false);
+    tell(shard -> shard.ask(pending));
+    return () -> post(pending::end, false);
   }
 
   /** {@code done} is not called if the shard is closed first. */
-  void copyIn(Excerpt excerpt, Consumer<ArchiveWriter.Copied> done) {
-    tell(shard -> shard.copyIn(excerpt, copied -> onNodeLoop(() -> done.accept(copied))));
+  void copyIn(ArchiveChunk chunk, Consumer<ArchiveWriter.Copied> done) {
+    tell(shard -> shard.copyIn(chunk, copied -> onNodeLoop(() -> done.accept(copied))));
   }
 
   /** The shard must be open. {@code done} is not called if it is closed first. */
@@ -137,17 +137,17 @@ final class ShardHandle {
    */
   void close() {
     closed = true;
-    station.loop.execute(shard::close);
+    context.loop.execute(shard::close);
   }
 
   /** Tasks run in order. One that yields waits behind what other shards have to do by then. */
   private void post(Runnable task, boolean yields) {
-    station.loop.execute(
+    context.loop.execute(
         () -> {
           if (queued.isEmpty() && !yields) {
             task.run();
           } else if (queued.add(task) && queued.size() == 1) {
-            station.loop.execute(this::runQueued);
+            context.loop.execute(this::runQueued);
           }
         });
   }
@@ -155,7 +155,7 @@ final class ShardHandle {
   private void runQueued() {
     queued.remove().run();
     if (!queued.isEmpty()) {
-      station.loop.execute(this::runQueued);
+      context.loop.execute(this::runQueued);
     }
   }
 
@@ -170,13 +170,13 @@ final class ShardHandle {
   }
 
   /** Brings what the shard says over to the node's loop. */
-  private final class Reports implements Shard.Listener {
+  private final class StatusForwarder implements Shard.Listener {
     @Override
-    public void opened(long from) {
+    public void opened(long fromMicros) {
       onNodeLoop(
           () -> {
-            openedFrom = OptionalLong.of(from);
-            crew.shardOpened();
+            openedFrom = OptionalLong.of(fromMicros);
+            shardGroup.shardOpened();
           });
     }
 
@@ -186,13 +186,13 @@ final class ShardHandle {
     }
 
     @Override
-    public void reported(Shard.Report newer) {
+    public void reported(Shard.ShardStatus newer) {
       onNodeLoop(() -> report = newer);
     }
 
     @Override
     public void damaged(DamagedException damage) {
-      onNodeLoop(() -> crew.damaged(partition(), damage));
+      onNodeLoop(() -> shardGroup.damaged(partition(), damage));
     }
   }
 }

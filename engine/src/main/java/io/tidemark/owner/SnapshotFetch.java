@@ -2,15 +2,15 @@ package io.tidemark.owner;
 
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
-import io.tidemark.host.Size;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.owner.SnapshotMessages.ChunkReply;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
 import io.tidemark.owner.SnapshotMessages.DigestRequest;
-import io.tidemark.owner.ledger.Snapshot;
-import io.tidemark.owner.ledger.SnapshotChunk;
-import io.tidemark.owner.ledger.SnapshotCursor;
-import io.tidemark.owner.ledger.Usage;
+import io.tidemark.owner.state.ShardMemoryUsage;
+import io.tidemark.owner.state.Snapshot;
+import io.tidemark.owner.state.SnapshotChunk;
+import io.tidemark.owner.state.SnapshotCursor;
 import io.tidemark.route.FeedPosition;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -41,7 +41,7 @@ final class SnapshotFetch {
   private static final int LAST_SOURCE_ATTEMPTS = 2 * ATTEMPTS;
 
   /** Chunks grow until the copy is this many times as fast as the partition's events come in. */
-  private static final int LEAST_SPEED = 4;
+  private static final int MIN_SPEED = 4;
 
   enum State {
     COPYING,
@@ -58,7 +58,7 @@ final class SnapshotFetch {
   private final Host host;
   private final OtherOwners others;
   private final ShardHandle shard;
-  private final Supplier<Usage> nodeUsage;
+  private final Supplier<ShardMemoryUsage> nodeUsage;
 
   private final Int2IntOpenHashMap sourceFailures = new Int2IntOpenHashMap();
   private final Int2IntOpenHashMap checkerFailures = new Int2IntOpenHashMap();
@@ -92,7 +92,7 @@ final class SnapshotFetch {
       Host host,
       OtherOwners others,
       ShardHandle shard,
-      Supplier<Usage> nodeUsage,
+      Supplier<ShardMemoryUsage> nodeUsage,
       long fromMicros) {
     this.host = host;
     this.others = others;
@@ -101,7 +101,7 @@ final class SnapshotFetch {
 
     this.cursor = SnapshotCursor.at(fromMicros);
     this.checkedBeforeMicros = fromMicros;
-    this.chunkBytes = host.tuning().get(Size.ARCHIVE_COPY_BYTES);
+    this.chunkBytes = host.tuning().get(SizeLimit.ARCHIVE_COPY_BYTES);
     this.source = host.self();
   }
 
@@ -134,27 +134,30 @@ final class SnapshotFetch {
   }
 
   private boolean isOverdue(Asked asked, Int2IntOpenHashMap failures) {
-    return asked != null && host.loop().now() - asked.atMicros > patienceMicros(asked, failures);
+    return asked != null
+        && host.loop().nowMicros() - asked.atMicros > timeoutMicros(asked, failures);
   }
 
   /** It doubles with each failure of the node that was asked. */
-  private long patienceMicros(Asked asked, Int2IntOpenHashMap failures) {
-    return patienceMicros() << failures.get(asked.node);
+  private long timeoutMicros(Asked asked, Int2IntOpenHashMap failures) {
+    return timeoutMicros() << failures.get(asked.node);
   }
 
   /**
    * It grows with the copy, since a long one has long windows or large chunks, which take longer to
    * digest and to send.
    */
-  private long patienceMicros() {
-    return announcePeriodMicros() + copyingMicros / LEAST_SPEED;
+  private long timeoutMicros() {
+    return announcePeriodMicros() + copyingMicros / MIN_SPEED;
   }
 
-  /** A shard that is level keeps up with its source while the others of its crew are copied. */
+  /**
+   * A shard that is level keeps up with its source while the others of its shard group are copied.
+   */
   private boolean wantsChunk() {
     return levelAtMicros == Micros.BEGINNING
-        ? shard.backlogBytes() < host.tuning().get(Size.OWNER_BACKLOG_BYTES)
-        : state == State.LEVEL && host.loop().now() - levelAtMicros > announcePeriodMicros();
+        ? shard.backlogBytes() < host.tuning().get(SizeLimit.OWNER_BACKLOG_BYTES)
+        : state == State.LEVEL && host.loop().nowMicros() - levelAtMicros > announcePeriodMicros();
   }
 
   private long announcePeriodMicros() {
@@ -172,7 +175,7 @@ final class SnapshotFetch {
           .send(
               chunkAsked.node,
               new ChunkRequest(
-                      chunkAsked.id, cursor, chunkBytes, patienceMicros(chunkAsked, sourceFailures))
+                      chunkAsked.id, cursor, chunkBytes, timeoutMicros(chunkAsked, sourceFailures))
                   .toMessage(shard.partition()));
     } else if (state == State.COPYING && checkedBeforeMicros == cursor.completeBeforeMicros()) {
       state = State.NO_SOURCE;
@@ -185,7 +188,7 @@ final class SnapshotFetch {
     }
     int node = chunkAsked.node;
     // If it took longer, this node may itself have been paused.
-    copyingMicros += Math.min(host.loop().now() - chunkAsked.atMicros, patienceMicros());
+    copyingMicros += Math.min(host.loop().nowMicros() - chunkAsked.atMicros, timeoutMicros());
     chunkAsked = null;
     if (reply.chunk().isEmpty()) {
       sourceFailures.put(node, LAST_SOURCE_ATTEMPTS);
@@ -196,13 +199,13 @@ final class SnapshotFetch {
     chunkBytes =
         (int)
             Math.max(
-                host.tuning().get(Size.ARCHIVE_COPY_BYTES),
-                Math.min(SnapshotMessages.MOST_CHUNK_BYTES, LEAST_SPEED * grownBytes));
+                host.tuning().get(SizeLimit.ARCHIVE_COPY_BYTES),
+                Math.min(SnapshotMessages.MAX_CHUNK_BYTES, MIN_SPEED * grownBytes));
     source = node;
     sourceFedBytes = reply.fedBytes();
     sourceFailures.remove(node);
     cursor = chunk.next();
-    levelAtMicros = chunk.isLast() ? host.loop().now() : Micros.BEGINNING;
+    levelAtMicros = chunk.isLast() ? host.loop().nowMicros() : Micros.BEGINNING;
     levelWith = chunk.isLast() ? reply.position() : levelWith;
     host.counters().add(Counter.SNAPSHOT_BYTES_COPIED, chunk.events().length);
     shard.gather(new Shard.Run(chunk.events(), 0, chunk.events().length));
@@ -289,6 +292,6 @@ final class SnapshotFetch {
   }
 
   private Asked asked(int node) {
-    return new Asked(node, host.random().nextLong(), host.loop().now());
+    return new Asked(node, host.random().nextLong(), host.loop().nowMicros());
   }
 }

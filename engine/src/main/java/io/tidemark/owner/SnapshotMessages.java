@@ -1,35 +1,35 @@
 package io.tidemark.owner;
 
 import io.tidemark.host.Network;
-import io.tidemark.owner.ledger.Snapshot;
-import io.tidemark.owner.ledger.SnapshotChunk;
-import io.tidemark.owner.ledger.SnapshotCursor;
+import io.tidemark.owner.state.Snapshot;
+import io.tidemark.owner.state.SnapshotChunk;
+import io.tidemark.owner.state.SnapshotCursor;
 import io.tidemark.route.FeedPosition;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.Optional;
 
 /** The two requests by which a node copies a snapshot and checks it, and their replies. */
 final class SnapshotMessages {
-  static final int MOST_CHUNK_BYTES = Network.MAX_MESSAGE_BYTES / 4;
+  static final int MAX_CHUNK_BYTES = Network.MAX_MESSAGE_BYTES / 4;
 
   private SnapshotMessages() {}
 
   /**
-   * @param patienceMicros how long the asker waits for the reply. It drops one that comes later
+   * @param timeoutMicros how long the asker waits for the reply. It drops one that comes later
    */
-  record ChunkRequest(long id, SnapshotCursor cursor, int maxBytes, long patienceMicros) {
-    Writer toMessage(int partition) {
+  record ChunkRequest(long id, SnapshotCursor cursor, int maxBytes, long timeoutMicros) {
+    WireWriter toMessage(int partition) {
       return cursor
           .writeTo(ArchiveMessage.SNAPSHOT_FETCH.about(partition).int64(id))
           .varint(maxBytes)
-          .varint(patienceMicros);
+          .varint(timeoutMicros);
     }
 
-    static ChunkRequest read(Reader in) {
+    static ChunkRequest read(WireReader in) {
       return new ChunkRequest(
-          in.int64(), SnapshotCursor.read(in), in.below(MOST_CHUNK_BYTES + 1), in.varint());
+          in.int64(), SnapshotCursor.read(in), in.below(MAX_CHUNK_BYTES + 1), in.varint());
     }
   }
 
@@ -44,13 +44,14 @@ final class SnapshotMessages {
       return new ChunkReply(id, Optional.empty(), 0, FeedPosition.at(Micros.BEGINNING));
     }
 
-    Writer toMessage(int partition) {
-      Writer out = ArchiveMessage.SNAPSHOT_CHUNK.about(partition).int64(id).bool(chunk.isPresent());
+    WireWriter toMessage(int partition) {
+      WireWriter out =
+          ArchiveMessage.SNAPSHOT_CHUNK.about(partition).int64(id).bool(chunk.isPresent());
       chunk.ifPresent(present -> present.writeTo(out));
       return position.writeTo(out.varint(fedBytes));
     }
 
-    static ChunkReply read(Reader in) {
+    static ChunkReply read(WireReader in) {
       return new ChunkReply(
           in.int64(),
           in.bool() ? Optional.of(SnapshotChunk.read(in)) : Optional.empty(),
@@ -61,7 +62,7 @@ final class SnapshotMessages {
 
   /** The id is also the seed of the digest's hash. */
   record DigestRequest(long id, long fromMicros, long untilMicros) {
-    Writer toMessage(int partition) {
+    WireWriter toMessage(int partition) {
       return ArchiveMessage.SNAPSHOT_CHECK
           .about(partition)
           .int64(id)
@@ -69,21 +70,21 @@ final class SnapshotMessages {
           .int64(untilMicros);
     }
 
-    static DigestRequest read(Reader in) {
+    static DigestRequest read(WireReader in) {
       return new DigestRequest(in.int64(), Micros.read(in), Micros.read(in));
     }
   }
 
   /** The digest is empty if the sender can't vouch for those copies. */
   record DigestReply(long id, Optional<Snapshot.Digest> digest) {
-    Writer toMessage(int partition) {
-      Writer out =
+    WireWriter toMessage(int partition) {
+      WireWriter out =
           ArchiveMessage.SNAPSHOT_DIGEST.about(partition).int64(id).bool(digest.isPresent());
       digest.ifPresent(present -> out.int64(present.untilMicros()).int64(present.checksum()));
       return out;
     }
 
-    static DigestReply read(Reader in) {
+    static DigestReply read(WireReader in) {
       return new DigestReply(
           in.int64(),
           in.bool()

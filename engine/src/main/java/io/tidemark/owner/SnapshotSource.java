@@ -1,12 +1,12 @@
 package io.tidemark.owner;
 
-import io.tidemark.gossip.Liveness;
+import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.owner.SnapshotMessages.ChunkReply;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
 import io.tidemark.owner.SnapshotMessages.DigestRequest;
-import io.tidemark.owner.ledger.SnapshotChunk;
+import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.route.FeedPosition;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -17,29 +17,29 @@ import java.util.function.IntFunction;
  */
 final class SnapshotSource {
   private final Host host;
-  private final Liveness liveness;
+  private final FailureDetector failureDetector;
 
-  /** The crew that computes a partition here, or null. */
-  private final IntFunction<Crew> crews;
+  /** The shard group that computes a partition here, or null. */
+  private final IntFunction<ShardGroup> shardGroups;
 
-  SnapshotSource(Host host, Liveness liveness, IntFunction<Crew> crews) {
+  SnapshotSource(Host host, FailureDetector failureDetector, IntFunction<ShardGroup> shardGroups) {
     this.host = host;
-    this.liveness = liveness;
-    this.crews = crews;
+    this.failureDetector = failureDetector;
+    this.shardGroups = shardGroups;
   }
 
   void answer(int node, int partition, ChunkRequest request) {
-    if (liveness.ownDelayMicros() > request.patienceMicros()) {
+    if (failureDetector.ownDelayMicros() > request.timeoutMicros()) {
       // The chunk would come too late to be taken, and would only lengthen this node's queue.
       return;
     }
-    Crew crew = crews.apply(partition);
-    if (crew == null || crew.feeds() == null) {
+    ShardGroup shardGroup = shardGroups.apply(partition);
+    if (shardGroup == null || shardGroup.feeds() == null) {
       host.network().send(node, ChunkReply.refusal(request.id()).toMessage(partition));
       return;
     }
-    ShardHandle shard = crew.flush(partition);
-    FeedPosition position = crew.position();
+    ShardHandle shard = shardGroup.flush(partition);
+    FeedPosition position = shardGroup.position();
     long fedBytes = shard.fedBytes();
     shard.readSnapshot(
         request.cursor().completeBeforeMicros(),
@@ -61,13 +61,14 @@ final class SnapshotSource {
   }
 
   void answer(int node, int partition, DigestRequest request) {
-    Crew crew = crews.apply(partition);
-    if (crew == null || crew.feeds() == null) {
+    ShardGroup shardGroup = shardGroups.apply(partition);
+    if (shardGroup == null || shardGroup.feeds() == null) {
       host.network()
           .send(node, new DigestReply(request.id(), Optional.empty()).toMessage(partition));
       return;
     }
-    crew.flush(partition)
+    shardGroup
+        .flush(partition)
         .readSnapshot(
             request.fromMicros(),
             (snapshot, archive) ->

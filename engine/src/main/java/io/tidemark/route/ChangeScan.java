@@ -16,7 +16,7 @@ enum ChangeScan implements FeedSink {
   public void frontier(long frontier) {}
 
   @Override
-  public void removedBefore(long time) {}
+  public void removedBefore(long timeMicros) {}
 
   @Override
   public long backlogBytes() {
@@ -24,17 +24,17 @@ enum ChangeScan implements FeedSink {
   }
 
   @Override
-  public long workedBefore() {
+  public long workedBeforeMicros() {
     return Micros.NEVER;
   }
 
   @Override
-  public long lead() {
+  public long leadMicros() {
     return Micros.NEVER / 2;
   }
 
   @Override
-  public long storedBefore() {
+  public long storedBeforeMicros() {
     return Micros.BEGINNING;
   }
 }

@@ -1,10 +1,10 @@
 package io.tidemark.route;
 
 import io.tidemark.membership.ChangeLog;
-import io.tidemark.route.stream.Follow;
+import io.tidemark.route.stream.StreamRequest;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,11 +22,11 @@ import java.util.List;
 public record FeedPosition(long frontierMicros, List<Row> rows, ChangeLog.Pending changes) {
   /**
    * @param frontierMicros all earlier events of these lanes have come
-   * @param nextRound the first round of some relay's {@link Backlog} that has not come, or {@link
-   *     Follow#NOWHERE}
+   * @param nextBatch the first batch of some relay's {@link RelayBacklog} that has not come, or
+   *     {@link StreamRequest#NOWHERE}
    */
-  public record Row(List<Integer> lanes, long frontierMicros, long nextRound) {
-    static final Row UNKNOWN = new Row(List.of(), Micros.BEGINNING, Follow.NOWHERE);
+  public record Row(List<Integer> lanes, long frontierMicros, long nextBatch) {
+    static final Row UNKNOWN = new Row(List.of(), Micros.BEGINNING, StreamRequest.NOWHERE);
 
     private Row earlier(Row other) {
       return !lanes.equals(other.lanes)
@@ -34,9 +34,9 @@ public record FeedPosition(long frontierMicros, List<Row> rows, ChangeLog.Pendin
           : new Row(
               lanes,
               Math.min(frontierMicros, other.frontierMicros),
-              Backlog.areOfOneRelay(nextRound, other.nextRound)
-                  ? Math.min(nextRound, other.nextRound)
-                  : Follow.NOWHERE);
+              RelayBacklog.areOfOneRelay(nextBatch, other.nextBatch)
+                  ? Math.min(nextBatch, other.nextBatch)
+                  : StreamRequest.NOWHERE);
     }
   }
 
@@ -64,21 +64,21 @@ public record FeedPosition(long frontierMicros, List<Row> rows, ChangeLog.Pendin
         : Row.UNKNOWN;
   }
 
-  public Writer writeTo(Writer out) {
+  public WireWriter writeTo(WireWriter out) {
     out.int64(frontierMicros)
         .list(
             rows,
             (to, row) ->
                 to.list(row.lanes, (list, lane) -> list.varint(lane))
                     .int64(row.frontierMicros)
-                    .int64(row.nextRound));
+                    .int64(row.nextBatch));
     return changes.writeTo(out);
   }
 
-  public static FeedPosition read(Reader in) {
+  public static FeedPosition read(WireReader in) {
     return new FeedPosition(
         Micros.read(in),
-        in.list(row -> new Row(row.list(Reader::natural), Micros.read(row), row.int64())),
+        in.list(row -> new Row(row.list(WireReader::natural), Micros.read(row), row.int64())),
         ChangeLog.Pending.read(in));
   }
 }

@@ -18,21 +18,21 @@ public interface FeedSink {
   /**
    * Events with {@code earliest} before this were removed by {@code keep}, and will not all come.
    */
-  void removedBefore(long time);
+  void removedBefore(long timeMicros);
 
   /** Bytes taken but not yet worked through. While there are many, feeds get no more credit. */
   long backlogBytes();
 
   /** The frontier as far as it has been worked through, and not only taken. */
-  long workedBefore();
+  long workedBeforeMicros();
 
   /**
    * How far beyond the frontier any lane may run. Less when memory is short, and always above 0.
    */
-  long lead();
+  long leadMicros();
 
   /** All windows before this are final and on this owner's disk. */
-  long storedBefore();
+  long storedBeforeMicros();
 
   /**
    * Whether producers should be slowed if this owner falls behind. Not while it replays the past.

@@ -2,17 +2,17 @@ package io.tidemark.route;
 
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
-import io.tidemark.host.Size;
-import io.tidemark.route.stream.Credit;
-import io.tidemark.route.stream.Follow;
-import io.tidemark.route.stream.Follower;
-import io.tidemark.route.stream.Mark;
-import io.tidemark.route.stream.Outlet;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.route.stream.StreamConsumer;
+import io.tidemark.route.stream.StreamCredit;
+import io.tidemark.route.stream.StreamMark;
+import io.tidemark.route.stream.StreamRequest;
+import io.tidemark.route.stream.StreamSender;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireWriter;
 
 /**
- * One owner's feed from a relay: a cursor into the relay's {@link Backlog}, which moves as the
+ * One owner's feed from a relay: a cursor into the relay's {@link RelayBacklog}, which moves as the
  * owner's credit allows. An owner that needs more than the backlog has gets a merge of its own
  * until it is within the backlog again. That is costly, since the holders then read every entry of
  * the row once more.
@@ -20,72 +20,73 @@ import io.tidemark.wire.Writer;
  * <p>Every change between the two starts again at the frontier that the owner has been sent. Some
  * events then come twice, which does no harm.
  */
-final class OwnerFeed implements Outlet.Filler, Merge.Drain {
+final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
   /** How long an owner waits for a new relay to find out where in the lanes it has started. */
-  private static final long LONGEST_WAIT_MICROS = Micros.SECOND;
+  private static final long MAX_WAIT_MICROS = Micros.SECOND;
 
   private sealed interface Source {}
 
   /** It is not yet known whether the backlog has what the owner needs. */
   private record Undecided(long sinceMicros) implements Source {}
 
-  private record Cursor(long nextRound) implements Source {}
+  private record Cursor(long nextBatch) implements Source {}
 
-  private record OwnMerge(Merge merge) implements Source {}
+  private record OwnMerge(RowMerge merge) implements Source {}
 
   private final Host host;
   private final Relay relay;
-  private final Backlog backlog;
-  private final Follow request;
-  private final Outlet outlet;
+  private final RelayBacklog backlog;
+  private final StreamRequest request;
+  private final StreamSender sender;
   private Source source;
   private long sentFrontier = Micros.BEGINNING;
 
   /** What has been sent since a lane of the row passed the owner's limit. */
   private long overshootBytes;
 
-  OwnerFeed(Host host, Relay relay, Backlog backlog, Follow request, Outlet outlet) {
+  OwnerFeed(
+      Host host, Relay relay, RelayBacklog backlog, StreamRequest request, StreamSender sender) {
     this.host = host;
     this.relay = relay;
     this.backlog = backlog;
     this.request = request;
-    this.outlet = outlet;
+    this.sender = sender;
     boolean resumes =
-        !relay.hasAllFrom(request.from())
+        !relay.hasAllFrom(request.fromMicros())
             && backlog.start() <= request.after()
             && request.after() <= backlog.end();
-    source = resumes ? new Cursor(request.after()) : new Undecided(host.loop().now());
+    source = resumes ? new Cursor(request.after()) : new Undecided(host.loop().nowMicros());
   }
 
   /** The owner has all events before this time, or does not want them. */
   private long neededFromMicros() {
-    return Math.max(request.from(), sentFrontier);
+    return Math.max(request.fromMicros(), sentFrontier);
   }
 
-  /** The relay has added a round to its backlog. The owner hears something in any case. */
-  void roundAdded(Round round) {
+  /** The relay has added a batch to its backlog. The owner hears something in any case. */
+  void batchAdded(FeedBatch batch) {
     if (source instanceof OwnMerge own
-        && round.newest() < outlet.credit().limit()
-        && outlet.hasCredit()
+        && batch.newestMicros() < sender.credit().limitMicros()
+        && sender.hasCredit()
         && relay.hasAllFrom(neededFromMicros())) {
       own.merge().close();
-      source = new Undecided(host.loop().now());
+      source = new Undecided(host.loop().nowMicros());
     }
     if (!pump() && !(source instanceof OwnMerge)) {
       // A row with a stalled lane may keep it waiting for long, but owes it nothing without events.
-      boolean current = round.mark().current() && round.reach() == Micros.BEGINNING;
-      outlet.offer(round.mark().heldAt(sentFrontier, Micros.BEGINNING, current));
+      boolean current = batch.mark().current() && batch.reachMicros() == Micros.BEGINNING;
+      sender.offer(batch.mark().heldAt(sentFrontier, Micros.BEGINNING, current));
     }
   }
 
   /** Sends from the backlog all that the owner's credit allows, and says whether there was any. */
   boolean pump() {
     boolean sent = false;
-    while (mayTakeMore() && findPlace() instanceof Cursor at && at.nextRound() < backlog.end()) {
-      if (isTooFarApart(backlog.get(at.nextRound()))) {
+    while (mayTakeMore() && findPlace() instanceof Cursor at && at.nextBatch() < backlog.end()) {
+      if (isTooFarApart(backlog.get(at.nextBatch()))) {
         openOwnMerge();
       } else {
-        sendFrom(at.nextRound());
+        sendFrom(at.nextBatch());
         sent = true;
       }
     }
@@ -93,15 +94,15 @@ final class OwnerFeed implements Outlet.Filler, Merge.Drain {
   }
 
   private Source findPlace() {
-    long now = host.loop().now();
-    if (source instanceof Cursor cursor && cursor.nextRound() < backlog.start()) {
+    long now = host.loop().nowMicros();
+    if (source instanceof Cursor cursor && cursor.nextBatch() < backlog.start()) {
       source = new Undecided(now);
     }
     if (source instanceof Undecided undecided) {
       if (relay.hasAllFrom(neededFromMicros())) {
         source = new Cursor(backlog.seek(neededFromMicros()));
       } else if (relay.lacksSomeFrom(neededFromMicros()) && !mayTakeSnapshot(undecided)
-          || relay.hasSeenEvents() && now - undecided.sinceMicros() > LONGEST_WAIT_MICROS) {
+          || relay.hasSeenEvents() && now - undecided.sinceMicros() > MAX_WAIT_MICROS) {
         openOwnMerge();
       }
     }
@@ -110,7 +111,7 @@ final class OwnerFeed implements Outlet.Filler, Merge.Drain {
 
   /** An owner that is further behind than any backlog gets a moment to turn to a snapshot. */
   private boolean mayTakeSnapshot(Undecided undecided) {
-    return host.loop().now() - undecided.sinceMicros() <= LONGEST_WAIT_MICROS
+    return host.loop().nowMicros() - undecided.sinceMicros() <= MAX_WAIT_MICROS
         && backlog.frontier() - Feeds.BACKLOG_MICROS > neededFromMicros();
   }
 
@@ -120,81 +121,86 @@ final class OwnerFeed implements Outlet.Filler, Merge.Drain {
     source = new OwnMerge(relay.merge(request.partitions(), neededFromMicros(), this));
   }
 
-  /** Sends one round, and in the same message as many after it as are allowed. */
+  /** Sends one batch, and in the same message as many after it as are allowed. */
   private void sendFrom(long first) {
-    Writer out = relay.scratch();
-    long mostBytes = Math.min(outlet.creditBytes(), host.tuning().get(Size.RELAY_ROUND_BYTES));
+    WireWriter out = relay.scratch();
+    long mostBytes = Math.min(sender.creditBytes(), host.tuning().get(SizeLimit.RELAY_BATCH_BYTES));
     long next = first;
-    Round round;
+    FeedBatch batch;
     do {
-      round = backlog.get(next++);
-      int bytes = round.writeTo(out, request.partitions());
-      overshootBytes = round.newest() < outlet.credit().limit() ? 0 : overshootBytes + bytes;
+      batch = backlog.get(next++);
+      int bytes = batch.writeTo(out, request.partitions());
+      overshootBytes =
+          batch.newestMicros() < sender.credit().limitMicros() ? 0 : overshootBytes + bytes;
     } while (next < backlog.end() && out.size() < mostBytes && !hasOvershot());
     source = new Cursor(next);
-    Mark mark = round.mark();
-    Mark newest = backlog.get(backlog.end() - 1).mark();
-    Mark sent =
-        next == backlog.end() ? mark : newest.heldAt(mark.frontier(), mark.completeAsOf(), false);
-    // In calm the frontier says all that the round's number would, in fewer bytes.
-    boolean heldBack = round.reach() - RowFeeds.LEAST_LEAD_MICROS > mark.frontier();
+    StreamMark mark = batch.mark();
+    StreamMark newest = backlog.get(backlog.end() - 1).mark();
+    StreamMark sent =
+        next == backlog.end()
+            ? mark
+            : newest.heldAt(mark.frontier(), mark.completeAsOfMicros(), false);
+    // In calm the frontier says all that the batch's number would, in fewer bytes.
+    boolean heldBack = batch.reachMicros() - RowFeeds.MIN_LEAD_MICROS > mark.frontier();
     send(heldBack ? sent.before(next) : sent, out);
   }
 
-  private void send(Mark mark, Writer sections) {
+  private void send(StreamMark mark, WireWriter sections) {
     sentFrontier = Math.max(sentFrontier, mark.frontier());
-    outlet.send(mark, sections);
+    sender.send(mark, sections);
   }
 
   private boolean mayTakeMore() {
-    return outlet.hasCredit() && !(hasOvershot() && sentFrontier >= outlet.credit().limit());
+    return sender.hasCredit() && !(hasOvershot() && sentFrontier >= sender.credit().limitMicros());
   }
 
   /** Limits travel with a delay, so a little may be sent beyond one. */
   private boolean hasOvershot() {
-    return overshootBytes > host.tuning().get(Size.RELAY_OVERSHOOT_BYTES);
+    return overshootBytes > host.tuning().get(SizeLimit.RELAY_OVERSHOOT_BYTES);
   }
 
   /**
    * Whether the owner needs a lane that is stuck, and has no room for the lanes that have run on.
-   * Rounds mix the two, so only a merge of its own can hold the others back.
+   * Batches mix the two, so only a merge of its own can hold the others back.
    */
-  private boolean isTooFarApart(Round round) {
-    long leadMicros = host.layout().settings().paced(RowFeeds.LEAST_LEAD_MICROS);
+  private boolean isTooFarApart(FeedBatch batch) {
+    long leadMicros = host.layout().settings().paced(RowFeeds.MIN_LEAD_MICROS);
     return hasOvershot()
-        && round.newest() >= Math.max(outlet.credit().limit(), sentFrontier + leadMicros);
+        && batch.newestMicros()
+            >= Math.max(sender.credit().limitMicros(), sentFrontier + leadMicros);
   }
 
-  Follow request() {
+  StreamRequest request() {
     return request;
   }
 
-  Outlet outlet() {
-    return outlet;
+  StreamSender sender() {
+    return sender;
   }
 
   @Override
-  public void take(Round round) {
-    Writer out = relay.scratch();
-    round.writeTo(out, request.partitions());
-    if (out.size() > 0 || outlet.maySendMessage()) {
-      send(round.mark(), out);
+  public void take(FeedBatch batch) {
+    WireWriter out = relay.scratch();
+    batch.writeTo(out, request.partitions());
+    if (out.size() > 0 || sender.maySendMessage()) {
+      send(batch.mark(), out);
     }
   }
 
   @Override
   public boolean hasRoom() {
-    return outlet.hasCredit();
+    return sender.hasCredit();
   }
 
   @Override
-  public Follower.Hedging hedging() {
-    return Follower.Hedging.IN_TURN;
+  public StreamConsumer.Hedging hedging() {
+    return StreamConsumer.Hedging.IN_TURN;
   }
 
   @Override
-  public Credit credit(long bytes) {
-    return new Credit(bytes, outlet.credit().limit(), Micros.BEGINNING, relay.isStrained());
+  public StreamCredit credit(long bytes) {
+    return new StreamCredit(
+        bytes, sender.credit().limitMicros(), Micros.BEGINNING, relay.isOverloaded());
   }
 
   /** All that its merge has asked for ends up at the owner, beside that of each other row. */

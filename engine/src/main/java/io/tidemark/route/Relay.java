@@ -3,20 +3,20 @@ package io.tidemark.route;
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
-import io.tidemark.gossip.Liveness;
-import io.tidemark.gossip.Progress;
+import io.tidemark.gossip.ClusterProgress;
+import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
-import io.tidemark.host.Size;
-import io.tidemark.lane.Activity;
-import io.tidemark.route.stream.Credit;
-import io.tidemark.route.stream.Follow;
-import io.tidemark.route.stream.Follower;
-import io.tidemark.route.stream.Mark;
-import io.tidemark.route.stream.Outlet;
-import io.tidemark.route.stream.Streams;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.lane.EventActivity;
+import io.tidemark.route.stream.StreamConsumer;
+import io.tidemark.route.stream.StreamCredit;
+import io.tidemark.route.stream.StreamMark;
+import io.tidemark.route.stream.StreamMultiplexer;
+import io.tidemark.route.stream.StreamRequest;
+import io.tidemark.route.stream.StreamSender;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -31,84 +31,86 @@ import java.util.stream.IntStream;
  * Passes one row's events on to one column's owners, with the row's lowest frontier. It keeps
  * nothing durable and exists only while it is followed, so any node can stand in for it.
  */
-final class Relay implements Merge.Drain {
+final class Relay implements RowMerge.Sink {
   /** A new relay reads back this far at most, for owners whose last relay has just failed. */
-  private static final long LOOK_BACK = 2 * Micros.SECOND;
+  private static final long LOOK_BACK_MICROS = 2 * Micros.SECOND;
 
   /** Those owners' frontiers differ by about this much. */
-  private static final long SPREAD = 300 * Micros.MILLI;
+  private static final long SPREAD_MICROS = 300 * Micros.MILLI;
 
-  private static final long TALLY_PERIOD = 200 * Micros.MILLI;
+  private static final long TALLY_PERIOD_MICROS = 200 * Micros.MILLI;
 
   private final Host host;
   private final Clock clock;
-  private final Streams streams;
-  private final Progress progress;
-  private final Liveness liveness;
-  private final Activity activity;
+  private final StreamMultiplexer streams;
+  private final ClusterProgress progress;
+  private final FailureDetector failureDetector;
+  private final EventActivity activity;
   private final int row;
   private final int[] lanes;
   private final int column;
   private final Consumer<Relay> onClose;
-  private final long since;
-  private final Merge shared;
-  private final Backlog backlog;
+  private final long sinceMicros;
+  private final RowMerge shared;
+  private final RelayBacklog backlog;
   private final List<OwnerFeed> feeds = new ArrayList<>();
-  private final Writer scratch = new Writer();
-  private long talliedAt = Micros.BEGINNING;
-  private long timedEnd;
-  private boolean strained;
+  private final WireWriter scratch = new WireWriter();
+  private long talliedAtMicros = Micros.BEGINNING;
+  private long timedEndMicros;
+  private boolean overloaded;
 
   Relay(
       Host host,
       Clock clock,
-      Streams streams,
-      Progress progress,
-      Liveness liveness,
-      Activity activity,
+      StreamMultiplexer streams,
+      ClusterProgress progress,
+      FailureDetector failureDetector,
+      EventActivity activity,
       int row,
       int[] lanes,
       int column,
-      long firstFrom,
+      long firstFromMicros,
       Consumer<Relay> onClose) {
     this.host = host;
     this.clock = clock;
     this.streams = streams;
     this.progress = progress;
-    this.liveness = liveness;
+    this.failureDetector = failureDetector;
     this.activity = activity;
     this.row = row;
     this.lanes = lanes;
     this.column = column;
     this.onClose = onClose;
-    backlog = new Backlog(host.tuning().get(Size.RELAY_BACKLOG_BYTES), host.random().nextLong());
-    long passed = clock.passed();
-    since =
+    backlog =
+        new RelayBacklog(
+            host.tuning().get(SizeLimit.RELAY_BACKLOG_BYTES), host.random().nextLong());
+    long passed = clock.passedMicros();
+    sinceMicros =
         passed == Micros.BEGINNING
             ? Micros.NEVER
             : Math.max(
-                firstFrom - host.layout().settings().paced(SPREAD),
-                passed - host.layout().settings().paced(LOOK_BACK));
-    shared = merge(PartitionSet.of(host.layout().column(column)), since, this);
+                firstFromMicros - host.layout().settings().paced(SPREAD_MICROS),
+                passed - host.layout().settings().paced(LOOK_BACK_MICROS));
+    shared = merge(PartitionSet.of(host.layout().column(column)), sinceMicros, this);
   }
 
-  OwnerFeed serve(Follow request, Outlet outlet) {
-    OwnerFeed feed = new OwnerFeed(host, this, backlog, request, outlet);
+  OwnerFeed serve(StreamRequest request, StreamSender sender) {
+    OwnerFeed feed = new OwnerFeed(host, this, backlog, request, sender);
     feeds.add(feed);
     if (!feed.pump()) {
-      outlet.offer(Mark.NOTHING_YET);
+      sender.offer(StreamMark.NOTHING_YET);
     }
     return feed;
   }
 
   /** Whether every event at or after a time is in the backlog, or is still to be added to it. */
   boolean hasAllFrom(long fromMicros) {
-    return !lacksSomeFrom(fromMicros) && (fromMicros >= since || shared.isPositioned());
+    return !lacksSomeFrom(fromMicros) && (fromMicros >= sinceMicros || shared.isPositioned());
   }
 
   /** Whether the backlog is known to lack such an event. At first, neither may be known. */
   boolean lacksSomeFrom(long fromMicros) {
-    long missingReach = Math.max(shared.skippedReach(), backlog.droppedReach());
+    long missingReach = Math.max(shared.skippedReachMicros(), backlog.droppedReachMicros());
     return missingReach >= fromMicros && missingReach != Micros.BEGINNING;
   }
 
@@ -117,12 +119,12 @@ final class Relay implements Merge.Drain {
   }
 
   @Override
-  public void take(Round round) {
-    backlog.add(round);
-    feeds.forEach(feed -> feed.roundAdded(round));
-    time(round);
-    if (round.madeAt() - talliedAt >= TALLY_PERIOD) {
-      talliedAt = round.madeAt();
+  public void take(FeedBatch batch) {
+    backlog.add(batch);
+    feeds.forEach(feed -> feed.batchAdded(batch));
+    time(batch);
+    if (batch.madeAtMicros() - talliedAtMicros >= TALLY_PERIOD_MICROS) {
+      talliedAtMicros = batch.madeAtMicros();
       tally();
     }
   }
@@ -133,67 +135,70 @@ final class Relay implements Merge.Drain {
    * are.
    */
   private boolean readsForNobody() {
-    long reached = shared.newest() > Micros.BEGINNING ? shared.newest() : since;
-    long lookBack = host.layout().settings().paced(LOOK_BACK);
-    return feeds.stream().allMatch(feed -> feed.request().from() - lookBack > reached);
+    long reached = shared.newestMicros() > Micros.BEGINNING ? shared.newestMicros() : sinceMicros;
+    long lookBack = host.layout().settings().paced(LOOK_BACK_MICROS);
+    return feeds.stream().allMatch(feed -> feed.request().fromMicros() - lookBack > reached);
   }
 
-  private void time(Round round) {
-    long windowEnd = host.layout().settings().windowOf(round.mark().frontier());
-    if (windowEnd > timedEnd
-        && round.mark().frontier() < Micros.NEVER
+  private void time(FeedBatch batch) {
+    long windowEnd = host.layout().settings().windowOf(batch.mark().frontier());
+    if (windowEnd > timedEndMicros
+        && batch.mark().frontier() < Micros.NEVER
         && row < host.layout().rows()) {
-      timedEnd = windowEnd;
+      timedEndMicros = windowEnd;
       if (host.layout().relays(row, column)[0] == host.self()) {
         host.reached(Milestone.RELAYED, windowEnd);
       }
     }
   }
 
-  /** Sums up what the owners say: how far the column has stored, and whether it needs relief. */
+  /**
+   * Sums up what the owners say: how far the column has stored, and whether it needs back-pressure.
+   */
   private void tally() {
     Map<Integer, Long> stored = new HashMap<>();
-    Map<Integer, Set<Integer>> strainedOwners = new HashMap<>();
+    Map<Integer, Set<Integer>> overloadedOwners = new HashMap<>();
     for (OwnerFeed feed : feeds) {
       PartitionSet partitions = feed.request().partitions();
-      Credit credit = feed.outlet().credit();
+      StreamCredit credit = feed.sender().credit();
       for (int i = 0; i < partitions.size(); i++) {
-        stored.merge(partitions.get(i), credit.storedBefore(), Math::max);
-        if (credit.strained()) {
-          strainedOwners
+        stored.merge(partitions.get(i), credit.storedBeforeMicros(), Math::max);
+        if (credit.overloaded()) {
+          overloadedOwners
               .computeIfAbsent(partitions.get(i), unused -> new HashSet<>())
-              .add(feed.outlet().follower());
+              .add(feed.sender().follower());
         }
       }
     }
-    strained =
-        strainedOwners.entrySet().stream()
-            .anyMatch(owners -> needsRelief(owners.getKey(), owners.getValue()));
+    overloaded =
+        overloadedOwners.entrySet().stream()
+            .anyMatch(owners -> needsBackpressure(owners.getKey(), owners.getValue()));
     if (stored.size() == host.layout().column(column).size()) {
       progress.columnStored(column, Collections.min(stored.values()));
     }
   }
 
   /**
-   * Whether most of a partition's owners are strained. Nodes in their slow start are expected to
-   * be, so most of the other nodes that compute the partition must be strained too.
+   * Whether most of a partition's owners are overloaded. Nodes in their slow start are expected to
+   * be, so most of the other nodes that compute the partition must be overloaded too.
    */
-  private boolean needsRelief(int partition, Set<Integer> strainedOwners) {
+  private boolean needsBackpressure(int partition, Set<Integer> overloadedOwners) {
     Layout layout = host.layout();
-    if (strainedOwners.size() <= layout.cluster().replicas() / 2) {
+    if (overloadedOwners.size() <= layout.cluster().replicas() / 2) {
       return false;
     }
-    long warmAndStrained =
-        strainedOwners.stream().filter(node -> !liveness.isStarting(node)).count();
+    long warmAndOverloaded =
+        overloadedOwners.stream().filter(node -> !failureDetector.isStarting(node)).count();
     long warmAndWell =
-        IntStream.of(layout.owners(partition, liveness))
-            .filter(node -> !liveness.isStarting(node) && !strainedOwners.contains(node))
+        IntStream.of(layout.owners(partition, failureDetector))
+            .filter(node -> !failureDetector.isStarting(node) && !overloadedOwners.contains(node))
             .count();
-    return warmAndWell == 0 || warmAndStrained > warmAndWell;
+    return warmAndWell == 0 || warmAndOverloaded > warmAndWell;
   }
 
-  Merge merge(PartitionSet partitions, long from, Merge.Drain drain) {
-    return new Merge(host, clock, streams, liveness, activity, lanes, partitions, from, drain);
+  RowMerge merge(PartitionSet partitions, long fromMicros, RowMerge.Sink drain) {
+    return new RowMerge(
+        host, clock, streams, failureDetector, activity, lanes, partitions, fromMicros, drain);
   }
 
   void remove(OwnerFeed feed) {
@@ -205,17 +210,17 @@ final class Relay implements Merge.Drain {
 
   private void close() {
     shared.close();
-    feeds.forEach(feed -> feed.outlet().end());
+    feeds.forEach(feed -> feed.sender().end());
     onClose.accept(this);
   }
 
-  Writer scratch() {
+  WireWriter scratch() {
     scratch.clear();
     return scratch;
   }
 
-  boolean isStrained() {
-    return strained;
+  boolean isOverloaded() {
+    return overloaded;
   }
 
   @Override
@@ -230,12 +235,12 @@ final class Relay implements Merge.Drain {
   }
 
   @Override
-  public Follower.Hedging hedging() {
-    return Follower.Hedging.ALL_AT_ONCE;
+  public StreamConsumer.Hedging hedging() {
+    return StreamConsumer.Hedging.ALL_AT_ONCE;
   }
 
   @Override
-  public Credit credit(long bytes) {
-    return new Credit(bytes, Micros.NEVER, Micros.BEGINNING, strained);
+  public StreamCredit credit(long bytes) {
+    return new StreamCredit(bytes, Micros.NEVER, Micros.BEGINNING, overloaded);
   }
 }

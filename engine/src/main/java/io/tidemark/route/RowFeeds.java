@@ -2,18 +2,18 @@ package io.tidemark.route;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
-import io.tidemark.gossip.Liveness;
-import io.tidemark.gossip.Progress;
+import io.tidemark.gossip.ClusterProgress;
+import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
-import io.tidemark.host.Size;
-import io.tidemark.lane.Activity;
-import io.tidemark.lane.Sections;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.lane.EventActivity;
+import io.tidemark.lane.PartitionSections;
 import io.tidemark.membership.ChangeLog;
-import io.tidemark.route.stream.Credit;
-import io.tidemark.route.stream.Follow;
-import io.tidemark.route.stream.Follower;
-import io.tidemark.route.stream.Mark;
-import io.tidemark.route.stream.Streams;
+import io.tidemark.route.stream.StreamConsumer;
+import io.tidemark.route.stream.StreamCredit;
+import io.tidemark.route.stream.StreamMark;
+import io.tidemark.route.stream.StreamMultiplexer;
+import io.tidemark.route.stream.StreamRequest;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,29 +27,29 @@ import java.util.stream.IntStream;
 final class RowFeeds implements Feeds {
 
   /** Credit takes a round trip, so less of a lead than this could not keep up with the clock. */
-  static final long LEAST_LEAD_MICROS = 2 * Micros.SECOND;
+  static final long MIN_LEAD_MICROS = 2 * Micros.SECOND;
 
   /** A feed this far behind what gossip says of its row has a bad relay. */
-  private static final long BEHIND_GOSSIP = Micros.SECOND;
+  private static final long BEHIND_GOSSIP_MICROS = Micros.SECOND;
 
   /** Once the network is whole, a lane that can be reached is heard from within this. */
   private static final long LANES_ANSWER_MICROS = 2 * Micros.SECOND;
 
   private final Host host;
-  private final Progress progress;
-  private final Streams streams;
-  private final Liveness liveness;
-  private final Activity activity;
+  private final ClusterProgress progress;
+  private final StreamMultiplexer streams;
+  private final FailureDetector failureDetector;
+  private final EventActivity activity;
   private final ChangeLog changes;
   private final int column;
   private final PartitionSet partitions;
   private final FeedPosition start;
-  private final long from;
+  private final long fromMicros;
   private final FeedSink sink;
-  private final Strain strain;
+  private final OverloadDetector overloadDetector;
   private final List<Row> rows = new ArrayList<>();
   private long frontier = Micros.BEGINNING;
-  private long removedBefore = Micros.BEGINNING;
+  private long removedBeforeMicros = Micros.BEGINNING;
   private boolean caughtUp;
   private boolean closed;
   private Layout followed;
@@ -57,10 +57,10 @@ final class RowFeeds implements Feeds {
 
   RowFeeds(
       Host host,
-      Streams streams,
-      Progress progress,
-      Liveness liveness,
-      Activity activity,
+      StreamMultiplexer streams,
+      ClusterProgress progress,
+      FailureDetector failureDetector,
+      EventActivity activity,
       ChangeLog changes,
       PartitionSet partitions,
       int column,
@@ -69,15 +69,16 @@ final class RowFeeds implements Feeds {
     this.host = host;
     this.progress = progress;
     this.streams = streams;
-    this.liveness = liveness;
+    this.failureDetector = failureDetector;
     this.activity = activity;
     this.changes = changes;
     this.column = column;
     this.partitions = partitions;
     this.start = start;
-    this.from = start.frontierMicros();
+    this.fromMicros = start.frontierMicros();
     this.sink = sink;
-    this.strain = new Strain(host, sink::workedBefore, sink::backlogBytes);
+    this.overloadDetector =
+        new OverloadDetector(host, sink::workedBeforeMicros, sink::backlogBytes);
     followRows();
   }
 
@@ -87,7 +88,7 @@ final class RowFeeds implements Feeds {
     followedAtFrontier = frontier;
     for (int number = 0; number < followed.rows(); number++) {
       List<Integer> lanes =
-          Arrays.stream(followed.row(number, Math.max(from, frontier))).boxed().toList();
+          Arrays.stream(followed.row(number, Math.max(fromMicros, frontier))).boxed().toList();
       if (number == rows.size()) {
         rows.add(new Row(number, lanes, null));
       } else if (!rows.get(number).lanes.equals(lanes)) {
@@ -108,16 +109,17 @@ final class RowFeeds implements Feeds {
       }
       complete = Micros.NEVER;
       for (Row row : rows) {
-        complete = Math.min(complete, row.reached());
+        complete = Math.min(complete, row.reachedMicros());
       }
-      changes.complete(changes.deliveredFromMicros(from, removedBefore), complete);
+      changes.complete(changes.deliveredFromMicros(fromMicros, removedBeforeMicros), complete);
     } while (followed != host.layout());
     frontier = Math.max(frontier, Math.min(complete, changes.lanesKnownBeforeMicros()));
   }
 
   /** Whether there may be changes from before these feeds' start that this node has not seen. */
   boolean startsAfterKnownChanges() {
-    return changes.deliveredFromMicros(from, removedBefore) > changes.knownBeforeMicros();
+    return changes.deliveredFromMicros(fromMicros, removedBeforeMicros)
+        > changes.knownBeforeMicros();
   }
 
   boolean isClosed() {
@@ -131,25 +133,25 @@ final class RowFeeds implements Feeds {
 
   @Override
   public FeedPosition position() {
-    long reached = Math.max(from, frontier);
+    long reached = Math.max(fromMicros, frontier);
     return startsAfterKnownChanges()
         ? FeedPosition.at(reached)
         : new FeedPosition(reached, rows.stream().map(Row::position).toList(), changes.pending());
   }
 
   @Override
-  public long completeAsOf() {
-    long reached = rows.stream().mapToLong(Row::reached).min().orElseThrow();
+  public long completeAsOfMicros() {
+    long reached = rows.stream().mapToLong(Row::reachedMicros).min().orElseThrow();
     // With a gap in the log of changes, there may be lanes that these feeds do not follow.
     return changes.lanesKnownBeforeMicros() < reached
         ? Micros.BEGINNING
-        : rows.stream().mapToLong(row -> row.completeAsOf).min().orElseThrow();
+        : rows.stream().mapToLong(row -> row.completeAsOfMicros).min().orElseThrow();
   }
 
   @Override
-  public long newest() {
+  public long newestMicros() {
     return rows.stream()
-        .mapToLong(Row::reached)
+        .mapToLong(Row::reachedMicros)
         .filter(time -> time < Micros.NEVER)
         .max()
         .orElse(frontier);
@@ -172,7 +174,7 @@ final class RowFeeds implements Feeds {
 
   @Override
   public int[] heldBackBy() {
-    return rows.stream().flatMapToInt(Row::laggards).sorted().toArray();
+    return rows.stream().flatMapToInt(Row::stragglers).sorted().toArray();
   }
 
   @Override
@@ -185,18 +187,18 @@ final class RowFeeds implements Feeds {
    * The feed of one set of lanes. When a row's lanes change, the old feed goes on beside the new
    * until that has caught up. The old one can't speak for a new lane beyond where that is counted.
    */
-  private final class Row implements Follower.Listener {
+  private final class Row implements StreamConsumer.Listener {
     private final int number;
     private final List<Integer> lanes;
 
     /** The lanes that the predecessor lacks, or all if there never was one, start here. */
-    private long newLanesFrom;
+    private long newLanesFromMicros;
 
     private Row predecessor;
-    private Follower follower;
+    private StreamConsumer consumer;
     private long frontier;
-    private long nextRound;
-    private long completeAsOf = Micros.BEGINNING;
+    private long nextBatch;
+    private long completeAsOfMicros = Micros.BEGINNING;
     private boolean wasCurrent;
     private boolean wasSound;
     private boolean wasCurrentInTouch;
@@ -206,8 +208,8 @@ final class RowFeeds implements Feeds {
       this.lanes = lanes;
       this.predecessor = predecessor;
       frontier = start.row(number, lanes).frontierMicros();
-      nextRound = start.row(number, lanes).nextRound();
-      newLanesFrom =
+      nextBatch = start.row(number, lanes).nextBatch();
+      newLanesFromMicros =
           lanes.stream()
               .filter(lane -> predecessor == null || !predecessor.lanes.contains(lane))
               .mapToLong(followed::countedFrom)
@@ -219,47 +221,49 @@ final class RowFeeds implements Feeds {
       if (lanes.isEmpty()) {
         finish();
       } else {
-        follower =
+        consumer =
             streams.follow(
                 this,
-                () -> host.layout().relays(number, column, liveness.inService()),
-                Pace.windowBytes(host, followed.rows()));
+                () -> host.layout().relays(number, column, failureDetector.inService()),
+                FeedPacing.windowBytes(host, followed.rows()));
       }
     }
 
     /** All events of these lanes before this have come. */
-    long reached() {
+    long reachedMicros() {
       return Math.max(
           frontier,
-          Math.min(newLanesFrom, predecessor == null ? Micros.NEVER : predecessor.reached()));
+          Math.min(
+              newLanesFromMicros,
+              predecessor == null ? Micros.NEVER : predecessor.reachedMicros()));
     }
 
     FeedPosition.Row position() {
-      return reached() == Micros.NEVER
+      return reachedMicros() == Micros.NEVER
           ? FeedPosition.Row.UNKNOWN
-          : new FeedPosition.Row(lanes, reached(), nextRound);
+          : new FeedPosition.Row(lanes, reachedMicros(), nextBatch);
     }
 
-    IntStream laggards() {
+    IntStream stragglers() {
       if (predecessor != null) {
-        return predecessor.laggards();
+        return predecessor.stragglers();
       } else if (frontier == Micros.NEVER) {
         return IntStream.empty();
       }
-      Mark best = follower.best();
-      return best == null ? lanes.stream().mapToInt(lane -> lane) : IntStream.of(best.laggards());
+      StreamMark best = consumer.best();
+      return best == null ? lanes.stream().mapToInt(lane -> lane) : IntStream.of(best.stragglers());
     }
 
     /** For a row whose lanes are all closed, and have nothing more to give. */
     private void finish() {
       frontier = Micros.NEVER;
-      completeAsOf = Micros.NEVER;
+      completeAsOfMicros = Micros.NEVER;
       host.loop().execute(this::close);
     }
 
     void close() {
-      if (follower != null) {
-        follower.close();
+      if (consumer != null) {
+        consumer.close();
       }
       closePredecessor();
     }
@@ -268,27 +272,32 @@ final class RowFeeds implements Feeds {
       if (predecessor != null) {
         predecessor.close();
         predecessor = null;
-        newLanesFrom = Micros.BEGINNING;
+        newLanesFromMicros = Micros.BEGINNING;
       }
     }
 
     @Override
-    public Follow request() {
-      return new Follow(
-          Follow.Source.ROW, number, lanes, partitions, Math.max(from, reached()), nextRound);
+    public StreamRequest request() {
+      return new StreamRequest(
+          StreamRequest.Source.ROW,
+          number,
+          lanes,
+          partitions,
+          Math.max(fromMicros, reachedMicros()),
+          nextBatch);
     }
 
     /** A relay always starts at or before the time that it was asked for. */
     @Override
-    public boolean starts(Mark first) {
+    public boolean starts(StreamMark first) {
       return true;
     }
 
     @Override
-    public void take(Mark mark, Sections events) {
-      if (mark.removedBefore() > removedBefore) {
-        removedBefore = mark.removedBefore();
-        sink.removedBefore(removedBefore);
+    public void take(StreamMark mark, PartitionSections events) {
+      if (mark.removedBeforeMicros() > removedBeforeMicros) {
+        removedBeforeMicros = mark.removedBeforeMicros();
+        sink.removedBefore(removedBeforeMicros);
       }
 
       events.onProposal(changes::add);
@@ -298,12 +307,13 @@ final class RowFeeds implements Feeds {
           sink.events(events.partition(), events.array(), events.offset(), events.length());
         }
       }
-      nextRound = mark.position() > 0 ? mark.position() : nextRound;
-      completeAsOf = Math.max(completeAsOf, mark.completeAsOf());
+      nextBatch = mark.position() > 0 ? mark.position() : nextBatch;
+      completeAsOfMicros = Math.max(completeAsOfMicros, mark.completeAsOfMicros());
       wasCurrent |= mark.current();
       wasCurrentInTouch |=
           mark.current()
-              && liveness.inTouchMicros() > host.layout().settings().paced(LANES_ANSWER_MICROS);
+              && failureDetector.inTouchMicros()
+                  > host.layout().settings().paced(LANES_ANSWER_MICROS);
       wasSound |= mark.current() && !mark.stale();
       if (mark.frontier() == Micros.NEVER) {
         finish();
@@ -311,7 +321,7 @@ final class RowFeeds implements Feeds {
         frontier = mark.frontier();
         progress.rowReached(number, frontier);
       }
-      if (predecessor != null && frontier >= reached()) {
+      if (predecessor != null && frontier >= reachedMicros()) {
         closePredecessor();
       }
       advance();
@@ -320,28 +330,28 @@ final class RowFeeds implements Feeds {
 
     @Override
     public boolean hasRoom() {
-      return sink.backlogBytes() < host.tuning().get(Size.OWNER_BACKLOG_BYTES);
+      return sink.backlogBytes() < host.tuning().get(SizeLimit.OWNER_BACKLOG_BYTES);
     }
 
     @Override
-    public Follower.Hedging hedging() {
-      return Follower.Hedging.IN_TURN;
+    public StreamConsumer.Hedging hedging() {
+      return StreamConsumer.Hedging.IN_TURN;
     }
 
     @Override
-    public Credit credit(long bytes) {
+    public StreamCredit credit(long bytes) {
       long all = RowFeeds.this.frontier;
-      return new Credit(
+      return new StreamCredit(
           bytes,
-          Math.max(from, all)
-              + Math.max(host.layout().settings().paced(LEAST_LEAD_MICROS), sink.lead()),
-          sink.storedBefore(),
-          strain.isStrained(all) && sink.maySlowIngest());
+          Math.max(fromMicros, all)
+              + Math.max(host.layout().settings().paced(MIN_LEAD_MICROS), sink.leadMicros()),
+          sink.storedBeforeMicros(),
+          overloadDetector.isOverloaded(all) && sink.maySlowIngest());
     }
 
     @Override
     public long expectedFrontier() {
-      return progress.rowFrontier(number) - host.layout().settings().paced(BEHIND_GOSSIP);
+      return progress.rowFrontier(number) - host.layout().settings().paced(BEHIND_GOSSIP_MICROS);
     }
   }
 }

@@ -1,2 +1,4 @@
-/** From lanes to owners in two hops: {@code Tap}, then {@code Relay}, then {@code RowFeeds}. */
+/**
+ * From lanes to owners in two hops: {@code LaneFeed}, then {@code Relay}, then {@code RowFeeds}.
+ */
 package io.tidemark.route;

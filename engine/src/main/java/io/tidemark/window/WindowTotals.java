@@ -1,6 +1,6 @@
 package io.tidemark.window;
 
-import io.tidemark.cluster.Keys;
+import io.tidemark.cluster.KeyHash;
 import io.tidemark.host.TableHash;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultWriter;
@@ -29,7 +29,7 @@ public final class WindowTotals {
   private static final int WIDTH = 4;
 
   private final TableHash hash;
-  private final Names keys;
+  private final KeyDictionary keys;
 
   /** What every event changes. It is kept narrow, since each cache line is waited for. */
   private long[] cells;
@@ -37,18 +37,29 @@ public final class WindowTotals {
   /** What only new keys change, and events that straddle an edge. */
   private long[] edges;
 
-  private long start;
-  private long end;
+  private long startMicros;
+  private long endMicros;
 
-  public WindowTotals(long start, long end, TableHash hash) {
-    this(start, end, hash, new Names(), new long[4 * WIDTH], new long[4 * WIDTH]);
+  public WindowTotals(long startMicros, long endMicros, TableHash hash) {
+    this(
+        startMicros,
+        endMicros,
+        hash,
+        new KeyDictionary(),
+        new long[4 * WIDTH],
+        new long[4 * WIDTH]);
   }
 
   private WindowTotals(
-      long start, long end, TableHash hash, Names keys, long[] cells, long[] edges) {
+      long startMicros,
+      long endMicros,
+      TableHash hash,
+      KeyDictionary keys,
+      long[] cells,
+      long[] edges) {
     this.hash = hash;
-    this.start = start;
-    this.end = end;
+    this.startMicros = startMicros;
+    this.endMicros = endMicros;
     this.keys = keys;
     this.cells = cells;
     this.edges = edges;
@@ -63,7 +74,7 @@ public final class WindowTotals {
         cells = Arrays.copyOf(cells, (row + row / 2 + 1) * WIDTH);
         edges = Arrays.copyOf(edges, cells.length);
       }
-      edges[row * WIDTH + KEY_HASH] = Keys.hash(key, offset, length);
+      edges[row * WIDTH + KEY_HASH] = KeyHash.hash(key, offset, length);
     }
     return row;
   }
@@ -78,12 +89,12 @@ public final class WindowTotals {
       int row, long earliest, long latest, int signal, long amount, int weight, long version) {
     int at = row * WIDTH;
     long midpoint = Stamp.midpoint(earliest, latest);
-    int filed = midpoint >= start && midpoint < end ? weight : 0;
+    int filed = midpoint >= startMicros && midpoint < endMicros ? weight : 0;
     cells[at + COUNT] += filed * (1 - signal);
     cells[at + SIGNALS] += filed * signal;
     cells[at + SUM] += filed * amount;
     cells[at + VERSION] = version;
-    if (earliest < start || latest >= end) {
+    if (earliest < startMicros || latest >= endMicros) {
       edges[at + LOW] += weight * Math.min(amount, 0) - filed * amount;
       edges[at + HIGH] += weight * Math.max(amount, 0) - filed * amount;
       edges[at + GUESTS] += weight - filed;
@@ -181,12 +192,12 @@ public final class WindowTotals {
     pairs.write(row, out);
   }
 
-  public long start() {
-    return start;
+  public long startMicros() {
+    return startMicros;
   }
 
   /** The keys, numbered by row, under the lower halves of their hashes. */
-  public Names keys() {
+  public KeyDictionary keys() {
     return keys;
   }
 
@@ -200,17 +211,22 @@ public final class WindowTotals {
   }
 
   /** Empties the table for another window, keeping its arrays. */
-  public void reuseFor(long start, long end) {
+  public void reuseFor(long startMicros, long endMicros) {
     Arrays.fill(cells, 0, keys.size() * WIDTH, 0);
     Arrays.fill(edges, 0, keys.size() * WIDTH, 0);
     keys.clear();
-    this.start = start;
-    this.end = end;
+    this.startMicros = startMicros;
+    this.endMicros = endMicros;
   }
 
   public WindowTotals copy() {
     int used = keys.size() * WIDTH;
     return new WindowTotals(
-        start, end, hash, keys.copy(), Arrays.copyOf(cells, used), Arrays.copyOf(edges, used));
+        startMicros,
+        endMicros,
+        hash,
+        keys.copy(),
+        Arrays.copyOf(cells, used),
+        Arrays.copyOf(edges, used));
   }
 }

@@ -20,11 +20,11 @@ class HoldsTest {
 
   @Test
   void oneTokenCannotTakeAllHolds() {
-    for (int i = 0; i < Holds.MOST; i++) {
+    for (int i = 0; i < Holds.MAX; i++) {
       holds.place("h" + i, 5, "greedy");
     }
 
-    assertThat(holds.byName()).hasSize(Holds.MOST_BY_TOKEN);
+    assertThat(holds.byName()).hasSize(Holds.MAX_BY_TOKEN);
     assertThat(holds.place("more", 5, "greedy").detail()).contains("'greedy'", "1024");
     assertThat(holds.place("h0", 6, "greedy")).as("a move").isNull();
     assertThat(holds.place("other", 5, "modest")).isNull();
@@ -33,12 +33,12 @@ class HoldsTest {
 
   @Test
   void neitherPlacingAHoldNorMovingTheFrontierLooksAtEveryHold() {
-    for (int i = 0; i < Holds.MOST; i++) {
+    for (int i = 0; i < Holds.MAX; i++) {
       holds.place("h" + i, 5 + i, "token" + i % 4);
-      assertThat(holds.limit(0)).isEqualTo(5);
+      assertThat(holds.limitMicros(0)).isEqualTo(5);
     }
 
-    assertThat(clockReads).as("one for each hold that is examined").isLessThan(5 * Holds.MOST);
+    assertThat(clockReads).as("one for each hold that is examined").isLessThan(5 * Holds.MAX);
   }
 
   @Test
@@ -49,17 +49,17 @@ class HoldsTest {
     holds.place("moved", 4, "b");
     holds.place("lifted", 3, "a");
     holds.place("twin", 3, "a");
-    assertThat(holds.limit(0)).isEqualTo(2);
+    assertThat(holds.limitMicros(0)).isEqualTo(2);
 
     nowMicros = 30 * Micros.SECOND;
     holds.lift("twin", "a");
-    assertThat(holds.limit(0)).isEqualTo(3);
+    assertThat(holds.limitMicros(0)).isEqualTo(3);
     holds.lift("lifted", "a");
-    assertThat(holds.limit(0)).isEqualTo(4);
-    assertThat(holds.limit(31 * Micros.SECOND)).isEqualTo(Micros.SECOND);
+    assertThat(holds.limitMicros(0)).isEqualTo(4);
+    assertThat(holds.limitMicros(31 * Micros.SECOND)).isEqualTo(Micros.SECOND);
 
     nowMicros = 40 * Micros.SECOND;
-    assertThat(holds.limit(0)).isEqualTo(Micros.NEVER);
+    assertThat(holds.limitMicros(0)).isEqualTo(Micros.NEVER);
   }
 
   private long readClock() {

@@ -13,8 +13,8 @@ class PairListTest {
   /** One event a microsecond on each side, each stamped 50,000 wide. */
   @Test
   void billionsOfPairsAreCountedAndTheLastIsListedWithoutFormingTheRest() {
-    Roster authorizations = new Roster();
-    Roster signals = new Roster();
+    SortedEvents authorizations = new SortedEvents();
+    SortedEvents signals = new SortedEvents();
     for (int time = 0; time < EVENTS; time++) {
       byte[] id = ("e" + time).getBytes(StandardCharsets.US_ASCII);
       authorizations.add(0, time, time + 50_000, time, id, 0, id.length);
@@ -35,7 +35,7 @@ class PairListTest {
     return EVENTS * (2 * apart + 1) - apart * (apart + 1);
   }
 
-  private static Place place(int time) {
-    return new Place(time, time + 50_000, "e" + time);
+  private static PairListPosition place(int time) {
+    return new PairListPosition(time, time + 50_000, "e" + time);
   }
 }

@@ -46,8 +46,8 @@ class RedundancyTest {
   void aLaneThatHasReplacedAHolderIsSafeAgain() {
     int[] usual = layout.holders(0);
     IntPredicate up = node -> node != usual[1];
-    List<Sighting> seen =
-        IntStream.range(0, 12).filter(up).mapToObj(node -> sighting(node, up::test)).toList();
+    List<PeerStatus> seen =
+        IntStream.range(0, 12).filter(up).mapToObj(node -> peerStatus(node, up::test)).toList();
 
     var replaced = new Redundancy(layout, seen);
     assertThat(replaced.singlePointsOfFailure()).isEmpty();
@@ -74,13 +74,13 @@ class RedundancyTest {
         IntStream.range(0, 3)
             .mapToObj(
                 node ->
-                    new Sighting(
+                    new PeerStatus(
                         node,
                         null,
                         null,
                         0,
                         0,
-                        sighting(node, any -> true).copies(),
+                        peerStatus(node, any -> true).copies(),
                         gone.get(node)))
             .toList());
   }
@@ -90,17 +90,17 @@ class RedundancyTest {
         layout,
         IntStream.range(0, 12)
             .filter(node -> !has(down, node))
-            .mapToObj(node -> sighting(node, any -> true))
+            .mapToObj(node -> peerStatus(node, any -> true))
             .toList());
   }
 
-  private Sighting sighting(int node, Availability available) {
-    List<Copies.LaneCopy> lanes =
+  private PeerStatus peerStatus(int node, Availability available) {
+    List<ReplicaStatus.HeldLane> lanes =
         IntStream.range(0, 12)
             .filter(lane -> has(layout.holders(lane, available), node))
             .mapToObj(
                 lane ->
-                    new Copies.LaneCopy(
+                    new ReplicaStatus.HeldLane(
                         lane, true, IntStream.of(layout.holders(lane, available)).boxed().toList()))
             .toList();
     List<Integer> partitions =
@@ -108,13 +108,13 @@ class RedundancyTest {
             .filter(partition -> has(layout.owners(partition, available), node))
             .boxed()
             .toList();
-    return new Sighting(
+    return new PeerStatus(
         node,
         null,
         new Stamp(0, 0),
         0,
         0,
-        new Copies(0, lanes, partitions, List.of(), List.of(), true, List.of()),
+        new ReplicaStatus(0, lanes, partitions, List.of(), List.of(), true, List.of()),
         List.of());
   }
 

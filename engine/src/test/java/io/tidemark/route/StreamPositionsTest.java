@@ -8,14 +8,14 @@ import org.junit.jupiter.api.Test;
 class StreamPositionsTest {
   @Test
   void aStreamFromAfterALossMayGoBackButNotSkip() {
-    assertThat(Tap.continues(position(1, 265), position(0, 219))).isFalse();
-    assertThat(Tap.continues(position(1, 218), position(0, 219))).isTrue();
-    assertThat(Tap.continues(position(0, 220), position(0, 219))).isFalse();
+    assertThat(LaneFeed.continues(position(1, 265), position(0, 219))).isFalse();
+    assertThat(LaneFeed.continues(position(1, 218), position(0, 219))).isTrue();
+    assertThat(LaneFeed.continues(position(0, 220), position(0, 219))).isFalse();
   }
 
   private static long position(long losses, long number) {
     long position = losses << 48 | number;
-    assertThat(Tap.losses(position)).isEqualTo(losses);
+    assertThat(LaneFeed.losses(position)).isEqualTo(losses);
     return position;
   }
 }

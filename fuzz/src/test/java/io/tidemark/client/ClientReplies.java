@@ -1,15 +1,15 @@
 package io.tidemark.client;
 
-import io.tidemark.binary.Directory;
+import io.tidemark.binary.ClusterDirectory;
 import io.tidemark.binary.Frame;
 import io.tidemark.binary.ReceiptCodec;
 import io.tidemark.binary.Welcome;
+import io.tidemark.fuzz.FuzzTarget;
 import io.tidemark.fuzz.LoggedFailures;
-import io.tidemark.fuzz.Samples;
-import io.tidemark.fuzz.Target;
+import io.tidemark.fuzz.SeedSamples;
 import io.tidemark.query.AnswerCodec;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -21,9 +21,9 @@ import java.util.function.Function;
 import java.util.logging.Logger;
 
 /** All that a node can send to the Java client, over a real socket. Every call must end. */
-public final class ClientReplies implements Target {
-  private static final List<Function<Reader, Object>> CALLS =
-      List.of(Directory::read, ReceiptCodec::read, AnswerCodec::read);
+public final class ClientReplies implements FuzzTarget {
+  private static final List<Function<WireReader, Object>> CALLS =
+      List.of(ClusterDirectory::read, ReceiptCodec::read, AnswerCodec::read);
   private static final Logger CLIENT_LOG = Logger.getLogger(TidemarkClient.class.getName());
 
   private final SelectorLoop loop;
@@ -61,29 +61,34 @@ public final class ClientReplies implements Target {
 
   private CompletableFuture<Void> call() {
     String address = "127.0.0.1:" + node.getLocalPort();
-    Connection connection =
-        new Connection(loop, new ClientConfig(List.of(address)), address, 0, welcome -> true);
+    NodeConnection connection =
+        new NodeConnection(loop, new ClientConfig(List.of(address)), address, 0, welcome -> true);
     return CompletableFuture.allOf(
         CALLS.stream()
-            .map(decoder -> connection.call(Frame.ASK, new Writer(), decoder))
+            .map(decoder -> connection.call(Frame.ASK, new WireWriter(), decoder))
             .toArray(CompletableFuture<?>[]::new));
   }
 
   @Override
   public List<byte[]> seeds() {
-    return Samples.answers().stream()
+    return SeedSamples.answers().stream()
         .map(
             answer -> {
-              Writer stream = new Writer();
-              Samples.frame(
+              WireWriter stream = new WireWriter();
+              SeedSamples.frame(
                   stream,
                   Frame.WELCOME,
                   Frame.CONNECTION,
-                  new Welcome(0, 7, true, true, true).write(new Writer()));
-              Samples.frame(stream, Frame.ANSWER, 3, AnswerCodec.write(new Writer(), answer));
-              Samples.frame(
-                  stream, Frame.RECEIPTS, 2, ReceiptCodec.write(new Writer(), Samples.receipts()));
-              return Samples.frame(stream, Frame.ERROR, 1, new Writer().varint(0).string("No."))
+                  new Welcome(0, 7, true, true, true).write(new WireWriter()));
+              SeedSamples.frame(
+                  stream, Frame.ANSWER, 3, AnswerCodec.write(new WireWriter(), answer));
+              SeedSamples.frame(
+                  stream,
+                  Frame.RECEIPTS,
+                  2,
+                  ReceiptCodec.write(new WireWriter(), SeedSamples.receipts()));
+              return SeedSamples.frame(
+                      stream, Frame.ERROR, 1, new WireWriter().varint(0).string("No."))
                   .toBytes();
             })
         .toList();

@@ -5,7 +5,7 @@ import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
 import io.tidemark.server.binary.BinaryApi;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +14,7 @@ import java.util.List;
  * All that a client can send after the binary protocol's four magic bytes. An input that starts
  * with {@link #ONE_CALL} is just a frame's content, which gets a hello and the right length.
  */
-final class BinaryRequests implements Target {
+final class BinaryRequests implements FuzzTarget {
   private static final byte ONE_CALL = -1;
 
   private final ClientPort port = new ClientPort(BinaryApi::install);
@@ -30,27 +30,32 @@ final class BinaryRequests implements Target {
 
   @Override
   public List<byte[]> seeds() {
-    long soon = Samples.WINDOW + 3 * Micros.SECOND;
+    long soon = SeedSamples.WINDOW + 3 * Micros.SECOND;
     List<byte[]> seeds = new ArrayList<>();
-    seeds.add(call(Frame.SUBMIT, new Writer().raw(Samples.events(soon))));
-    seeds.add(call(Frame.DESCRIBE, new Writer()));
-    seeds.add(call(Frame.CANCEL, new Writer()));
-    seeds.add(call(Frame.HOLD, new Writer().string("h").int64(soon).bool(false)));
-    seeds.add(call(Frame.LIFT, new Writer().string("h")));
-    for (Query query : Samples.queries(new LiveCluster(1).world().layout())) {
-      seeds.add(call(Frame.ASK, QueryCodec.write(new Writer().varint(0).varint(1_000), query)));
+    seeds.add(call(Frame.SUBMIT, new WireWriter().raw(SeedSamples.events(soon))));
+    seeds.add(call(Frame.DESCRIBE, new WireWriter()));
+    seeds.add(call(Frame.CANCEL, new WireWriter()));
+    seeds.add(call(Frame.HOLD, new WireWriter().string("h").int64(soon).bool(false)));
+    seeds.add(call(Frame.LIFT, new WireWriter().string("h")));
+    for (Query query : SeedSamples.queries(new LiveCluster(1).world().layout())) {
+      seeds.add(call(Frame.ASK, QueryCodec.write(new WireWriter().varint(0).varint(1_000), query)));
     }
     seeds.add(afterHello(seeds.get(0)));
     return seeds;
   }
 
-  private static byte[] call(Frame type, Writer body) {
-    return new Writer().int8(ONE_CALL).int8(type.ordinal()).varint(1).raw(body.toBytes()).toBytes();
+  private static byte[] call(Frame type, WireWriter body) {
+    return new WireWriter()
+        .int8(ONE_CALL)
+        .int8(type.ordinal())
+        .varint(1)
+        .raw(body.toBytes())
+        .toBytes();
   }
 
   private static byte[] afterHello(byte[] call) {
-    Writer hello = new Writer().varint(Frame.VERSION).optional(null);
-    return Samples.frame(new Writer(), Frame.HELLO, Frame.CONNECTION, hello)
+    WireWriter hello = new WireWriter().varint(Frame.VERSION).optional(null);
+    return SeedSamples.frame(new WireWriter(), Frame.HELLO, Frame.CONNECTION, hello)
         .int32(call.length - 1)
         .raw(call, 1, call.length - 1)
         .toBytes();

@@ -15,14 +15,14 @@ import io.netty.channel.local.LocalIoHandler;
 import io.netty.channel.local.LocalServerChannel;
 import io.tidemark.host.Host;
 import io.tidemark.node.Node;
-import io.tidemark.node.Service;
-import io.tidemark.server.limits.Capacity;
+import io.tidemark.node.NodeService;
+import io.tidemark.server.limits.ClientCapacity;
 import io.tidemark.server.limits.ClientLimits;
-import io.tidemark.server.runtime.Address;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.FaultControls;
+import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.NodeContext;
-import io.tidemark.server.runtime.Right;
+import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.runtime.Sockets;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
@@ -44,7 +44,7 @@ final class ClientPort {
   private final ManualIoEventLoop netty =
       new ManualIoEventLoop(Thread.currentThread(), LocalIoHandler.newFactory());
   private final BiConsumer<ChannelPipeline, NodeContext> protocol;
-  private final ClientLimits limits = new ClientLimits(Capacity.ofThisProcess());
+  private final ClientLimits limits = new ClientLimits(ClientCapacity.ofThisProcess());
   private LiveCluster cluster;
   private Channel listener;
   private int inputsLeft;
@@ -148,8 +148,8 @@ final class ClientPort {
     }
 
     @Override
-    public long now() {
-      return loop.now();
+    public long nowMicros() {
+      return loop.nowMicros();
     }
 
     @Override
@@ -158,7 +158,7 @@ final class ClientPort {
     }
 
     @Override
-    public Service service() {
+    public NodeService service() {
       return node;
     }
 
@@ -169,7 +169,7 @@ final class ClientPort {
 
     @Override
     public Caller caller(String token) {
-      return token == null ? Caller.ANYONE : new Caller("read", Set.of(Right.READ));
+      return token == null ? Caller.ANYONE : new Caller("read", Set.of(Permission.READ));
     }
 
     @Override
@@ -189,7 +189,7 @@ final class ClientPort {
 
     @Override
     public void moved(int number, String peerAddress, String clientAddress) {
-      Address.parse(peerAddress);
+      HostPort.parse(peerAddress);
     }
   }
 }

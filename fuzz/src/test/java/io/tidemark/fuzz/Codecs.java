@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.bench.workload.WorkloadFile;
-import io.tidemark.binary.Directory;
+import io.tidemark.binary.ClusterDirectory;
 import io.tidemark.binary.ReceiptCodec;
 import io.tidemark.cluster.Layout;
 import io.tidemark.join.PairCursor;
@@ -13,8 +13,8 @@ import io.tidemark.query.AnswerCodec;
 import io.tidemark.query.QueryCodec;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 final class Codecs {
   private record Codec(
       Class<? extends RuntimeException> declared, Consumer<byte[]> decoder, List<byte[]> seeds)
-      implements Target {
+      implements FuzzTarget {
     @Override
     public void read(byte[] input) {
       try {
@@ -43,46 +43,47 @@ final class Codecs {
 
   private Codecs() {}
 
-  static Target query() {
+  static FuzzTarget query() {
     return wire(
         QueryCodec::read,
         QueryCodec::write,
-        Samples.queries(new Layout(Samples.directory().founding())));
+        SeedSamples.queries(new Layout(SeedSamples.directory().founding())));
   }
 
-  static Target answer() {
+  static FuzzTarget answer() {
     return wire(
         in -> {
           if (AnswerCodec.read(in) instanceof Answer.Blocks finals) {
             finals
                 .blocks()
-                .forEach(block -> block.filter(new KeyFilter(0, 2, List.of(Samples.KEY))).toList());
+                .forEach(
+                    block -> block.filter(new KeyFilter(0, 2, List.of(SeedSamples.KEY))).toList());
           }
         },
         AnswerCodec::write,
-        Samples.answers());
+        SeedSamples.answers());
   }
 
-  static Target receipts() {
-    return wire(ReceiptCodec::read, ReceiptCodec::write, List.of(Samples.receipts()));
+  static FuzzTarget receipts() {
+    return wire(ReceiptCodec::read, ReceiptCodec::write, List.of(SeedSamples.receipts()));
   }
 
   /** A client lays out whatever cluster it is told of. */
-  static Target directory() {
+  static FuzzTarget directory() {
     return wire(
-        in -> Directory.read(in).layout(),
+        in -> ClusterDirectory.read(in).layout(),
         (out, directory) -> directory.write(out),
-        List.of(Samples.directory()));
+        List.of(SeedSamples.directory()));
   }
 
-  static Target pairCursor() {
+  static FuzzTarget pairCursor() {
     return new Codec(
         MalformedException.class,
-        input -> PairCursor.decode(Samples.KEY, Samples.WINDOW, new String(input, UTF_8)),
-        List.of(Samples.CURSOR.getBytes(UTF_8)));
+        input -> PairCursor.decode(SeedSamples.KEY, SeedSamples.WINDOW, new String(input, UTF_8)),
+        List.of(SeedSamples.CURSOR.getBytes(UTF_8)));
   }
 
-  static Target workload() {
+  static FuzzTarget workload() {
     return new Codec(
         IllegalArgumentException.class,
         input -> WorkloadFile.parse(new String(input, UTF_8), Workload.Flags.NONE),
@@ -97,11 +98,13 @@ final class Codecs {
     }
   }
 
-  private static <T> Target wire(
-      Consumer<Reader> decoder, BiFunction<Writer, T, Writer> encoder, List<T> samples) {
+  private static <T> FuzzTarget wire(
+      Consumer<WireReader> decoder,
+      BiFunction<WireWriter, T, WireWriter> encoder,
+      List<T> samples) {
     return new Codec(
         MalformedException.class,
-        input -> decoder.accept(new Reader(input)),
-        samples.stream().map(sample -> encoder.apply(new Writer(), sample).toBytes()).toList());
+        input -> decoder.accept(new WireReader(input)),
+        samples.stream().map(sample -> encoder.apply(new WireWriter(), sample).toBytes()).toList());
   }
 }

@@ -3,15 +3,15 @@ package io.tidemark.fuzz;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.EventCursor;
 import io.tidemark.host.Disk;
-import io.tidemark.lane.Entry;
-import io.tidemark.lane.Sections;
+import io.tidemark.lane.LaneEntry;
+import io.tidemark.lane.PartitionSections;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.UnusableFolderException;
 import io.tidemark.owner.archive.ArchiveReader;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.result.ResultBlock;
-import io.tidemark.simulator.world.SimulatedDisk;
-import io.tidemark.simulator.world.World;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import java.io.IOException;
@@ -26,9 +26,9 @@ import java.util.stream.IntStream;
  * Edits a real node's files. For three lengths of input in four, their checksums are then made
  * right again, so that what lies behind them is read.
  */
-final class DataFolder implements Target {
+final class DataFolder implements FuzzTarget {
   private static final int NODES = 3;
-  private static final int MOST_DAMAGE = 20;
+  private static final int MAX_DAMAGE = 20;
   private static final long FIRST_RUN = 3_500 * Micros.MILLI;
 
   private interface Use {
@@ -44,7 +44,7 @@ final class DataFolder implements Target {
     World world = new LiveCluster(NODES).boot(message -> message).world();
     world.runFor(FIRST_RUN);
     world.machines().forEach(machine -> folders.add(contents(machine.disk())));
-    partition = world.layout().partitionOf(Samples.KEY);
+    partition = world.layout().partitionOf(SeedSamples.KEY);
     paths =
         folders.get(NODES - 1).keySet().stream()
             .filter(
@@ -55,15 +55,15 @@ final class DataFolder implements Target {
     this.use = use;
   }
 
-  static Target journal() {
+  static FuzzTarget journal() {
     return new DataFolder(true, false, DataFolder::readJournal);
   }
 
-  static Target archive() {
+  static FuzzTarget archive() {
     return new DataFolder(false, true, DataFolder::readArchive);
   }
 
-  static Target restart() {
+  static FuzzTarget restart() {
     return new DataFolder(true, true, DataFolder::startOn);
   }
 
@@ -75,7 +75,7 @@ final class DataFolder implements Target {
       files.compute(paths.get(edit.subject() % paths.size()), (path, bytes) -> edit.applyTo(bytes));
     }
     if (input.length % 4 != 1) {
-      Checksums.mend(files);
+      ChecksumForger.repair(files);
     }
     use.of(this, files);
   }
@@ -98,9 +98,9 @@ final class DataFolder implements Target {
     try {
       JournalReader journal = JournalReader.open(fill(new SimulatedDisk(0), files));
       for (int lane : journal.lanes()) {
-        journal.seek(lane, Samples.WINDOW);
+        journal.seek(lane, SeedSamples.WINDOW);
         JournalReader.Cursor cursor = journal.entries(lane, 0);
-        while (cursor.next() && journal.damage().size() < MOST_DAMAGE) {
+        while (cursor.next() && journal.damage().size() < MAX_DAMAGE) {
           if (cursor.entry() != null) {
             readEntry(cursor.entry());
           }
@@ -111,9 +111,9 @@ final class DataFolder implements Target {
     }
   }
 
-  private static void readEntry(Entry entry) {
-    entry.reach();
-    for (Sections sections = entry.sections(); sections.next(); ) {
+  private static void readEntry(LaneEntry entry) {
+    entry.reachMicros();
+    for (PartitionSections sections = entry.sections(); sections.next(); ) {
       for (EventCursor event = sections.events(); event.next(); ) {
         event.toEvent();
       }
@@ -125,8 +125,8 @@ final class DataFolder implements Target {
         new ArchiveReader(fill(new SimulatedDisk(0), files), Settings.DEFAULTS, partition)) {
       archive.damage();
       for (long window = archive.nextWindow(Micros.BEGINNING);
-          window < archive.until();
-          window = archive.nextWindow(window + Settings.DEFAULTS.window())) {
+          window < archive.untilMicros();
+          window = archive.nextWindow(window + Settings.DEFAULTS.windowMicros())) {
         archive.finals(window).ifPresent(ResultBlock::toList);
       }
     } catch (DamagedException | MalformedException declared) {

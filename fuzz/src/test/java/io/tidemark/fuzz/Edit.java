@@ -1,8 +1,8 @@
 package io.tidemark.fuzz;
 
 import io.tidemark.time.Micros;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,7 +51,7 @@ record Edit(int subject, int skip, Action action, int offset, byte[] bytes) {
     if (input.length == 0) {
       return edits;
     }
-    Reader in = new Reader(input);
+    WireReader in = new WireReader(input);
     int drawn = (1 << in.int8() % 8) - 1;
     while (in.remaining() >= HEAD_BYTES) {
       int subject = in.int8();
@@ -74,7 +74,7 @@ record Edit(int subject, int skip, Action action, int offset, byte[] bytes) {
         random.nextBoolean()
             ? EDGES[random.nextInt(EDGES.length)]
             : random.nextLong() >> random.nextInt(64);
-    Writer bytes = new Writer();
+    WireWriter bytes = new WireWriter();
     int form = random.nextInt(5);
     switch (form) {
       case 0 -> bytes.varint(value);
@@ -104,7 +104,7 @@ record Edit(int subject, int skip, Action action, int offset, byte[] bytes) {
     }
     int at = offset % sound.length;
     if (action == Action.SPLICE) {
-      return new Writer()
+      return new WireWriter()
           .raw(sound, 0, at)
           .raw(bytes)
           .raw(sound, at + 1, sound.length - at - 1)

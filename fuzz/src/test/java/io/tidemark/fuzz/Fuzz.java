@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 /** The list of targets, and Jazzer's way in. {@code fuzz/run} starts it. */
 public final class Fuzz {
   /** {@code weight} is its share of the inputs: those that run whole nodes are slow. */
-  record Listed(String name, int weight, Supplier<Target> maker) {}
+  record Listed(String name, int weight, Supplier<FuzzTarget> maker) {}
 
   static final List<Listed> TARGETS =
       List.of(
@@ -35,7 +35,7 @@ public final class Fuzz {
           new Listed("pair-cursor", 100, Codecs::pairCursor));
 
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-  private static Target target;
+  private static FuzzTarget target;
 
   private Fuzz() {}
 
@@ -63,7 +63,7 @@ public final class Fuzz {
     check(target, input);
   }
 
-  static void check(Target target, byte[] input) throws Exception {
+  static void check(FuzzTarget target, byte[] input) throws Exception {
     // Loading classes allocates too, but only the first time.
     if (allocatedBy(target, input) > target.allowanceBytes()) {
       long bytes = allocatedBy(target, input);
@@ -73,7 +73,7 @@ public final class Fuzz {
     }
   }
 
-  private static long allocatedBy(Target target, byte[] input) throws Exception {
+  private static long allocatedBy(FuzzTarget target, byte[] input) throws Exception {
     long before = THREADS.getCurrentThreadAllocatedBytes();
     target.read(input);
     LoggedFailures.rethrow();

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * Heads, paths, parameters, event ids and bodies. An input is a connection's bytes; or, so that a
  * body can change its length, a method and path on one line and then the body.
  */
-final class HttpRequests implements Target {
+final class HttpRequests implements FuzzTarget {
   private final ClientPort port = new ClientPort(HttpApi::install);
 
   @Override
@@ -37,8 +37,8 @@ final class HttpRequests implements Target {
 
   @Override
   public List<byte[]> seeds() {
-    String window = "GET /v1/windows/" + Samples.WINDOW;
-    long soon = Samples.WINDOW + 4 * Micros.SECOND;
+    String window = "GET /v1/windows/" + SeedSamples.WINDOW;
+    long soon = SeedSamples.WINDOW + 4 * Micros.SECOND;
     return Stream.of(
             """
             POST /v1/events
@@ -48,13 +48,13 @@ final class HttpRequests implements Target {
             "POST /v1/events HTTP/1.1\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n2\r\n[]\r\n0\r\n\r\n",
             window + "?wait=5ms\n",
             window + "/keys/m%30?local=true&wait=1.5s\n",
-            window + "/keys/m0/pairs?grade=likely&limit=2&cursor=" + Samples.CURSOR + "\n",
+            window + "/keys/m0/pairs?grade=likely&limit=2&cursor=" + SeedSamples.CURSOR + "\n",
             window + "/keys/m0/pairs?authorization=a1\n",
             window + "/keys/m0/events?limit=3\n",
-            "GET /v1/keys/m0/events/a1?kind=authorization&sent=" + Samples.WINDOW + "\n",
+            "GET /v1/keys/m0/events/a1?kind=authorization&sent=" + SeedSamples.WINDOW + "\n",
             "GET /v1/busiest?limit=3\n",
-            "GET /v1/results?provisional=true&key=m0&from=" + Samples.WINDOW + "\n",
-            "GET /v1/results HTTP/1.1\r\nLast-Event-ID: " + Samples.WINDOW + "-6d30\r\n\r\n",
+            "GET /v1/results?provisional=true&key=m0&from=" + SeedSamples.WINDOW + "\n",
+            "GET /v1/results HTTP/1.1\r\nLast-Event-ID: " + SeedSamples.WINDOW + "-6d30\r\n\r\n",
             "PUT /v1/holds/h\n{\"from\":" + soon + "}",
             "DELETE /v1/holds/h\n",
             "GET /v1/status HTTP/1.1\r\nHost: localhost:1\r\nOrigin: http://localhost:1\r\nAuthorization: Bearer t\r\n\r\nHEAD /readyz HTTP/1.0\r\n\r\n",

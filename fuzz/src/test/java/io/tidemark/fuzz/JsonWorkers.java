@@ -1,6 +1,6 @@
 package io.tidemark.fuzz;
 
-import io.tidemark.server.http.call.Workers;
+import io.tidemark.server.http.call.JsonExecutor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadPoolExecutor;
 
@@ -10,7 +10,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 final class JsonWorkers {
   static {
     // With one thread, a job ends after all before it. A pool's own counts miss a job being taken.
-    ThreadPoolExecutor pool = (ThreadPoolExecutor) Workers.POOL;
+    ThreadPoolExecutor pool = (ThreadPoolExecutor) JsonExecutor.POOL;
     pool.setCorePoolSize(1);
     pool.setMaximumPoolSize(1);
   }
@@ -18,6 +18,6 @@ final class JsonWorkers {
   private JsonWorkers() {}
 
   static void awaitIdle() {
-    CompletableFuture.runAsync(() -> {}, Workers.POOL).join();
+    CompletableFuture.runAsync(() -> {}, JsonExecutor.POOL).join();
   }
 }

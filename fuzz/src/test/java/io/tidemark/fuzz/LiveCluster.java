@@ -6,7 +6,7 @@ import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
 import io.tidemark.node.Node;
 import io.tidemark.query.Query;
-import io.tidemark.simulator.world.World;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.HashMap;
@@ -75,15 +75,15 @@ final class LiveCluster {
   }
 
   private void submit(Node node) {
-    byte[] events = Samples.events(world.now());
+    byte[] events = SeedSamples.events(world.nowMicros());
     node.submit(events, 0, events.length, receipts -> {});
   }
 
   private void inquire(Node node) {
     node.status();
     node.survey(seen -> {});
-    for (Query query : Samples.queries(world.layout())) {
-      node.asker()
+    for (Query query : SeedSamples.queries(world.layout())) {
+      node.querySender()
           .ask(world.layout().founding().size() - 1, query, 100 * Micros.MILLI, answer -> {});
     }
   }

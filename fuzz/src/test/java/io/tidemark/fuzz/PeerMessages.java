@@ -1,12 +1,12 @@
 package io.tidemark.fuzz;
 
-import io.tidemark.cluster.Change;
-import io.tidemark.host.Topic;
-import io.tidemark.owner.archive.Excerpt;
-import io.tidemark.owner.archive.Gaps;
-import io.tidemark.simulator.world.World;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.owner.archive.ArchiveChunk;
+import io.tidemark.owner.archive.ArchiveGaps;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -15,11 +15,11 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Edits the messages of every {@link Topic} on their way into live nodes, through a cold start, a
- * crash, a takeover, a join and a return with a damaged log.
+ * Edits the messages of every {@link MessageTopic} on their way into live nodes, through a cold
+ * start, a crash, a takeover, a join and a return with a damaged log.
  */
-final class PeerMessages implements Target {
-  private static final int TOPICS = Topic.values().length;
+final class PeerMessages implements FuzzTarget {
+  private static final int TOPICS = MessageTopic.values().length;
   private static final int FETCH = 2;
 
   @Override
@@ -46,7 +46,8 @@ final class PeerMessages implements Target {
         layout ->
             world.loop().execute(() -> world.machines().get(world.machines().size() - 1).start()));
     world.runFor(1_600 * Micros.MILLI);
-    Change join = new Change.Join(List.of(new Change.Joiner("n3", 0, Map.of("peer", "h:1"))));
+    MemberChange join =
+        new MemberChange.Join(List.of(new MemberChange.Joiner("n3", 0, Map.of("peer", "h:1"))));
     world.machine(0).host().loop().execute(() -> cluster.node(0).propose(join, outcome -> {}));
     world.machine(1).crash();
     // Segments from before the first event have been packed.
@@ -61,11 +62,12 @@ final class PeerMessages implements Target {
     world.runFor(800 * Micros.MILLI);
     world.machine(1).start();
     // So light a load strains no owner, and so no holder would plead by itself.
-    world.machine(0).host().network().send(2, Topic.RELIEF.message().bool(true));
+    world.machine(0).host().network().send(2, MessageTopic.BACKPRESSURE.message().bool(true));
     // Nor has any archive a gap in so short a run, so one node is made to ask for all of another's.
-    Writer fetch = Topic.ARCHIVE.message().varint(FETCH).varint(0).varint(0).varint(2).int64(1);
-    Gaps.NONE.with(Micros.BEGINNING, Micros.NEVER).writeTo(fetch);
-    world.machine(0).host().network().send(2, Excerpt.Resume.NONE.writeTo(fetch));
+    WireWriter fetch =
+        MessageTopic.ARCHIVE.message().varint(FETCH).varint(0).varint(0).varint(2).int64(1);
+    ArchiveGaps.NONE.with(Micros.BEGINNING, Micros.NEVER).writeTo(fetch);
+    world.machine(0).host().network().send(2, ArchiveChunk.Resume.NONE.writeTo(fetch));
     world.runFor(2 * Micros.SECOND);
   }
 

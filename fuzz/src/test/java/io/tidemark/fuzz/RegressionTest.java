@@ -16,7 +16,7 @@ class RegressionTest {
   List<DynamicTest> noInputBreaksItsTarget() throws Exception {
     List<DynamicTest> tests = new ArrayList<>();
     for (Fuzz.Listed listed : Fuzz.TARGETS) {
-      Target target = listed.maker().get();
+      FuzzTarget target = listed.maker().get();
       for (byte[] seed : target.seeds()) {
         tests.add(dynamicTest(listed.name() + " seed", () -> Fuzz.check(target, seed)));
       }

@@ -1,6 +1,6 @@
 package io.tidemark.binary;
 
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireWriter;
 
 /**
  * The frames of the binary protocol, which {@code docs/binary-protocol.md} describes. Each is its
@@ -42,7 +42,7 @@ public enum Frame {
   public static final int MAX_REPLY_BYTES = 129 << 20;
 
   /** Why a call got an {@link #ERROR}. The order is part of the format. */
-  public enum Problem {
+  public enum ErrorCode {
     MALFORMED,
     TOO_LARGE,
     UNSUPPORTED_VERSION,
@@ -53,7 +53,7 @@ public enum Frame {
 
   /** All that goes before a body of the given length. */
   public byte[] header(long call, int bodyLength) {
-    byte[] rest = new Writer(12).int8(ordinal()).varint(call).toBytes();
-    return new Writer(4 + rest.length).int32(rest.length + bodyLength).raw(rest).array();
+    byte[] rest = new WireWriter(12).int8(ordinal()).varint(call).toBytes();
+    return new WireWriter(4 + rest.length).int32(rest.length + bodyLength).raw(rest).array();
   }
 }

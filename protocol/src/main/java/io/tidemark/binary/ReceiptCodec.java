@@ -5,8 +5,8 @@ import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -18,7 +18,7 @@ public final class ReceiptCodec {
 
   private ReceiptCodec() {}
 
-  public static Writer write(Writer out, Receipts receipts) {
+  public static WireWriter write(WireWriter out, Receipts receipts) {
     write(out, receipts.usual());
     out.list(
         receipts.exceptions().entrySet(),
@@ -27,7 +27,7 @@ public final class ReceiptCodec {
     return clock == null ? out.bool(false) : writeStamp(out.bool(true), clock);
   }
 
-  public static Receipts read(Reader in) {
+  public static Receipts read(WireReader in) {
     Receipt usual = readOne(in);
     Map<Integer, Receipt> exceptions = new HashMap<>();
     for (int left = in.count(); left > 0; left--) {
@@ -36,7 +36,7 @@ public final class ReceiptCodec {
     return new Receipts(usual, exceptions, in.bool() ? readStamp(in) : null);
   }
 
-  private static void write(Writer out, Receipt receipt) {
+  private static void write(WireWriter out, Receipt receipt) {
     if (receipt instanceof Receipt.Saved saved) {
       writeStamp(out.int8(SAVED), saved.stamp());
     } else if (receipt instanceof Receipt.Refused refused) {
@@ -46,7 +46,7 @@ public final class ReceiptCodec {
     }
   }
 
-  private static Receipt readOne(Reader in) {
+  private static Receipt readOne(WireReader in) {
     return switch (in.below(UNKNOWN + 1)) {
       case SAVED -> new Receipt.Saved(readStamp(in));
       case REFUSED -> readRefused(in);
@@ -54,19 +54,19 @@ public final class ReceiptCodec {
     };
   }
 
-  public static Writer writeRefused(Writer out, Receipt.Refused refused) {
+  public static WireWriter writeRefused(WireWriter out, Receipt.Refused refused) {
     return out.varint(refused.refusal().ordinal()).string(refused.detail());
   }
 
-  public static Receipt.Refused readRefused(Reader in) {
+  public static Receipt.Refused readRefused(WireReader in) {
     return new Receipt.Refused(in.oneOf(Refusal.values()), in.string());
   }
 
-  private static Writer writeStamp(Writer out, Stamp stamp) {
+  private static WireWriter writeStamp(WireWriter out, Stamp stamp) {
     return out.int64(stamp.earliest()).varint(stamp.uncertainty());
   }
 
-  private static Stamp readStamp(Reader in) {
+  private static Stamp readStamp(WireReader in) {
     long earliest = in.int64();
     long latest = earliest + in.varint();
     if (latest < earliest) {

@@ -1,6 +1,6 @@
 package io.tidemark.cluster;
 
-/** What came of asking a node for a {@link Change}. */
+/** What came of asking a node for a {@link MemberChange}. */
 public sealed interface ChangeOutcome {
   /** Every node accepts it. {@code layout} includes it, and perhaps later changes too. */
   record Accepted(Layout layout) implements ChangeOutcome {}

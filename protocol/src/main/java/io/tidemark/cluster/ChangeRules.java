@@ -19,31 +19,31 @@ final class ChangeRules {
 
   private ChangeRules() {}
 
-  static Optional<String> objection(Layout layout, Change change) {
-    if (change instanceof Change.Join join) {
+  static Optional<String> objection(Layout layout, MemberChange change) {
+    if (change instanceof MemberChange.Join join) {
       return toJoin(layout.cluster(), join.nodes());
-    } else if (change instanceof Change.Activate activate) {
+    } else if (change instanceof MemberChange.Activate activate) {
       return unlessIn(layout, activate.nodes(), EnumSet.of(MemberState.JOINING));
-    } else if (change instanceof Change.Leave leave) {
+    } else if (change instanceof MemberChange.Leave leave) {
       return unlessIn(layout, leave.nodes(), EnumSet.of(MemberState.JOINING, MemberState.ACTIVE))
           .or(() -> tooFewLeft(layout, leave.nodes()));
     }
-    List<Change.ClosedLane> lanes = ((Change.Retire) change).lanes();
-    if (lanes.stream().anyMatch(one -> !Micros.isTime(one.reach()))) {
+    List<MemberChange.ClosedLane> lanes = ((MemberChange.Retire) change).lanes();
+    if (lanes.stream().anyMatch(one -> !Micros.isTime(one.reachMicros()))) {
       return Optional.of("A closed lane's reach is out of range.");
     }
     return unlessIn(
         layout,
-        lanes.stream().map(Change.ClosedLane::lane).toList(),
+        lanes.stream().map(MemberChange.ClosedLane::lane).toList(),
         EnumSet.of(MemberState.LEAVING));
   }
 
-  private static Optional<String> toJoin(Cluster cluster, List<Change.Joiner> joiners) {
+  private static Optional<String> toJoin(Cluster cluster, List<MemberChange.Joiner> joiners) {
     if (cluster.size() == 1) {
       return Optional.of(ClusterSize.ONE_NODE_CANNOT_GROW);
     }
     Set<String> names = new HashSet<>();
-    for (Change.Joiner joiner : joiners) {
+    for (MemberChange.Joiner joiner : joiners) {
       if (!Member.isValidName(joiner.name())) {
         return Optional.of("A node's name " + Member.NAME_RULE + ".");
       } else if (cluster.numberOf(joiner.name()) >= 0 || !names.add(joiner.name())) {

@@ -46,8 +46,8 @@ public record Cluster(List<Member> members, Regions regions, Settings settings) 
     return members.get(node).region();
   }
 
-  public long roundTrip(int from, int to) {
-    return from == to ? 0 : regions.roundTrip(region(from), region(to));
+  public long roundTripMicros(int from, int to) {
+    return from == to ? 0 : regions.roundTripMicros(region(from), region(to));
   }
 
   /** How many nodes hold each lane, and compute each key. */

@@ -4,7 +4,7 @@ import java.util.stream.IntStream;
 
 /**
  * How long news of a saved entry takes by distance alone. It goes from the lane's home to the
- * holder that feeds the relays, its <i>speaker</i>, and from there to the owners in every region.
+ * holder that feeds the relays, its <i>feeder</i>, and from there to the owners in every region.
  */
 final class FeedPaths {
   private final Cluster cluster;
@@ -21,10 +21,10 @@ final class FeedPaths {
   }
 
   /**
-   * A lane's holders with the better speaker in second place. Of two followers, that is the one
+   * A lane's holders with the better feeder in second place. Of two followers, that is the one
    * through which the farthest region hears soonest, which need not be the nearer.
    */
-  int[] withSpeakerSecond(int[] holders) {
+  int[] withFeederSecond(int[] holders) {
     boolean swap =
         holders.length == 3
             && toFarthestMicros(holders[0], holders[2]) < toFarthestMicros(holders[0], holders[1]);
@@ -44,16 +44,18 @@ final class FeedPaths {
     return fedAfter;
   }
 
-  private long toFarthestMicros(int home, int speaker) {
+  private long toFarthestMicros(int home, int feeder) {
     return IntStream.of(regions)
-        .mapToLong(region -> pathMicros(home, speaker, region))
+        .mapToLong(region -> pathMicros(home, feeder, region))
         .max()
         .orElse(0);
   }
 
-  private long pathMicros(int home, int speaker, int region) {
+  private long pathMicros(int home, int feeder, int region) {
     Regions distances = cluster.regions();
-    int via = cluster.region(speaker);
-    return (distances.roundTrip(cluster.region(home), via) + distances.roundTrip(via, region)) / 2;
+    int via = cluster.region(feeder);
+    return (distances.roundTripMicros(cluster.region(home), via)
+            + distances.roundTripMicros(via, region))
+        / 2;
   }
 }

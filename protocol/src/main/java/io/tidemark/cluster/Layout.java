@@ -2,8 +2,8 @@ package io.tidemark.cluster;
 
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,7 +32,7 @@ public final class Layout {
 
   private final Cluster founding;
   private final List<Proposal> history;
-  private final Tables tables;
+  private final LayoutTables tables;
   private final Cluster cluster;
   private final int[][] nodesByRegion;
   private final int[][] regionsByDistance;
@@ -44,15 +44,15 @@ public final class Layout {
 
   /** The layout of a new cluster. */
   public Layout(Cluster founding) {
-    this(founding, List.of(), Tables.found(founding));
+    this(founding, List.of(), LayoutTables.found(founding));
   }
 
-  private Layout(Cluster founding, List<Proposal> history, Tables tables) {
+  private Layout(Cluster founding, List<Proposal> history, LayoutTables tables) {
     this.founding = founding;
     this.history = history;
     this.tables = tables;
     cluster = tables.cluster();
-    nodesByRegion = Tables.activeByRegion(cluster, tables.members());
+    nodesByRegion = LayoutTables.activeByRegion(cluster, tables.members());
     regionsByDistance = new int[nodesByRegion.length][];
     Arrays.setAll(regionsByDistance, cluster.regions()::byDistanceFrom);
     fedAfterMicros = new FeedPaths(cluster, nodesByRegion).fedAfterMicros(tables.holders());
@@ -63,7 +63,7 @@ public final class Layout {
   }
 
   /** Why this layout would reject the change, in words for an operator. */
-  public Optional<String> objection(Change change) {
+  public Optional<String> objection(MemberChange change) {
     return ChangeRules.objection(this, change);
   }
 
@@ -103,12 +103,12 @@ public final class Layout {
     return layout;
   }
 
-  public Writer writeTo(Writer out) {
+  public WireWriter writeTo(WireWriter out) {
     return ClusterCodec.write(out, founding, founding.settings().toMap())
         .list(history, (to, proposal) -> proposal.writeTo(to));
   }
 
-  public static Layout read(Reader in) {
+  public static Layout read(WireReader in) {
     return new Layout(ClusterCodec.read(in)).upTo(in.list(Proposal::read));
   }
 
@@ -159,17 +159,18 @@ public final class Layout {
     return nodesByRegion[region];
   }
 
-  /** What a node's {@link Change.Joiner} said of it. Empty for a founder. */
+  /** What a node's {@link MemberChange.Joiner} said of it. Empty for a founder. */
   public Map<String, String> details(int node) {
     return history.stream()
-        .flatMap(one -> (one.change() instanceof Change.Join j ? j.nodes() : noJoiners()).stream())
+        .flatMap(
+            one -> (one.change() instanceof MemberChange.Join j ? j.nodes() : noJoiners()).stream())
         .filter(joiner -> joiner.name().equals(cluster.name(node)))
-        .map(Change.Joiner::details)
+        .map(MemberChange.Joiner::details)
         .findFirst()
         .orElse(Map.of());
   }
 
-  private static List<Change.Joiner> noJoiners() {
+  private static List<MemberChange.Joiner> noJoiners() {
     return List.of();
   }
 
@@ -178,7 +179,7 @@ public final class Layout {
    * BEGINNING} for a founder's, and {@code NEVER} until a node is activated.
    */
   public long countedFrom(int lane) {
-    return tables.members().get(lane).countedFrom();
+    return tables.members().get(lane).countedFromMicros();
   }
 
   /**
@@ -208,15 +209,15 @@ public final class Layout {
   }
 
   /** A lane's usual holders, in the order in which they are asked for its entries. */
-  public int[] speakers(int lane) {
-    return orderSpeakers(holders(lane));
+  public int[] feeders(int lane) {
+    return orderFeeders(holders(lane));
   }
 
   /**
    * Of up to three holders, the first follower is asked first. It knows that an entry is saved
    * after half a round trip, and the leader only after a whole one.
    */
-  public static int[] orderSpeakers(int[] holders) {
+  public static int[] orderFeeders(int[] holders) {
     int[] order = holders.clone();
     if (holders.length / 2 == 1) {
       order[0] = holders[1];
@@ -227,22 +228,22 @@ public final class Layout {
 
   /**
    * Which of a lane's holders should lead it: the home, or while that is none of them, the one from
-   * which the first {@linkplain #orderSpeakers speaker} learns soonest that an entry is saved. Of
-   * three holders, that speaker needs a round trip as the leader, but only half of one as a
+   * which the first {@linkplain #orderFeeders speaker} learns soonest that an entry is saved. Of
+   * three holders, that feeder needs a round trip as the leader, but only half of one as a
    * follower.
    */
   public int preferredLeader(int lane, List<Integer> holders) {
     if (holders.contains(lane) || holders.size() != 3) {
       return lane;
     }
-    int speaker = cluster.region(holders.get(1));
-    long first = cluster.regions().roundTrip(speaker, cluster.region(holders.get(0)));
-    long last = cluster.regions().roundTrip(speaker, cluster.region(holders.get(2)));
+    int feeder = cluster.region(holders.get(1));
+    long first = cluster.regions().roundTripMicros(feeder, cluster.region(holders.get(0)));
+    long last = cluster.regions().roundTripMicros(feeder, cluster.region(holders.get(2)));
     return holders.get(first <= last ? 0 : 2);
   }
 
   /** Which of a lane's present holders its relays read from, as far as those have settled. */
-  public int speaker(int lane, List<Integer> holders) {
+  public int feeder(int lane, List<Integer> holders) {
     return IntStream.of(RelayPlacement.followersFirst(holders(lane)))
         .boxed()
         .flatMap(
@@ -261,7 +262,7 @@ public final class Layout {
   }
 
   public int partitionOf(String key) {
-    return Keys.partition(Keys.hash(key), partitions());
+    return KeyHash.partition(KeyHash.hash(key), partitions());
   }
 
   /** The nodes that compute a partition when all are well. */
@@ -296,7 +297,7 @@ public final class Layout {
   /** Those of a row's lanes that may hold something at or after a time. */
   public int[] row(int row, long fromMicros) {
     return IntStream.of(tables.rows()[row])
-        .filter(lane -> tables.members().get(lane).reach() >= fromMicros)
+        .filter(lane -> tables.members().get(lane).reachMicros() >= fromMicros)
         .toArray();
   }
 
@@ -309,8 +310,8 @@ public final class Layout {
     return tables.columnStarts().length - 1;
   }
 
-  public Partitions column(int column) {
-    return new Partitions(tables.columnStarts()[column], tables.columnStarts()[column + 1]);
+  public PartitionRange column(int column) {
+    return new PartitionRange(tables.columnStarts()[column], tables.columnStarts()[column + 1]);
   }
 
   public int columnOfPartition(int partition) {

@@ -1,7 +1,7 @@
 package io.tidemark.cluster;
 
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 
@@ -21,7 +21,7 @@ public final class PartitionSet {
     return new PartitionSet(partitions.collect(BitSet::new, BitSet::set, BitSet::or));
   }
 
-  public static PartitionSet of(Partitions range) {
+  public static PartitionSet of(PartitionRange range) {
     return of(IntStream.range(range.first(), range.end()));
   }
 
@@ -52,14 +52,14 @@ public final class PartitionSet {
     return members.length();
   }
 
-  public Writer writeTo(Writer out) {
+  public WireWriter writeTo(WireWriter out) {
     out.varint(ascending.length);
     stream().forEach(out::varint);
     return out;
   }
 
   /** Reads a set of partitions of a cluster that has {@code partitions} of them. */
-  public static PartitionSet read(Reader in, int partitions) {
+  public static PartitionSet read(WireReader in, int partitions) {
     return of(IntStream.range(0, in.count()).map(unused -> in.below(partitions)));
   }
 

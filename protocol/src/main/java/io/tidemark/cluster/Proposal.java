@@ -2,8 +2,8 @@ package io.tidemark.cluster;
 
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.Comparator;
 
 /**
@@ -12,20 +12,20 @@ import java.util.Comparator;
  *
  * @param id a random number, which tells proposals of the same time apart
  */
-public record Proposal(long timeMicros, long id, Change change) {
+public record Proposal(long timeMicros, long id, MemberChange change) {
   /** The order in which all nodes judge proposals. */
   public static final Comparator<Proposal> ORDER =
       Comparator.comparingLong(Proposal::timeMicros).thenComparingLong(Proposal::id);
 
-  public Writer writeTo(Writer out) {
+  public WireWriter writeTo(WireWriter out) {
     return change.writeTo(out.int64(timeMicros).int64(id));
   }
 
-  public static Proposal read(Reader in) {
+  public static Proposal read(WireReader in) {
     long timeMicros = in.int64();
     if (timeMicros <= Micros.BEGINNING || timeMicros >= Micros.NEVER) {
       throw new MalformedException("A proposal's time is out of range.");
     }
-    return new Proposal(timeMicros, in.int64(), Change.read(in));
+    return new Proposal(timeMicros, in.int64(), MemberChange.read(in));
   }
 }

@@ -1,6 +1,6 @@
 package io.tidemark.cluster;
 
-import io.tidemark.cluster.Tables.Tenure;
+import io.tidemark.cluster.LayoutTables.MemberRecord;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,8 +19,8 @@ final class Rebalancer {
   /** One copy of a partition: {@code owners[partition][place]}. */
   private record Copy(int partition, int place) {}
 
-  private final Tables before;
-  private final List<Tenure> members;
+  private final LayoutTables before;
+  private final List<MemberRecord> members;
   private final List<int[]> holders;
   private final List<int[]> rows;
   private final int[][] owners;
@@ -31,7 +31,7 @@ final class Rebalancer {
   private int[] lanesHeld;
   private int[] partitionsOwned;
 
-  private Rebalancer(Tables before) {
+  private Rebalancer(LayoutTables before) {
     this.before = before;
     cluster = before.cluster();
     members = new ArrayList<>(before.members());
@@ -41,19 +41,19 @@ final class Rebalancer {
   }
 
   /** The change must be one that {@link ChangeRules} has no objection to. */
-  static Tables apply(Tables before, Proposal proposal) {
+  static LayoutTables apply(LayoutTables before, Proposal proposal) {
     Rebalancer next = new Rebalancer(before);
-    Change change = proposal.change();
-    if (change instanceof Change.Join join) {
+    MemberChange change = proposal.change();
+    if (change instanceof MemberChange.Join join) {
       next.join(join);
-    } else if (change instanceof Change.Activate activate) {
+    } else if (change instanceof MemberChange.Activate activate) {
       next.activate(activate.nodes(), proposal.timeMicros() + Layout.ACTIVATION_DELAY_MICROS);
-    } else if (change instanceof Change.Leave leave) {
+    } else if (change instanceof MemberChange.Leave leave) {
       next.leave(leave.nodes());
     } else {
-      ((Change.Retire) change).lanes().forEach(next::retire);
+      ((MemberChange.Retire) change).lanes().forEach(next::retire);
     }
-    return new Tables(
+    return new LayoutTables(
         next.cluster,
         List.copyOf(next.members),
         next.holders.toArray(int[][]::new),
@@ -62,11 +62,11 @@ final class Rebalancer {
         before.columnStarts());
   }
 
-  private void join(Change.Join join) {
+  private void join(MemberChange.Join join) {
     List<Member> all = new ArrayList<>(cluster.members());
-    for (Change.Joiner joiner : join.nodes()) {
+    for (MemberChange.Joiner joiner : join.nodes()) {
       all.add(new Member(joiner.name(), joiner.region()));
-      members.add(new Tenure(MemberState.JOINING, Micros.NEVER, Micros.NEVER));
+      members.add(new MemberRecord(MemberState.JOINING, Micros.NEVER, Micros.NEVER));
     }
     cluster = new Cluster(List.copyOf(all), cluster.regions(), cluster.settings());
     count();
@@ -78,12 +78,13 @@ final class Rebalancer {
     }
   }
 
-  private void activate(List<Integer> nodes, long countedFrom) {
-    nodes.forEach(n -> members.set(n, new Tenure(MemberState.ACTIVE, countedFrom, Micros.NEVER)));
+  private void activate(List<Integer> nodes, long countedFromMicros) {
+    nodes.forEach(
+        n -> members.set(n, new MemberRecord(MemberState.ACTIVE, countedFromMicros, Micros.NEVER)));
     count();
     nodes.forEach(this::addToRow);
-    mendHolders();
-    mendOwners();
+    repairHolders();
+    repairOwners();
     nodes.forEach(this::takeLanes);
     for (boolean moved = true; moved; ) {
       moved = false;
@@ -95,28 +96,30 @@ final class Rebalancer {
 
   private void leave(List<Integer> nodes) {
     for (int node : nodes) {
-      Tenure tenure = members.get(node);
+      MemberRecord tenure = members.get(node);
       if (tenure.state() == MemberState.JOINING) {
-        members.set(node, new Tenure(MemberState.REMOVED, Micros.NEVER, Micros.BEGINNING));
+        members.set(node, new MemberRecord(MemberState.REMOVED, Micros.NEVER, Micros.BEGINNING));
         holders.set(node, new int[0]);
       } else {
-        members.set(node, new Tenure(MemberState.LEAVING, tenure.countedFrom(), Micros.NEVER));
+        members.set(
+            node, new MemberRecord(MemberState.LEAVING, tenure.countedFromMicros(), Micros.NEVER));
       }
     }
     count();
-    mendHolders();
-    mendOwners();
+    repairHolders();
+    repairOwners();
   }
 
-  private void retire(Change.ClosedLane closed) {
-    long countedFrom = members.get(closed.lane()).countedFrom();
-    members.set(closed.lane(), new Tenure(MemberState.REMOVED, countedFrom, closed.reach()));
+  private void retire(MemberChange.ClosedLane closed) {
+    long countedFrom = members.get(closed.lane()).countedFromMicros();
+    members.set(
+        closed.lane(), new MemberRecord(MemberState.REMOVED, countedFrom, closed.reachMicros()));
   }
 
   private void count() {
     active = IntStream.range(0, cluster.size()).filter(this::isActive).toArray();
     activeRegions = IntStream.of(active).map(cluster::region).distinct().toArray();
-    paths = new FeedPaths(cluster, Tables.activeByRegion(cluster, members));
+    paths = new FeedPaths(cluster, LayoutTables.activeByRegion(cluster, members));
     lanesHeld = new int[cluster.size()];
     holders.forEach(nodes -> IntStream.of(nodes).forEach(node -> lanesHeld[node]++));
     partitionsOwned = new int[cluster.size()];
@@ -145,7 +148,7 @@ final class Rebalancer {
   /**
    * Gives each lane its number of holders in the nearest regions, and keeps those that already fit.
    */
-  private void mendHolders() {
+  private void repairHolders() {
     for (int lane = 0; lane < holders.size(); lane++) {
       int[] old = holders.get(lane);
       boolean homeStays = isActive(lane) || members.get(lane).state() == MemberState.JOINING;
@@ -168,7 +171,7 @@ final class Rebalancer {
       lanesHeld[best]++;
     }
     if (holders.get(lane)[0] == lane) {
-      holders.set(lane, paths.withSpeakerSecond(holders.get(lane)));
+      holders.set(lane, paths.withFeederSecond(holders.get(lane)));
     }
   }
 
@@ -201,7 +204,7 @@ final class Rebalancer {
     int[] ranks = new int[sharing.length];
     for (int region = 0; region < ranks.length; region++) {
       for (int other = 0; other < ranks.length; other++) {
-        boolean nearer = distance(home, other) < distance(home, region);
+        boolean nearer = distanceMicros(home, other) < distanceMicros(home, region);
         if (sharing[other] < sharing[region] || sharing[other] == sharing[region] && nearer) {
           ranks[region]++;
         }
@@ -228,7 +231,7 @@ final class Rebalancer {
   }
 
   /** Gives each partition its number of owners, and keeps those that are still active. */
-  private void mendOwners() {
+  private void repairOwners() {
     for (int partition = 0; partition < owners.length; partition++) {
       owners[partition] = IntStream.of(owners[partition]).filter(this::isActive).toArray();
       while (owners[partition].length < cluster.replicas()) {
@@ -258,13 +261,13 @@ final class Rebalancer {
             .flatMap(p -> IntStream.range(0, owners[p].length).mapToObj(at -> new Copy(p, at)))
             .filter(copy -> isWorthMoving(copy, node))
             .min(
-                Comparator.<Copy>comparingInt(copy -> -partitionsOwned[donorOf(copy)])
-                    .thenComparing(copy -> cluster.region(donorOf(copy)) != cluster.region(node))
+                Comparator.<Copy>comparingInt(copy -> -partitionsOwned[sourceOf(copy)])
+                    .thenComparing(copy -> cluster.region(sourceOf(copy)) != cluster.region(node))
                     .thenComparing(
                         copy -> !isFedBy(node, before.columnOfPartition(copy.partition()))));
     best.ifPresent(
         copy -> {
-          partitionsOwned[donorOf(copy)]--;
+          partitionsOwned[sourceOf(copy)]--;
           partitionsOwned[node]++;
           owners[copy.partition()] = replaced(owners[copy.partition()], copy.place(), node);
         });
@@ -284,11 +287,11 @@ final class Rebalancer {
     long gained = regionsOf(next) - regionsOf(old);
     return gained > 0
         || gained == 0
-            && partitionsOwned[donorOf(copy)] > partitionsOwned[node] + 1
+            && partitionsOwned[sourceOf(copy)] > partitionsOwned[node] + 1
             && farthestReader(next) <= farthestReader(old) * 5 / 4;
   }
 
-  private int donorOf(Copy copy) {
+  private int sourceOf(Copy copy) {
     return owners[copy.partition()][copy.place()];
   }
 
@@ -304,15 +307,15 @@ final class Rebalancer {
         .mapToLong(
             reader ->
                 IntStream.of(nodes)
-                    .mapToLong(node -> distance(reader, cluster.region(node)))
+                    .mapToLong(node -> distanceMicros(reader, cluster.region(node)))
                     .min()
                     .orElseThrow())
         .max()
         .orElseThrow();
   }
 
-  private long distance(int region, int other) {
-    return region == other ? 0 : cluster.regions().roundTrip(region, other);
+  private long distanceMicros(int region, int other) {
+    return region == other ? 0 : cluster.regions().roundTripMicros(region, other);
   }
 
   private long sharingRegion(int[] nodes, int node) {

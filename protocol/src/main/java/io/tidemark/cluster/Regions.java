@@ -27,7 +27,7 @@ public record Regions(List<String> names, List<List<Integer>> roundTripMs) {
     }
   }
 
-  public long roundTrip(int from, int to) {
+  public long roundTripMicros(int from, int to) {
     return roundTripMs.get(from).get(to) * Micros.MILLI;
   }
 
@@ -35,7 +35,9 @@ public record Regions(List<String> names, List<List<Integer>> roundTripMs) {
   public int[] byDistanceFrom(int region) {
     return IntStream.range(0, names.size())
         .boxed()
-        .sorted(Comparator.comparingLong(other -> other == region ? -1 : roundTrip(region, other)))
+        .sorted(
+            Comparator.comparingLong(
+                other -> other == region ? -1 : roundTripMicros(region, other)))
         .mapToInt(other -> other)
         .toArray();
   }

@@ -12,11 +12,11 @@ import java.util.stream.Stream;
  * column. It is connected to all of that column's owners, so a failover dials no other region.
  */
 final class RelayPlacement {
-  private static final int MOST_CANDIDATES = 4;
+  private static final int MAX_CANDIDATES = 4;
 
   private final Layout layout;
 
-  /** By row and column: the lane whose first speaker is the relay when all is well. */
+  /** By row and column: the lane whose first feeder is the relay when all is well. */
   private final int[][] anchorLanes;
 
   RelayPlacement(Layout layout, int[][] lanesOfRows) {
@@ -32,7 +32,7 @@ final class RelayPlacement {
   /** A relay that is itself in the column reaches its owners over the connections that feed it. */
   private int anchorLane(int[] lanes, int column) {
     return IntStream.of(lanes)
-        .filter(lane -> layout.columnOf(layout.speakers(lane)[0]) == column)
+        .filter(lane -> layout.columnOf(layout.feeders(lane)[0]) == column)
         .findFirst()
         .orElse(lanes[column % lanes.length]);
   }
@@ -64,7 +64,7 @@ final class RelayPlacement {
         IntStream.concat(Arrays.stream(byPlace).flatMapToInt(IntStream::of), IntStream.of(placed));
     return IntStream.concat(first, spare)
         .distinct()
-        .limit(Math.max(MOST_CANDIDATES, usual.length + 1))
+        .limit(Math.max(MAX_CANDIDATES, usual.length + 1))
         .toArray();
   }
 
@@ -72,7 +72,7 @@ final class RelayPlacement {
   private IntStream relaysOfOtherRows(int row, int column, int region, Availability available) {
     int[] nodes =
         IntStream.range(0, anchorLanes.length)
-            .map(other -> layout.speakers(anchorLanes[other][column])[0])
+            .map(other -> layout.feeders(anchorLanes[other][column])[0])
             .filter(node -> layout.cluster().region(node) == region && layout.isMember(node))
             .toArray();
     return IntStream.range(0, nodes.length)
@@ -87,6 +87,6 @@ final class RelayPlacement {
   static int[] followersFirst(int[] holders) {
     return holders.length == 3
         ? new int[] {holders[1], holders[2], holders[0]}
-        : Layout.orderSpeakers(holders);
+        : Layout.orderFeeders(holders);
   }
 }

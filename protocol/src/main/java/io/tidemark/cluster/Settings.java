@@ -9,30 +9,30 @@ import java.util.Set;
 /**
  * A cluster's settings, with durations in microseconds.
  *
- * @param keep how long logs and finals are kept; 0 keeps them for ever
+ * @param keepMicros how long logs and finals are kept; 0 keeps them for ever
  * @param memoryBytes what a node's owner may hold before it spills; 0 derives it from the heap
  * @param pace how many times longer nodes batch, and wait for each other: for nodes short of a core
  * @param partitions the least number of partitions that a new cluster gets; it gets more if it
  *     needs them to give every node one
- * @param awayAfter how long a node is silent before others take over its lanes and partitions
+ * @param awayAfterMicros how long a node is silent before others take over its lanes and partitions
  * @param copyBytesPerSecond how fast a node fetches old history that it lacks
  * @param copyDelayMicros how long a node stands in for an absent one before it copies its history
  */
 public record Settings(
-    long window,
-    long within,
-    long maxUncertainty,
-    long horizon,
-    long grace,
+    long windowMicros,
+    long withinMicros,
+    long maxUncertaintyMicros,
+    long horizonMicros,
+    long graceMicros,
     int replicas,
     boolean matchDevice,
     String authorizationKind,
     String signalKind,
-    long keep,
+    long keepMicros,
     long memoryBytes,
     int pace,
     int partitions,
-    long awayAfter,
+    long awayAfterMicros,
     long copyBytesPerSecond,
     long copyDelayMicros,
     ClockFaults clockFaults) {
@@ -71,15 +71,16 @@ public record Settings(
 
   public Settings {
     require(
-        window >= 10 * Micros.MILLI && window <= 3_600 * Micros.SECOND,
+        windowMicros >= 10 * Micros.MILLI && windowMicros <= 3_600 * Micros.SECOND,
         "window must be from 10ms to 1h");
     require(
-        horizon > 0 && horizon <= 86_400 * Micros.SECOND, "horizon must be above 0 and at most 1d");
-    require(within >= 0 && within <= horizon, "within must be from 0 to horizon");
+        horizonMicros > 0 && horizonMicros <= 86_400 * Micros.SECOND,
+        "horizon must be above 0 and at most 1d");
+    require(withinMicros >= 0 && withinMicros <= horizonMicros, "within must be from 0 to horizon");
     require(
-        maxUncertainty > 0 && maxUncertainty <= horizon,
+        maxUncertaintyMicros > 0 && maxUncertaintyMicros <= horizonMicros,
         "max_uncertainty must be above 0 and at most horizon");
-    require(grace >= 0 && grace <= horizon, "grace must be from 0 to horizon");
+    require(graceMicros >= 0 && graceMicros <= horizonMicros, "grace must be from 0 to horizon");
     require(
         replicas == 3 || replicas == 5,
         "replicas must be 3 or 5, so that a majority of the copies outlives a lost disk");
@@ -89,9 +90,9 @@ public record Settings(
             && !authorizationKind.equals(signalKind),
         "authorization_kind and signal_kind must be two different names");
     require(partitions >= 1 && partitions <= 4096, "partitions must be from 1 to 4096");
-    require(awayAfter >= Micros.SECOND, "away_after must be at least 1s");
+    require(awayAfterMicros >= Micros.SECOND, "away_after must be at least 1s");
     require(pace >= 1 && pace <= 10, "pace must be from 1 to 10");
-    require(keep >= 0 && memoryBytes >= 0, "keep and memory_mb can't be negative");
+    require(keepMicros >= 0 && memoryBytes >= 0, "keep and memory_mb can't be negative");
     require(copyBytesPerSecond > 0, "copy_mb_per_s must be at least 1");
     require(copyDelayMicros >= 0, "copy_delay can't be negative");
   }
@@ -106,41 +107,41 @@ public record Settings(
                 "'" + name + "' is unknown; the settings are " + all.keySet()));
     require(all.get("match_device").matches("true|false"), "match_device must be true or false");
     return new Settings(
-        duration(all, "window"),
-        duration(all, "within"),
-        duration(all, "max_uncertainty"),
-        duration(all, "horizon"),
-        duration(all, "grace"),
+        durationMicros(all, "window"),
+        durationMicros(all, "within"),
+        durationMicros(all, "max_uncertainty"),
+        durationMicros(all, "horizon"),
+        durationMicros(all, "grace"),
         number(all, "replicas"),
         Boolean.parseBoolean(all.get("match_device")),
         all.get("authorization_kind"),
         all.get("signal_kind"),
-        duration(all, "keep"),
+        durationMicros(all, "keep"),
         (long) number(all, "memory_mb") << 20,
         number(all, "pace"),
         number(all, "partitions"),
-        duration(all, "away_after"),
+        durationMicros(all, "away_after"),
         (long) number(all, "copy_mb_per_s") << 20,
-        duration(all, "copy_delay"),
+        durationMicros(all, "copy_delay"),
         new ClockFaults(all.get("clock_faults")));
   }
 
   public Map<String, String> toMap() {
     Map<String, String> map = new LinkedHashMap<>();
-    map.put("window", Micros.format(window));
-    map.put("within", Micros.format(within));
-    map.put("max_uncertainty", Micros.format(maxUncertainty));
-    map.put("horizon", Micros.format(horizon));
-    map.put("grace", Micros.format(grace));
+    map.put("window", Micros.format(windowMicros));
+    map.put("within", Micros.format(withinMicros));
+    map.put("max_uncertainty", Micros.format(maxUncertaintyMicros));
+    map.put("horizon", Micros.format(horizonMicros));
+    map.put("grace", Micros.format(graceMicros));
     map.put("replicas", String.valueOf(replicas));
     map.put("match_device", String.valueOf(matchDevice));
     map.put("authorization_kind", authorizationKind);
     map.put("signal_kind", signalKind);
-    map.put("keep", Micros.format(keep));
+    map.put("keep", Micros.format(keepMicros));
     map.put("memory_mb", String.valueOf(memoryBytes >> 20));
     map.put("pace", String.valueOf(pace));
     map.put("partitions", String.valueOf(partitions));
-    map.put("away_after", Micros.format(awayAfter));
+    map.put("away_after", Micros.format(awayAfterMicros));
     map.put("copy_mb_per_s", String.valueOf(copyBytesPerSecond >> 20));
     map.put("copy_delay", Micros.format(copyDelayMicros));
     map.put("clock_faults", clockFaults.text());
@@ -161,29 +162,29 @@ public record Settings(
 
   /** How far back computing a window reads: its neighbours, and two horizons of ids before them. */
   public long recomputeMicros() {
-    return 2 * (horizon + maxUncertainty + within + window);
+    return 2 * (horizonMicros + maxUncertaintyMicros + withinMicros + windowMicros);
   }
 
-  /** The start of the window that holds {@code time}. */
-  public long windowOf(long time) {
-    return Math.floorDiv(time, window) * window;
+  /** The start of the window that holds {@code timeMicros}. */
+  public long windowOf(long timeMicros) {
+    return Math.floorDiv(timeMicros, windowMicros) * windowMicros;
   }
 
   /** Whether a frontier that moves from one time to the other passes a window's end. */
-  public boolean endsWindow(long from, long to) {
-    return windowOf(to) > from;
+  public boolean endsWindow(long fromMicros, long toMicros) {
+    return windowOf(toMicros) > fromMicros;
   }
 
-  /** At the time {@code now}, {@code keep} has passed all before this. */
-  public long keptFrom(long now) {
-    return keep == 0 ? Micros.BEGINNING : Math.max(Micros.BEGINNING, now - keep);
+  /** At the time {@code nowMicros}, {@code keepMicros} has passed all before this. */
+  public long keptFrom(long nowMicros) {
+    return keepMicros == 0 ? Micros.BEGINNING : Math.max(Micros.BEGINNING, nowMicros - keepMicros);
   }
 
   public String nameOf(Kind kind) {
     return kind == Kind.SIGNAL ? signalKind : authorizationKind;
   }
 
-  private static long duration(Map<String, String> all, String name) {
+  private static long durationMicros(Map<String, String> all, String name) {
     try {
       return Micros.parse(all.get(name));
     } catch (IllegalArgumentException e) {

@@ -3,12 +3,12 @@ package io.tidemark.event;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
+import io.tidemark.wire.WireReader;
 import java.nio.charset.StandardCharsets;
 
 /** Walks over what {@link EventWriter} wrote, without allocating for each event. */
 public final class EventCursor {
-  private final Reader in;
+  private final WireReader in;
   private int flags;
   private long earliest;
   private long latest;
@@ -27,7 +27,7 @@ public final class EventCursor {
   }
 
   public EventCursor(byte[] bytes, int offset, int length) {
-    in = new Reader(bytes, offset, length);
+    in = new WireReader(bytes, offset, length);
   }
 
   /** Moves to the next event, or returns false at the end. */
@@ -36,11 +36,11 @@ public final class EventCursor {
       return false;
     }
     flags = in.int8();
-    if ((flags & Flags.NEW_STAMP) != 0) {
+    if ((flags & EventFlags.NEW_STAMP) != 0) {
       earliest = in.int64();
       latest = earliest + in.zigzag();
     }
-    if ((flags & Flags.NEW_SENT) != 0) {
+    if ((flags & EventFlags.NEW_SENT) != 0) {
       sent = in.int64();
     }
     bodyOffset = in.position();
@@ -50,7 +50,7 @@ public final class EventCursor {
     idOffset = in.skip(idLength);
     deviceLength = hasDevice() ? in.count() : 0;
     deviceOffset = in.skip(deviceLength);
-    amount = in.zigzagIf(~flags & Flags.SIGNAL);
+    amount = in.zigzagIf(~flags & EventFlags.SIGNAL);
     return true;
   }
 
@@ -60,7 +60,7 @@ public final class EventCursor {
         || latest < earliest
         || !Micros.isTime(earliest)
         || !Micros.isTime(latest)
-        || Ids.textLength(flags, idLength) < 0
+        || IdCodec.textLength(flags, idLength) < 0
         || Math.max(keyLength, Math.max(idLength, deviceLength)) > Event.MAX_NAME_LENGTH) {
       throw new MalformedException("A saved event has a wrong stamp, or too long a name.");
     }
@@ -87,11 +87,11 @@ public final class EventCursor {
 
   /** The id as its producer gave it. */
   public byte[] id() {
-    return Ids.text(flags, array(), idOffset, idLength);
+    return IdCodec.text(flags, array(), idOffset, idLength);
   }
 
   public boolean isIdPacked() {
-    return (flags & Flags.ID_FORM) != 0;
+    return (flags & EventFlags.ID_FORM) != 0;
   }
 
   public int flags() {
@@ -99,19 +99,19 @@ public final class EventCursor {
   }
 
   public boolean isSignal() {
-    return (flags & Flags.SIGNAL) != 0;
+    return (flags & EventFlags.SIGNAL) != 0;
   }
 
   public boolean hasDevice() {
-    return (flags & Flags.DEVICE) != 0;
+    return (flags & EventFlags.DEVICE) != 0;
   }
 
   public boolean hasStamp() {
-    return (flags & Flags.STAMPED) != 0;
+    return (flags & EventFlags.STAMPED) != 0;
   }
 
   public boolean hasSent() {
-    return (flags & Flags.SENT) != 0;
+    return (flags & EventFlags.SENT) != 0;
   }
 
   public long earliest() {

@@ -1,7 +1,7 @@
 package io.tidemark.event;
 
 import io.tidemark.time.Stamp;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -15,7 +15,7 @@ import java.nio.charset.StandardCharsets;
  * always spells them out, so runs can be joined end to end without being read.
  */
 public final class EventWriter {
-  private final Writer out;
+  private final WireWriter out;
   private int count;
   private boolean stampWritten;
   private long lastEarliest;
@@ -24,26 +24,26 @@ public final class EventWriter {
   private long lastSent;
 
   public EventWriter(int capacity) {
-    out = new Writer(capacity);
+    out = new WireWriter(capacity);
   }
 
   /** Writes any event, valid or not: judging it is the node's job. */
   public void add(Event event) {
     byte[] id = event.id().getBytes(StandardCharsets.UTF_8);
-    int form = Ids.formOf(id, 0, id.length);
+    int form = IdCodec.formOf(id, 0, id.length);
     int flags =
         form
-            | (event.kind() == Kind.SIGNAL ? Flags.SIGNAL : 0)
-            | (event.device() != null ? Flags.DEVICE : 0)
-            | (event.stamp() != null ? Flags.STAMPED : 0)
-            | (event.sent() != null ? Flags.SENT : 0);
+            | (event.kind() == Kind.SIGNAL ? EventFlags.SIGNAL : 0)
+            | (event.device() != null ? EventFlags.DEVICE : 0)
+            | (event.stamp() != null ? EventFlags.STAMPED : 0)
+            | (event.sent() != null ? EventFlags.SENT : 0);
     Stamp stamp = event.stamp();
     head(
         flags,
         stamp == null ? 0 : stamp.earliest(),
         stamp == null ? 0 : stamp.latest(),
         event.sent() == null ? 0 : event.sent());
-    Ids.write(form, id, 0, id.length, out.string(event.key()));
+    IdCodec.write(form, id, 0, id.length, out.string(event.key()));
     if (event.device() != null) {
       out.string(event.device());
     }
@@ -54,16 +54,16 @@ public final class EventWriter {
 
   /** Writes an event without a stamp, and makes no objects. {@code device} may be null. */
   public void add(Kind kind, byte[] key, byte[] id, byte[] device, long amount, long sent) {
-    int form = Ids.formOf(id, 0, id.length);
+    int form = IdCodec.formOf(id, 0, id.length);
     head(
         form
-            | (kind == Kind.SIGNAL ? Flags.SIGNAL : 0)
-            | (device != null ? Flags.DEVICE : 0)
-            | Flags.SENT,
+            | (kind == Kind.SIGNAL ? EventFlags.SIGNAL : 0)
+            | (device != null ? EventFlags.DEVICE : 0)
+            | EventFlags.SENT,
         0,
         0,
         sent);
-    Ids.write(form, id, 0, id.length, out.bytes(key));
+    IdCodec.write(form, id, 0, id.length, out.bytes(key));
     if (device != null) {
       out.bytes(device);
     }
@@ -81,28 +81,30 @@ public final class EventWriter {
     int body = event.bodyOffset();
     int end = body + event.bodyLength();
     int form =
-        event.isIdPacked() ? Ids.TEXT : Ids.formOf(bytes, event.idOffset(), event.idLength());
-    if (form == Ids.TEXT) {
+        event.isIdPacked()
+            ? IdCodec.TEXT
+            : IdCodec.formOf(bytes, event.idOffset(), event.idLength());
+    if (form == IdCodec.TEXT) {
       addStretch(event.flags(), earliest, latest, bytes, body, end);
       return;
     }
     int idEnd = event.idOffset() + event.idLength();
     addStretch(
         event.flags() | form, earliest, latest, bytes, body, event.keyOffset() + event.keyLength());
-    Ids.write(form, bytes, event.idOffset(), event.idLength(), out);
+    IdCodec.write(form, bytes, event.idOffset(), event.idLength(), out);
     out.raw(bytes, idEnd, end - idEnd);
   }
 
   /** Copies a body, and any saved events behind it that share its stamp. They count as one. */
   public void addStretch(int flags, long earliest, long latest, byte[] bytes, int from, int to) {
-    head(flags & Flags.OF_BODY | Flags.STAMPED, earliest, latest, 0);
+    head(flags & EventFlags.OF_BODY | EventFlags.STAMPED, earliest, latest, 0);
     out.raw(bytes, from, to - from);
   }
 
   /** Copies the cursor's event as it is, for a resend. */
   public void add(EventCursor event) {
     head(
-        event.flags() & ~(Flags.NEW_STAMP | Flags.NEW_SENT),
+        event.flags() & ~(EventFlags.NEW_STAMP | EventFlags.NEW_SENT),
         event.earliest(),
         event.latest(),
         event.sent());
@@ -111,10 +113,10 @@ public final class EventWriter {
 
   private void head(int flags, long earliest, long latest, long sent) {
     boolean newStamp =
-        (flags & Flags.STAMPED) != 0
+        (flags & EventFlags.STAMPED) != 0
             && !(stampWritten && earliest == lastEarliest && latest == lastLatest);
-    boolean newSent = (flags & Flags.SENT) != 0 && !(sentWritten && sent == lastSent);
-    out.int8(flags | (newStamp ? Flags.NEW_STAMP : 0) | (newSent ? Flags.NEW_SENT : 0));
+    boolean newSent = (flags & EventFlags.SENT) != 0 && !(sentWritten && sent == lastSent);
+    out.int8(flags | (newStamp ? EventFlags.NEW_STAMP : 0) | (newSent ? EventFlags.NEW_SENT : 0));
     if (newStamp) {
       out.int64(earliest).zigzag(latest - earliest);
       stampWritten = true;

@@ -11,8 +11,8 @@ import java.util.List;
  * What an owner says to a {@link Query}. {@code owner} is the number of the node that computed it.
  */
 public sealed interface Answer {
-  /** In order of window. Windows before {@code next} that have no block had no results. */
-  record Blocks(int owner, List<ResultBlock> blocks, long next) implements Answer {}
+  /** In order of window. Windows before {@code nextMicros} that have no block had no results. */
+  record Blocks(int owner, List<ResultBlock> blocks, long nextMicros) implements Answer {}
 
   record Changes(int owner, List<ResultBlock> blocks, long token) implements Answer {}
 
@@ -29,14 +29,17 @@ public sealed interface Answer {
 
   record Events(List<Event> events) implements Answer {}
 
-  /** Covers the windows before {@code until}: none, if the first one asked for is not final yet. */
-  record Digest(long until, long checksum) implements Answer {}
+  /**
+   * Covers the windows before {@code untilMicros}: none, if the first one asked for is not final
+   * yet.
+   */
+  record Digest(long untilMicros, long checksum) implements Answer {}
 
-  /** The window ended over a horizon before {@code clusterStart}, so it can hold no event. */
-  record BeforeStart(long clusterStart) implements Answer {
+  /** The window ended over a horizon before {@code clusterStartMicros}, so it can hold no event. */
+  record BeforeStart(long clusterStartMicros) implements Answer {
     public String detail() {
       return "There is no such window: it ended over a horizon before the cluster first started, at %d. Times are in microseconds."
-          .formatted(clusterStart);
+          .formatted(clusterStartMicros);
     }
   }
 
@@ -44,12 +47,14 @@ public sealed interface Answer {
   record Unavailable(String detail) implements Answer {}
 
   /**
-   * This owner does not have the windows from {@code from} up to {@code until} yet. It says nothing
-   * about what is in them. The two are equal while it catches up on the present instead.
+   * This owner does not have the windows from {@code fromMicros} up to {@code untilMicros} yet. It
+   * says nothing about what is in them. The two are equal while it catches up on the present
+   * instead.
    *
    * @param owners as in {@link Owners}
    */
-  record Missing(String detail, long from, long until, List<Integer> owners) implements Answer {}
+  record Missing(String detail, long fromMicros, long untilMicros, List<Integer> owners)
+      implements Answer {}
 
   /**
    * The nodes that compute the partition now, as far as this one knows. It answers {@link

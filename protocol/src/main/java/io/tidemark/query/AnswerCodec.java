@@ -11,8 +11,8 @@ import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.List;
 
 /** An {@link Answer} as bytes, between nodes and in the binary protocol alike. */
@@ -50,12 +50,12 @@ public final class AnswerCodec {
     return 128 + blocks.stream().mapToInt(block -> 24 + block.bytes().length).sum();
   }
 
-  public static Writer write(Writer out, Answer answer) {
+  public static WireWriter write(WireWriter out, Answer answer) {
     if (answer instanceof Answer.Blocks blocks) {
       out.int8(BLOCKS)
           .varint(blocks.owner())
           .list(blocks.blocks(), AnswerCodec::writeBlock)
-          .int64(blocks.next());
+          .int64(blocks.nextMicros());
     } else if (answer instanceof Answer.Changes changes) {
       out.int8(CHANGES)
           .varint(changes.owner())
@@ -83,14 +83,14 @@ public final class AnswerCodec {
     } else if (answer instanceof Answer.Removed removed) {
       out.int8(REMOVED).int64(removed.oldestWindow());
     } else if (answer instanceof Answer.Digest digest) {
-      out.int8(DIGEST).int64(digest.until()).int64(digest.checksum());
+      out.int8(DIGEST).int64(digest.untilMicros()).int64(digest.checksum());
     } else if (answer instanceof Answer.BeforeStart before) {
-      out.int8(BEFORE_START).int64(before.clusterStart());
+      out.int8(BEFORE_START).int64(before.clusterStartMicros());
     } else if (answer instanceof Answer.Missing missing) {
       out.int8(MISSING)
           .string(missing.detail())
-          .int64(missing.from())
-          .int64(missing.until())
+          .int64(missing.fromMicros())
+          .int64(missing.untilMicros())
           .list(missing.owners(), (to, node) -> to.varint(node));
     } else if (answer instanceof Answer.Owners owners) {
       out.int8(OWNERS).list(owners.nodes(), (to, node) -> to.varint(node));
@@ -100,7 +100,7 @@ public final class AnswerCodec {
     return out;
   }
 
-  public static Answer read(Reader in) {
+  public static Answer read(WireReader in) {
     int type = in.int8();
     return switch (type) {
       case BLOCKS -> new Answer.Blocks(in.natural(), in.list(AnswerCodec::readBlock), in.int64());
@@ -114,8 +114,8 @@ public final class AnswerCodec {
       case UNAVAILABLE -> new Answer.Unavailable(in.string());
       case REMOVED -> new Answer.Removed(in.int64());
       case MISSING ->
-          new Answer.Missing(in.string(), in.int64(), in.int64(), in.list(Reader::natural));
-      case OWNERS -> new Answer.Owners(in.list(Reader::natural));
+          new Answer.Missing(in.string(), in.int64(), in.int64(), in.list(WireReader::natural));
+      case OWNERS -> new Answer.Owners(in.list(WireReader::natural));
       case INVALID -> new Answer.Invalid(in.string());
       case DIGEST -> new Answer.Digest(in.int64(), in.int64());
       case BEFORE_START -> new Answer.BeforeStart(in.int64());
@@ -123,7 +123,7 @@ public final class AnswerCodec {
     };
   }
 
-  private static void writeBlock(Writer out, ResultBlock block) {
+  private static void writeBlock(WireWriter out, ResultBlock block) {
     out.varint(block.partition())
         .int64(block.window())
         .varint(block.stage().ordinal())
@@ -131,12 +131,12 @@ public final class AnswerCodec {
         .bytes(block.bytes());
   }
 
-  private static ResultBlock readBlock(Reader in) {
+  private static ResultBlock readBlock(WireReader in) {
     return new ResultBlock(
         in.natural(), in.int64(), in.oneOf(Stage.values()), in.bool(), in.bytes());
   }
 
-  private static void writeResult(Writer out, Result result) {
+  private static void writeResult(WireWriter out, Result result) {
     Totals totals = result.totals();
     out.string(result.key()).int64(result.window()).varint(result.stage().ordinal());
     out.varint(totals.count())
@@ -147,7 +147,7 @@ public final class AnswerCodec {
     writeCounts(out, result.pairs());
   }
 
-  private static Result readResult(Reader in) {
+  private static Result readResult(WireReader in) {
     return new Result(
         in.string(),
         in.int64(),
@@ -156,32 +156,32 @@ public final class AnswerCodec {
         readCounts(in));
   }
 
-  private static void writeCounts(Writer out, PairCounts counts) {
+  private static void writeCounts(WireWriter out, PairCounts counts) {
     out.varint(counts.certain())
         .varint(counts.likely())
         .varint(counts.possible())
         .int64(counts.digest());
   }
 
-  private static PairCounts readCounts(Reader in) {
+  private static PairCounts readCounts(WireReader in) {
     return new PairCounts(in.varint(), in.varint(), in.varint(), in.int64());
   }
 
-  private static void writePair(Writer out, Pair pair) {
+  private static void writePair(WireWriter out, Pair pair) {
     out.string(pair.authorization()).string(pair.signal()).varint(pair.grade().ordinal());
   }
 
-  private static Pair readPair(Reader in) {
+  private static Pair readPair(WireReader in) {
     return new Pair(in.string(), in.string(), in.oneOf(Grade.values()));
   }
 
-  private static void writeEvent(Writer out, Event event) {
+  private static void writeEvent(WireWriter out, Event event) {
     EventWriter run = new EventWriter(64);
     run.add(event);
     out.bytes(run.toBytes());
   }
 
-  private static Event readEvent(Reader in) {
+  private static Event readEvent(WireReader in) {
     EventCursor cursor = new EventCursor(in.bytes());
     if (!cursor.next()) {
       throw new MalformedException("An answer's event is missing.");

@@ -22,24 +22,24 @@ final class OwnerDirectory {
   /** Nodes are asked about one partition no more often than this. */
   static final long LOCATE_PERIOD_MICROS = 500 * Micros.MILLI;
 
-  private static final int MOST_NODES_ASKED = 3;
+  private static final int MAX_NODES_ASKED = 3;
 
   private static final class Entry {
     /** The most recently named comes last. */
     final Set<Integer> named = new LinkedHashSet<>();
 
     final List<Runnable> waiting = new ArrayList<>();
-    long askedAt = Micros.BEGINNING;
+    long askedAtMicros = Micros.BEGINNING;
     int asks;
   }
 
-  private final Reads reads;
+  private final HedgedReads reads;
   private final int self;
   private final int region;
   private final Map<Integer, Entry> entries = new HashMap<>();
 
   /** {@code self} is negative for a client. */
-  OwnerDirectory(Reads reads, int self, int region) {
+  OwnerDirectory(HedgedReads reads, int self, int region) {
     this.reads = reads;
     this.self = self;
     this.region = region;
@@ -56,7 +56,7 @@ final class OwnerDirectory {
 
   /** Whether so many of a partition's owners are suspects that some stand-in must be unknown. */
   boolean lacksStandIn(int partition) {
-    return owners(partition).filter(node -> !reads.suspects().contains(node)).count()
+    return owners(partition).filter(node -> !reads.backoff().contains(node)).count()
         < reads.layout().owners(partition).length;
   }
 
@@ -81,13 +81,13 @@ final class OwnerDirectory {
     if (!entry.waiting.isEmpty()) {
       entry.waiting.add(done);
       return;
-    } else if (loop.now() - entry.askedAt < LOCATE_PERIOD_MICROS) {
+    } else if (loop.nowMicros() - entry.askedAtMicros < LOCATE_PERIOD_MICROS) {
       loop.execute(done);
       return;
     }
-    entry.askedAt = loop.now();
+    entry.askedAtMicros = loop.nowMicros();
     entry.waiting.add(done);
-    ask(partition, entry, MOST_NODES_ASKED);
+    ask(partition, entry, MAX_NODES_ASKED);
   }
 
   private void ask(int partition, Entry entry, int triesLeft) {
@@ -96,10 +96,10 @@ final class OwnerDirectory {
     Cancellable[] asking = new Cancellable[1];
     Cancellable timeout =
         loop.schedule(
-            reads.roundTrip(node) + Reads.HEDGE,
+            reads.roundTripMicros(node) + HedgedReads.HEDGE_MICROS,
             () -> {
               asking[0].cancel();
-              reads.suspects().failed(node);
+              reads.backoff().failed(node);
               if (self < 0 && triesLeft > 1) {
                 ask(partition, entry, triesLeft - 1);
               } else {
@@ -108,7 +108,7 @@ final class OwnerDirectory {
             });
     asking[0] =
         reads
-            .asker()
+            .querySender()
             .ask(
                 node,
                 new Query.Locate(partition),
@@ -140,7 +140,7 @@ final class OwnerDirectory {
       int turn = entry.asks++ & Integer.MAX_VALUE;
       int[] nodes = layout.nodesIn(regions[turn % regions.length]);
       node = nodes[(partition + turn / regions.length) % nodes.length];
-      if (!reads.suspects().contains(node)) {
+      if (!reads.backoff().contains(node)) {
         break;
       }
     }

@@ -17,10 +17,10 @@ public sealed interface Query {
   int partition();
 
   /**
-   * Results from window {@code from} on that have reached {@code stage}. Answered by {@link
+   * Results from window {@code fromMicros} on that have reached {@code stage}. Answered by {@link
    * Answer.Blocks} as soon as one window has, even if that window is empty.
    */
-  record Finals(int partition, long from, Stage stage, KeyFilter keys) implements Query {}
+  record Finals(int partition, long fromMicros, Stage stage, KeyFilter keys) implements Query {}
 
   /**
    * Provisional results that have changed since {@code token}, which is 0 or comes from an earlier
@@ -58,10 +58,11 @@ public sealed interface Query {
   record Busiest(int partition, int limit) implements Query {}
 
   /**
-   * A checksum of the final results from window {@code from} up to {@code until}, by which owners
-   * compare them. Answered at once by {@link Answer.Digest}, which may cover fewer windows.
+   * A checksum of the final results from window {@code fromMicros} up to {@code untilMicros}, by
+   * which owners compare them. Answered at once by {@link Answer.Digest}, which may cover fewer
+   * windows.
    */
-  record Digest(int partition, long from, long until) implements Query {}
+  record Digest(int partition, long fromMicros, long untilMicros) implements Query {}
 
   /** Who computes the partition now. Any node answers at once, with {@link Answer.Owners}. */
   record Locate(int partition) implements Query {}

@@ -5,8 +5,8 @@ import io.tidemark.result.Grade;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 
 /** A {@link Query} as bytes, between nodes and in the binary protocol alike. */
 public final class QueryCodec {
@@ -23,10 +23,10 @@ public final class QueryCodec {
 
   private QueryCodec() {}
 
-  public static Writer write(Writer out, Query query) {
+  public static WireWriter write(WireWriter out, Query query) {
     out.varint(query.partition());
     if (query instanceof Query.Finals finals) {
-      out.int8(FINALS).int64(finals.from()).varint(finals.stage().ordinal());
+      out.int8(FINALS).int64(finals.fromMicros()).varint(finals.stage().ordinal());
       writeFilter(out, finals.keys());
     } else if (query instanceof Query.Changes changes) {
       out.int8(CHANGES).int64(changes.token());
@@ -48,7 +48,7 @@ public final class QueryCodec {
     } else if (query instanceof Query.Events events) {
       out.int8(EVENTS).string(events.key()).int64(events.window()).varint(events.limit());
     } else if (query instanceof Query.Digest digest) {
-      out.int8(DIGEST).int64(digest.from()).int64(digest.until());
+      out.int8(DIGEST).int64(digest.fromMicros()).int64(digest.untilMicros());
     } else if (query instanceof Query.Locate) {
       out.int8(LOCATE);
     } else {
@@ -57,7 +57,7 @@ public final class QueryCodec {
     return out;
   }
 
-  public static Query read(Reader in) {
+  public static Query read(WireReader in) {
     int partition = in.natural();
     int type = in.int8();
     return switch (type) {
@@ -90,11 +90,11 @@ public final class QueryCodec {
     };
   }
 
-  private static void writeFilter(Writer out, KeyFilter filter) {
-    out.varint(filter.share()).varint(filter.shares()).list(filter.keys(), Writer::string);
+  private static void writeFilter(WireWriter out, KeyFilter filter) {
+    out.varint(filter.share()).varint(filter.shares()).list(filter.keys(), WireWriter::string);
   }
 
-  private static KeyFilter readFilter(Reader in) {
-    return new KeyFilter(in.natural(), in.natural(), in.list(Reader::string));
+  private static KeyFilter readFilter(WireReader in) {
+    return new KeyFilter(in.natural(), in.natural(), in.list(WireReader::string));
   }
 }

@@ -39,11 +39,14 @@ public final class Subscription implements Cancellable {
 
   private final Listener listener;
   private final long window;
-  private final List<FinalsChain> finals = new ArrayList<>();
-  private final List<ChangesChain> changes = new ArrayList<>();
-  private long completeBefore;
+  private final List<FinalsPoller> finals = new ArrayList<>();
+  private final List<ChangesPoller> changes = new ArrayList<>();
+  private long completeBeforeMicros;
 
-  /** The chains before this one in {@link #finals} are known to be past {@link #completeBefore}. */
+  /**
+   * The chains before this one in {@link #finals} are known to be past {@link
+   * #completeBeforeMicros}.
+   */
   private int chainsAhead;
 
   private long undeliveredBytes;
@@ -51,25 +54,25 @@ public final class Subscription implements Cancellable {
   private boolean cancelled;
 
   /** Starts at once, and calls the listener in later turns. */
-  public Subscription(Reads reads, Interest interest, Position from, Listener listener) {
+  public Subscription(HedgedReads reads, Interest interest, Position from, Listener listener) {
     Settings settings = reads.layout().settings();
     this.listener = listener;
-    this.window = settings.window();
-    this.completeBefore = settings.windowOf(from.window());
+    this.window = settings.windowMicros();
+    this.completeBeforeMicros = settings.windowOf(from.window());
     filtersByPartition(reads.layout(), interest.keys())
         .forEach(
             (partition, keys) -> {
               long next = settings.windowOf(from.next(partition));
               var chain =
-                  new FinalsChain(
+                  new FinalsPoller(
                       this, reads, new Query.Finals(partition, next, interest.stage(), keys));
               finals.add(chain);
               if (interest.provisional()) {
-                changes.add(new ChangesChain(this, reads, chain));
+                changes.add(new ChangesPoller(this, reads, chain));
               }
             });
-    finals.forEach(FinalsChain::ask);
-    changes.forEach(ChangesChain::ask);
+    finals.forEach(FinalsPoller::ask);
+    changes.forEach(ChangesPoller::ask);
   }
 
   /** Stops calling the listener. At most one answer for each chain waits here meanwhile. */
@@ -80,8 +83,8 @@ public final class Subscription implements Cancellable {
   public void resume() {
     if (paused) {
       paused = false;
-      finals.forEach(FinalsChain::wake);
-      changes.forEach(ChangesChain::wake);
+      finals.forEach(FinalsPoller::wake);
+      changes.forEach(ChangesPoller::wake);
     }
   }
 
@@ -93,19 +96,19 @@ public final class Subscription implements Cancellable {
   /** Counts the block that the listener is being given as delivered. */
   public Position position() {
     Map<Integer, Long> ahead = new TreeMap<>();
-    for (FinalsChain chain : finals) {
-      if (chain.next() > completeBefore) {
-        ahead.put(chain.query().partition(), chain.next());
+    for (FinalsPoller chain : finals) {
+      if (chain.nextMicros() > completeBeforeMicros) {
+        ahead.put(chain.query().partition(), chain.nextMicros());
       }
     }
-    return new Position(completeBefore, ahead);
+    return new Position(completeBeforeMicros, ahead);
   }
 
   @Override
   public void cancel() {
     cancelled = true;
-    finals.forEach(FinalsChain::cancel);
-    changes.forEach(ChangesChain::cancel);
+    finals.forEach(FinalsPoller::cancel);
+    changes.forEach(ChangesPoller::cancel);
   }
 
   Listener listener() {
@@ -116,8 +119,8 @@ public final class Subscription implements Cancellable {
     return !paused && !cancelled;
   }
 
-  boolean mayAskFor(long next) {
-    return isFlowing() && next <= completeBefore + LEAD_WINDOWS * window;
+  boolean mayAskFor(long nextMicros) {
+    return isFlowing() && nextMicros <= completeBeforeMicros + LEAD_WINDOWS * window;
   }
 
   void countUndelivered(long moreBytes) {
@@ -126,17 +129,18 @@ public final class Subscription implements Cancellable {
 
   /** Goes over all chains once for each window, and not once for each answer. */
   void onProgress() {
-    while (chainsAhead < finals.size() && finals.get(chainsAhead).next() > completeBefore) {
+    while (chainsAhead < finals.size()
+        && finals.get(chainsAhead).nextMicros() > completeBeforeMicros) {
       chainsAhead++;
     }
     if (chainsAhead == finals.size() && isFlowing()) {
       chainsAhead = 0;
-      long slowest = finals.stream().mapToLong(FinalsChain::next).min().orElseThrow();
-      if (slowest > completeBefore) {
-        completeBefore = slowest;
+      long slowest = finals.stream().mapToLong(FinalsPoller::nextMicros).min().orElseThrow();
+      if (slowest > completeBeforeMicros) {
+        completeBeforeMicros = slowest;
         listener.onCompleteBefore(slowest);
       }
-      finals.forEach(FinalsChain::askIfIdle);
+      finals.forEach(FinalsPoller::askIfIdle);
     }
   }
 

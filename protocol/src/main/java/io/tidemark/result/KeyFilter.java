@@ -1,6 +1,6 @@
 package io.tidemark.result;
 
-import io.tidemark.cluster.Keys;
+import io.tidemark.cluster.KeyHash;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +20,7 @@ public final class KeyFilter {
   private final Set<String> keySet;
 
   /** A bit for each named key, which turns most others away without a search. */
-  private final long[] sieve;
+  private final long[] bitFilter;
 
   /** With {@code shares} of 0, only the named keys pass. */
   public KeyFilter(int share, int shares, List<String> keys) {
@@ -28,15 +28,15 @@ public final class KeyFilter {
     this.shares = shares;
     this.keys = List.copyOf(keys);
     this.keySet = new HashSet<>(keys);
-    this.sieve = new long[Integer.highestOneBit(2 * keys.size() + 1)];
+    this.bitFilter = new long[Integer.highestOneBit(2 * keys.size() + 1)];
     for (String key : keys) {
-      long hash = Keys.hash(key);
-      sieve[sieveWord(hash)] |= 1L << hash;
+      long hash = KeyHash.hash(key);
+      bitFilter[bitFilterWord(hash)] |= 1L << hash;
     }
   }
 
-  private int sieveWord(long hash) {
-    return (int) (hash >>> 6) & sieve.length - 1;
+  private int bitFilterWord(long hash) {
+    return (int) (hash >>> 6) & bitFilter.length - 1;
   }
 
   public static KeyFilter only(List<String> keys) {
@@ -49,13 +49,13 @@ public final class KeyFilter {
   }
 
   public boolean accepts(byte[] key, int offset, int length) {
-    return accepts(Keys.hash(key, offset, length), key, offset, length);
+    return accepts(KeyHash.hash(key, offset, length), key, offset, length);
   }
 
-  /** For a caller that already has the key's {@link Keys#hash}. */
+  /** For a caller that already has the key's {@link KeyHash#hash}. */
   public boolean accepts(long hash, byte[] key, int offset, int length) {
     return shares > 0 && shareOf(hash, shares) == share
-        || (sieve[sieveWord(hash)] >>> hash & 1) != 0
+        || (bitFilter[bitFilterWord(hash)] >>> hash & 1) != 0
             && keySet.contains(new String(key, offset, length, StandardCharsets.US_ASCII));
   }
 

@@ -1,6 +1,6 @@
 package io.tidemark.result;
 
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -28,7 +28,7 @@ public record ResultBlock(int partition, long window, Stage stage, boolean hasPa
     if (filter.isAll()) {
       return this;
     }
-    Writer kept = new Writer(bytes.length / 4);
+    WireWriter kept = new WireWriter(bytes.length / 4);
     for (ResultCursor cursor = cursor(); cursor.next(); ) {
       if (filter.accepts(bytes, cursor.keyOffset(), cursor.keyLength())) {
         cursor.copyTo(kept);

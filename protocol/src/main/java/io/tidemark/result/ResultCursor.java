@@ -1,13 +1,13 @@
 package io.tidemark.result;
 
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 
 /** Walks over a {@link ResultBlock} without allocating for each result. */
 public final class ResultCursor {
   private final ResultBlock block;
-  private final Reader in;
+  private final WireReader in;
   private int start;
   private int keyOffset;
   private int keyLength;
@@ -23,7 +23,7 @@ public final class ResultCursor {
 
   ResultCursor(ResultBlock block) {
     this.block = block;
-    this.in = new Reader(block.bytes());
+    this.in = new WireReader(block.bytes());
   }
 
   /** Moves to the next result, or returns false at the end. */
@@ -51,7 +51,7 @@ public final class ResultCursor {
     return in.position();
   }
 
-  void copyTo(Writer out) {
+  void copyTo(WireWriter out) {
     out.raw(block.bytes(), start, in.position() - start);
   }
 

@@ -1,15 +1,15 @@
 package io.tidemark.result;
 
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireWriter;
 
 /**
  * Writes a {@link ResultBlock}'s bytes: each key's totals, then its pairs if the block has them.
  */
 public final class ResultWriter {
-  private final Writer out;
+  private final WireWriter out;
 
   public ResultWriter(int capacity) {
-    out = new Writer(capacity);
+    out = new WireWriter(capacity);
   }
 
   public void totals(

@@ -5,7 +5,7 @@ public final class Alarm implements Cancellable {
   private final Loop loop;
   private final Runnable task;
   private Cancellable pending = Cancellable.NOTHING;
-  private long due = Micros.NEVER;
+  private long dueMicros = Micros.NEVER;
 
   public Alarm(Loop loop, Runnable task) {
     this.loop = loop;
@@ -13,22 +13,22 @@ public final class Alarm implements Cancellable {
   }
 
   /** The time is the loop's, and may have passed. */
-  public void ringBy(long time) {
-    if (time < due) {
+  public void ringBy(long timeMicros) {
+    if (timeMicros < dueMicros) {
       pending.cancel();
-      due = time;
-      pending = loop.schedule(Math.max(0, time - loop.now()), this::ring);
+      dueMicros = timeMicros;
+      pending = loop.schedule(Math.max(0, timeMicros - loop.nowMicros()), this::ring);
     }
   }
 
   @Override
   public void cancel() {
     pending.cancel();
-    due = Micros.NEVER;
+    dueMicros = Micros.NEVER;
   }
 
   private void ring() {
-    due = Micros.NEVER;
+    dueMicros = Micros.NEVER;
     task.run();
   }
 }

@@ -3,7 +3,7 @@ package io.tidemark.time;
 /** One thread's turn-taking, real or simulated. State that belongs to a loop needs no locks. */
 public interface Loop {
   /** Monotonic microseconds from an arbitrary start. They go on during a pause, and never lie. */
-  long now();
+  long nowMicros();
 
   /** Runs tasks in the order given. The only method that other threads may call. */
   void execute(Runnable task);

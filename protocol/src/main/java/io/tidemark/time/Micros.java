@@ -1,7 +1,7 @@
 package io.tidemark.time;
 
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
+import io.tidemark.wire.WireReader;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -61,7 +61,7 @@ public final class Micros {
   }
 
   /** Reads a time of eight bytes, and refuses one that is out of range. */
-  public static long read(Reader in) {
+  public static long read(WireReader in) {
     long micros = in.int64();
     if (!isTime(micros)) {
       throw new MalformedException("A time is out of range.");

@@ -10,14 +10,14 @@ public final class SilenceLimit {
   /** More than an ordinary garbage collection, or a fast retransmission on a near link. */
   private static final long SLACK_MICROS = 140 * Micros.MILLI;
 
-  private static final long WARY_FOR_MICROS = 20 * Micros.SECOND;
+  private static final long EXTENDED_FOR_MICROS = 20 * Micros.SECOND;
 
   /** The usual gap shrinks by an eighth of the time that passes without one as long. */
   private static final int DECAY = 8;
 
   private final long longestGapMicros;
   private long usualGapMicros;
-  private long waryUntil = Micros.BEGINNING;
+  private long extendedUntilMicros = Micros.BEGINNING;
 
   /** The sender means to speak at least every {@code longestGapMicros}. */
   public SilenceLimit(long longestGapMicros) {
@@ -26,16 +26,16 @@ public final class SilenceLimit {
   }
 
   /** Notes a message that has ended a silence of that length. */
-  public void heard(long now, long gapMicros) {
+  public void heard(long nowMicros, long gapMicros) {
     if (gapMicros > usualGapMicros + SLACK_MICROS) {
-      waryUntil = now + WARY_FOR_MICROS;
+      extendedUntilMicros = nowMicros + EXTENDED_FOR_MICROS;
     }
     long gap = Math.max(0, gapMicros);
     usualGapMicros = Math.min(longestGapMicros, Math.max(gap, usualGapMicros - gap / DECAY));
   }
 
   /** The limit as of now, which is {@code waryMicros} for a sender that has lately been late. */
-  public long micros(long now, long waryMicros) {
-    return now < waryUntil ? waryMicros : usualGapMicros + SLACK_MICROS;
+  public long micros(long nowMicros, long waryMicros) {
+    return nowMicros < extendedUntilMicros ? waryMicros : usualGapMicros + SLACK_MICROS;
   }
 }

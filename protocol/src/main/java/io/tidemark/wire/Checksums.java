@@ -13,8 +13,8 @@ public final class Checksums {
   }
 
   /** The body's checksum, followed by the body. */
-  public static Writer prefixed(byte[] body) {
-    return new Writer().int32(of(body, 0, body.length)).raw(body);
+  public static WireWriter prefixed(byte[] body) {
+    return new WireWriter().int32(of(body, 0, body.length)).raw(body);
   }
 
   /**
@@ -22,8 +22,8 @@ public final class Checksums {
    *
    * @throws MalformedException if the bytes are damaged
    */
-  public static Reader verified(byte[] bytes) {
-    Reader in = new Reader(bytes);
+  public static WireReader verified(byte[] bytes) {
+    WireReader in = new WireReader(bytes);
     if (in.int32() != of(bytes, in.position(), in.remaining())) {
       throw new MalformedException("Its checksum is wrong.");
     }

@@ -38,10 +38,10 @@ class ClusterSizeTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 5})
   void aClusterOfOneNodeCannotGrow(int added) {
-    Change join =
-        new Change.Join(
+    MemberChange join =
+        new MemberChange.Join(
             IntStream.range(0, added)
-                .mapToObj(node -> new Change.Joiner("new-" + node, node, Map.of()))
+                .mapToObj(node -> new MemberChange.Joiner("new-" + node, node, Map.of()))
                 .toList());
 
     assertThat(new Layout(Cluster.standard(1, Settings.DEFAULTS)).objection(join))
@@ -53,7 +53,7 @@ class ClusterSizeTest {
   void aClusterCannotShrinkBelowItsReplicas(int nodes, int replicas) {
     Layout layout = new Layout(Cluster.standard(nodes, settings(replicas)));
 
-    assertThat(layout.objection(new Change.Leave(List.of(0))).orElseThrow())
+    assertThat(layout.objection(new MemberChange.Leave(List.of(0))).orElseThrow())
         .contains("would leave " + (nodes - 1) + " nodes");
   }
 

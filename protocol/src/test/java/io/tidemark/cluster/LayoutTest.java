@@ -2,9 +2,9 @@ package io.tidemark.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.query.Reads;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.query.HedgedReads;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,7 +46,8 @@ class LayoutTest {
       for (int reader = 0; reader < 6; reader++) {
         int from = reader;
         assertThat(
-                Arrays.stream(layout.owners(partition)).mapToLong(o -> cluster.roundTrip(from, o)))
+                Arrays.stream(layout.owners(partition))
+                    .mapToLong(o -> cluster.roundTripMicros(from, o)))
             .anyMatch(roundTrip -> roundTrip < 80_000);
       }
     }
@@ -89,8 +90,8 @@ class LayoutTest {
     Layout layout = new Layout(cluster);
     for (int partition = 0; partition < layout.partitions(); partition++) {
       for (int reader = 0; reader < 6; reader++) {
-        int owner = Reads.at(reader, () -> layout, null, null).soonestOwner(partition);
-        assertThat(layout.fedAfterMicros(owner) + cluster.roundTrip(reader, owner) / 2)
+        int owner = HedgedReads.at(reader, () -> layout, null, null).soonestOwner(partition);
+        assertThat(layout.fedAfterMicros(owner) + cluster.roundTripMicros(reader, owner) / 2)
             .isLessThanOrEqualTo(173_000);
       }
     }
@@ -101,7 +102,7 @@ class LayoutTest {
     Layout layout = grow(new Layout(Cluster.standard(12, Settings.DEFAULTS)), 6);
     Cluster cluster = layout.cluster();
     for (int lane = 0; lane < 18; lane++) {
-      assertThat(cluster.region(layout.speakers(lane)[0]))
+      assertThat(cluster.region(layout.feeders(lane)[0]))
           .isEqualTo(List.of(1, 0, 3, 2, 5, 1).get(cluster.region(lane)));
     }
   }
@@ -141,19 +142,20 @@ class LayoutTest {
     for (int step = 0; step < 40; step++) {
       int[] active = layout.nodes(MemberState.ACTIVE);
       int node = active[random.nextInt(active.length)];
-      Change leave = new Change.Leave(List.of(node));
+      MemberChange leave = new MemberChange.Leave(List.of(node));
       if (random.nextBoolean() || layout.objection(leave).isPresent()) {
         layout = grow(layout, 1 + random.nextInt(2));
       } else {
         layout =
             after(
-                after(layout, leave), new Change.Retire(List.of(new Change.ClosedLane(node, 50))));
+                after(layout, leave),
+                new MemberChange.Retire(List.of(new MemberChange.ClosedLane(node, 50))));
         assertThat(layout.row(layout.rowOf(node), 50)).contains(node);
         assertThat(layout.row(layout.rowOf(node), 51)).doesNotContain(node);
       }
       requireSound(layout);
     }
-    Layout copy = Layout.read(new Reader(layout.writeTo(new Writer()).toBytes()));
+    Layout copy = Layout.read(new WireReader(layout.writeTo(new WireWriter()).toBytes()));
     for (int partition = 0; partition < layout.partitions(); partition++) {
       assertThat(copy.owners(partition)).isEqualTo(layout.owners(partition));
     }
@@ -162,8 +164,10 @@ class LayoutTest {
   @Test
   void ofTwoRemovalsThatTogetherLeaveTooFewTheSecondIsRejected() {
     Layout layout = new Layout(Cluster.standard(4, Settings.DEFAULTS));
-    assertThat(layout.objection(new Change.Leave(List.of(1)))).isEmpty();
-    assertThat(after(layout, new Change.Leave(List.of(0))).objection(new Change.Leave(List.of(1))))
+    assertThat(layout.objection(new MemberChange.Leave(List.of(1)))).isEmpty();
+    assertThat(
+            after(layout, new MemberChange.Leave(List.of(0)))
+                .objection(new MemberChange.Leave(List.of(1))))
         .hasValueSatisfying(why -> assertThat(why).contains("would leave 2 nodes"));
   }
 
@@ -216,13 +220,15 @@ class LayoutTest {
   private static Layout grow(Layout layout, int count) {
     List<Integer> numbers =
         IntStream.range(0, count).mapToObj(i -> layout.cluster().size() + i).toList();
-    Change join =
-        new Change.Join(
-            numbers.stream().map(n -> new Change.Joiner("new-" + n, n % 6, Map.of())).toList());
-    return after(after(layout, join), new Change.Activate(numbers));
+    MemberChange join =
+        new MemberChange.Join(
+            numbers.stream()
+                .map(n -> new MemberChange.Joiner("new-" + n, n % 6, Map.of()))
+                .toList());
+    return after(after(layout, join), new MemberChange.Activate(numbers));
   }
 
-  private static Layout after(Layout layout, Change change) {
+  private static Layout after(Layout layout, MemberChange change) {
     return layout.after(new Proposal(layout.version(), 0, change));
   }
 }

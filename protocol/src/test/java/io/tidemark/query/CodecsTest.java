@@ -2,10 +2,10 @@ package io.tidemark.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.binary.Directory;
+import io.tidemark.binary.ClusterDirectory;
 import io.tidemark.binary.ReceiptCodec;
-import io.tidemark.cluster.Change;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
@@ -23,8 +23,8 @@ import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -82,14 +82,15 @@ class CodecsTest {
                   700,
                   new Receipt.Refused(Refusal.DISK_FULL, "full"))));
 
-  private static final Directory DIRECTORY =
-      new Directory(
+  private static final ClusterDirectory DIRECTORY =
+      new ClusterDirectory(
           Cluster.standard(3, Settings.of(Map.of("grace", "3s"))),
           List.of(
               new Proposal(
                   7,
                   8,
-                  new Change.Join(List.of(new Change.Joiner("c", 1, Map.of("peer", "c:4")))))),
+                  new MemberChange.Join(
+                      List.of(new MemberChange.Joiner("c", 1, Map.of("peer", "c:4")))))),
           List.of("http://a:1", "http://b:2", "http://c:3", "http://d:5"));
 
   @Test
@@ -109,16 +110,16 @@ class CodecsTest {
 
   @Test
   void directories() {
-    check(List.of(DIRECTORY), (out, directory) -> directory.write(out), Directory::read);
+    check(List.of(DIRECTORY), (out, directory) -> directory.write(out), ClusterDirectory::read);
   }
 
   /** Each value comes back as it was, and no damaged byte brings any other kind of exception. */
   private static <T> void check(
-      List<T> values, BiConsumer<Writer, T> write, Function<Reader, T> read) {
+      List<T> values, BiConsumer<WireWriter, T> write, Function<WireReader, T> read) {
     for (T value : values) {
-      Writer out = new Writer();
+      WireWriter out = new WireWriter();
       write.accept(out, value);
-      Reader in = new Reader(out.toBytes());
+      WireReader in = new WireReader(out.toBytes());
       assertThat(read.apply(in)).hasSameClassAs(value).usingRecursiveComparison().isEqualTo(value);
       assertThat(in.remaining()).isZero();
       for (int position = 0; position < out.size(); position++) {
@@ -126,7 +127,7 @@ class CodecsTest {
           byte[] bytes = out.toBytes();
           bytes[position] = (byte) damage;
           try {
-            read.apply(new Reader(bytes));
+            read.apply(new WireReader(bytes));
           } catch (MalformedException expected) {
             assertThat(expected).hasMessageEndingWith(".");
           }

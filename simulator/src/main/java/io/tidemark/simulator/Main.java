@@ -4,8 +4,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cluster.Settings;
 import io.tidemark.simulator.client.HeavyLoad;
-import io.tidemark.simulator.log.SimulatedLog;
-import io.tidemark.simulator.log.SimulatedLogProvider;
+import io.tidemark.testkit.log.SimulatedLog;
+import io.tidemark.testkit.log.SimulatedLogProvider;
 import io.tidemark.time.Micros;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -45,7 +45,7 @@ import picocli.CommandLine.Spec;
     })
 public final class Main implements Callable<Integer> {
   private static final Pattern RANGE = Pattern.compile("(\\d{1,18})(?:\\.\\.(\\d{1,18}))?");
-  private static final int MOST_SEEDS = 1_000_000;
+  private static final int MAX_SEEDS = 1_000_000;
   private static final int CALM_NODES = 6;
   private static final long PROGRESS_NANOS = 10_000_000_000L;
 
@@ -83,7 +83,7 @@ public final class Main implements Callable<Integer> {
       names = "--clocks",
       paramLabel = "KIND",
       description = "With --calm: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
-  private CalmRun.Clocks clocks = CalmRun.Clocks.WIDE;
+  private MeasuredRun.Clocks clocks = MeasuredRun.Clocks.WIDE;
 
   @Option(
       names = "--fault",
@@ -91,14 +91,14 @@ public final class Main implements Callable<Integer> {
       split = ",",
       description =
           "With --calm: measure what these faults cost, one after another, of ${COMPLETION-CANDIDATES}. Each seed strikes the next node or its region, near a window's end.")
-  private List<Strike> faults = new ArrayList<>();
+  private List<MeasuredFault> faults = new ArrayList<>();
 
   @Option(
       names = "--for",
       paramLabel = "WINDOWS",
       description =
           "With --fault: how long each lasts, and how long the cluster is then watched. Default: ${DEFAULT-VALUE}.")
-  private int windows = CalmRun.WINDOWS_OF_FAULT;
+  private int windows = MeasuredRun.WINDOWS_OF_FAULT;
 
   @Option(
       names = "--load",
@@ -168,7 +168,7 @@ public final class Main implements Callable<Integer> {
     SimulatedLog.show(verbose);
     ExecutorService pool = Executors.newFixedThreadPool(verbose ? 1 : threads);
     try {
-      List<Outcome> outcomes =
+      List<SeedResult> outcomes =
           gather(Arrays.stream(range).mapToObj(seed -> pool.submit(() -> run(seed))).toList());
       spec.commandLine().getOut().println(report(outcomes));
       return outcomes.stream().allMatch(outcome -> outcome.violation() == null) ? 0 : 1;
@@ -177,12 +177,12 @@ public final class Main implements Callable<Integer> {
     }
   }
 
-  private Outcome run(long seed) {
+  private SeedResult run(long seed) {
     if (!calm) {
-      return Trial.run(seed, nodes);
+      return SeedRun.run(seed, nodes);
     }
-    CalmRun.Plan plan =
-        new CalmRun.Plan(
+    MeasuredRun.Plan plan =
+        new MeasuredRun.Plan(
             nodes == 0 ? CALM_NODES : nodes,
             Settings.of(settings),
             clocks,
@@ -193,16 +193,16 @@ public final class Main implements Callable<Integer> {
             absence,
             explainOverMillis == null ? Micros.NEVER : explainOverMillis * Micros.MILLI);
     PrintWriter err = spec.commandLine().getErr();
-    return CalmRun.run(seed, plan, text -> err.printf("Seed %d%n%s%n", seed, text));
+    return MeasuredRun.run(seed, plan, text -> err.printf("Seed %d%n%s%n", seed, text));
   }
 
-  private List<Outcome> gather(List<Future<Outcome>> runs)
+  private List<SeedResult> gather(List<Future<SeedResult>> runs)
       throws InterruptedException, ExecutionException {
     PrintWriter err = spec.commandLine().getErr();
-    List<Outcome> outcomes = new ArrayList<>();
+    List<SeedResult> outcomes = new ArrayList<>();
     long toldAt = System.nanoTime();
-    for (Future<Outcome> run : runs) {
-      Outcome outcome = run.get();
+    for (Future<SeedResult> run : runs) {
+      SeedResult outcome = run.get();
       outcomes.add(outcome);
       if (outcome.violation() != null) {
         explain(outcome, err);
@@ -215,7 +215,7 @@ public final class Main implements Callable<Integer> {
     return outcomes;
   }
 
-  private void explain(Outcome outcome, PrintWriter err) {
+  private void explain(SeedResult outcome, PrintWriter err) {
     Throwable violation = outcome.violation();
     err.printf("Seed %d: %s%n", outcome.seed(), violation.getMessage());
     for (Throwable note : violation.getSuppressed()) {
@@ -230,12 +230,12 @@ public final class Main implements Callable<Integer> {
   }
 
   /** Each figure is the mean over the seeds that kept their promises, or else the worst. */
-  private ObjectNode report(List<Outcome> outcomes) {
+  private ObjectNode report(List<SeedResult> outcomes) {
     long trace = 0;
     Map<String, List<Double>> figures =
         new TreeMap<>(
             faults.isEmpty() ? Map.of("messages_per_node_s", new ArrayList<>()) : Map.of());
-    for (Outcome outcome : outcomes) {
+    for (SeedResult outcome : outcomes) {
       trace = trace * 31 + outcome.trace();
       outcome
           .figures()
@@ -261,7 +261,7 @@ public final class Main implements Callable<Integer> {
     long first = Long.parseLong(range.group(1));
     long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
     require(
-        first <= last && last - first < MOST_SEEDS,
+        first <= last && last - first < MAX_SEEDS,
         "--seeds " + seeds + " must count upwards, over at most a million seeds.");
     return LongStream.rangeClosed(first, last).toArray();
   }

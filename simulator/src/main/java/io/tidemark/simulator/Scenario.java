@@ -4,10 +4,10 @@ import io.tidemark.cluster.ClockFaults;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Settings;
-import io.tidemark.host.Size;
-import io.tidemark.simulator.fault.Dice;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.simulator.fault.Fault;
 import io.tidemark.simulator.fault.FaultSequence;
+import io.tidemark.simulator.fault.RandomDraws;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -23,18 +23,18 @@ import java.util.stream.Stream;
  * @param sequence if there is one, the faults are brief and the run ends when it does
  * @param tolerable whether the faults come one at a time in one region, so that finals must go on
  * @param memoryBudget of each node's owner
- * @param batchGap the mean time between batches, over the whole cluster
+ * @param batchGapMicros the mean time between batches, over the whole cluster
  */
 record Scenario(
     Cluster cluster,
     List<Fault> faults,
     FaultSequence sequence,
     boolean tolerable,
-    long duration,
+    long durationMicros,
     long memoryBudget,
     long segmentBytes,
     int merchants,
-    long batchGap) {
+    long batchGapMicros) {
 
   /** More bytes of memory, or of a segment, than any run needs. */
   static final long AMPLE = 64 << 20;
@@ -73,8 +73,8 @@ record Scenario(
           Fault.SLOW_DISK);
 
   /** With {@code nodes} of 0, the seed chooses the size too. */
-  static Scenario draw(Dice dice, int nodes) {
-    int size = nodes > 0 ? nodes : dice.pick(1, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6, 6, 7, 9, 13);
+  static Scenario draw(RandomDraws draws, int nodes) {
+    int size = nodes > 0 ? nodes : draws.pick(1, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6, 6, 7, 9, 13);
     if (size > LARGE) {
       return new Scenario(
           Cluster.standard(size, Settings.DEFAULTS),
@@ -87,55 +87,56 @@ record Scenario(
           size,
           10 * Micros.MILLI);
     }
-    if (size >= 3 && dice.oneIn(4)) {
-      return withSequence(dice, nodes > 0 ? nodes : dice.pick(3, 4, 5, 6, 6, 7, 9, 9, 12));
+    if (size >= 3 && draws.oneIn(4)) {
+      return withSequence(draws, nodes > 0 ? nodes : draws.pick(3, 4, 5, 6, 6, 7, 9, 9, 12));
     }
-    boolean tolerable = size >= 3 && dice.oneIn(4);
+    boolean tolerable = size >= 3 && draws.oneIn(4);
     return new Scenario(
         spread(
-            dice, Cluster.standard(size, settings(dice, size, !tolerable, dice.pick(1, 1, 2, 5)))),
-        tolerable ? dice.pick(List.of(WRONG_CLOCKS, OUTAGES)) : someFaults(dice),
+            draws,
+            Cluster.standard(size, settings(draws, size, !tolerable, draws.pick(1, 1, 2, 5)))),
+        tolerable ? draws.pick(List.of(WRONG_CLOCKS, OUTAGES)) : someFaults(draws),
         FaultSequence.NONE,
         tolerable,
-        (dice.oneIn(40) ? 70 : dice.between(6, size > 6 ? 12 : 20)) * Micros.SECOND,
-        dice.oneIn(4) ? dice.roughly(1 << 10, 1 << 20) : AMPLE,
-        dice.oneIn(3) ? AMPLE : dice.roughly(1 << 10, 1 << 16),
-        (int) dice.roughly(2, 100),
-        dice.roughly(25 * Micros.MILLI, 250 * Micros.MILLI));
+        (draws.oneIn(40) ? 70 : draws.between(6, size > 6 ? 12 : 20)) * Micros.SECOND,
+        draws.oneIn(4) ? draws.roughly(1 << 10, 1 << 20) : AMPLE,
+        draws.oneIn(3) ? AMPLE : draws.roughly(1 << 10, 1 << 16),
+        (int) draws.roughly(2, 100),
+        draws.roughly(25 * Micros.MILLI, 250 * Micros.MILLI));
   }
 
   /** Holders are swapped soon and the load is light, so that the many steps stay affordable. */
-  private static Scenario withSequence(Dice dice, int size) {
+  private static Scenario withSequence(RandomDraws draws, int size) {
     FaultSequence sequence =
-        dice.oneIn(2)
+        draws.oneIn(2)
             ? FaultSequence.SUCCESSIVE_DISK_LOSSES
-            : dice.pick(List.of(FaultSequence.ONE_DISK_GONE, FaultSequence.MOST_DISKS_GONE));
+            : draws.pick(List.of(FaultSequence.ONE_DISK_GONE, FaultSequence.MAX_DISKS_GONE));
     // The last copy of an entry must stay where it was found, when all the others are destroyed.
-    boolean lastCopies = sequence == FaultSequence.MOST_DISKS_GONE;
+    boolean lastCopies = sequence == FaultSequence.MAX_DISKS_GONE;
     List<Fault> faults = new ArrayList<>();
-    if (!lastCopies && dice.oneIn(2)) {
-      faults.addAll(dice.shuffled(DISTURBANCES).subList(0, 3));
+    if (!lastCopies && draws.oneIn(2)) {
+      faults.addAll(draws.shuffled(DISTURBANCES).subList(0, 3));
     }
-    if (sequence == FaultSequence.SUCCESSIVE_DISK_LOSSES && dice.oneIn(4)) {
-      faults.add(dice.pick(List.of(Fault.ADD_NODES, Fault.REMOVE_NODES)));
+    if (sequence == FaultSequence.SUCCESSIVE_DISK_LOSSES && draws.oneIn(4)) {
+      faults.add(draws.pick(List.of(Fault.ADD_NODES, Fault.REMOVE_NODES)));
     }
     return new Scenario(
-        spread(dice, Cluster.standard(size, settings(dice, size, !lastCopies, 1))),
+        spread(draws, Cluster.standard(size, settings(draws, size, !lastCopies, 1))),
         faults,
         sequence,
         false,
         Micros.SECOND * 60,
         AMPLE,
-        dice.oneIn(2) ? AMPLE : dice.roughly(1 << 12, 1 << 16),
-        (int) dice.roughly(2, 100),
-        dice.roughly(100 * Micros.MILLI, 400 * Micros.MILLI));
+        draws.oneIn(2) ? AMPLE : draws.roughly(1 << 12, 1 << 16),
+        (int) draws.roughly(2, 100),
+        draws.roughly(100 * Micros.MILLI, 400 * Micros.MILLI));
   }
 
   /**
    * Now and then the nodes share three regions, so that they have near peers to narrow clocks by.
    */
-  private static Cluster spread(Dice dice, Cluster standard) {
-    if (standard.size() < 6 || !dice.oneIn(3)) {
+  private static Cluster spread(RandomDraws draws, Cluster standard) {
+    if (standard.size() < 6 || !draws.oneIn(3)) {
       return standard;
     }
     List<String> regions = standard.regions().names();
@@ -146,32 +147,33 @@ record Scenario(
     return new Cluster(members, standard.regions(), standard.settings());
   }
 
-  private static List<Fault> someFaults(Dice dice) {
-    return Stream.generate(() -> dice.pick(List.of(Fault.values())))
-        .limit(dice.between(2, 9))
+  private static List<Fault> someFaults(RandomDraws draws) {
+    return Stream.generate(() -> draws.pick(List.of(Fault.values())))
+        .limit(draws.between(2, 9))
         .toList();
   }
 
-  private static Settings settings(Dice dice, int size, boolean mayExpire, int awayAfterSeconds) {
-    long horizon = dice.pick(1, 1, 2, 2, 4, 30) * Micros.SECOND;
+  private static Settings settings(
+      RandomDraws draws, int size, boolean mayExpire, int awayAfterSeconds) {
+    long horizon = draws.pick(1, 1, 2, 2, 4, 30) * Micros.SECOND;
     return new Settings(
-        dice.pick(100, 250, 1_000, 1_000, 1_000, 2_000) * Micros.MILLI,
-        dice.pick(0, 10, 10, 10, 300) * Micros.MILLI,
-        dice.pick(250, 500, 500) * Micros.MILLI,
+        draws.pick(100, 250, 1_000, 1_000, 1_000, 2_000) * Micros.MILLI,
+        draws.pick(0, 10, 10, 10, 300) * Micros.MILLI,
+        draws.pick(250, 500, 500) * Micros.MILLI,
         horizon,
-        dice.oneIn(4) ? Math.min(horizon, dice.pick(200, 1_000, 2_000) * Micros.MILLI) : 0,
-        size >= 5 && dice.oneIn(4) ? 5 : 3,
-        dice.oneIn(3),
+        draws.oneIn(4) ? Math.min(horizon, draws.pick(200, 1_000, 2_000) * Micros.MILLI) : 0,
+        size >= 5 && draws.oneIn(4) ? 5 : 3,
+        draws.oneIn(3),
         Settings.DEFAULTS.authorizationKind(),
         Settings.DEFAULTS.signalKind(),
-        mayExpire && dice.oneIn(3) ? dice.pick(1, 2, 3, 4, 5, 600, 7_776_000) * Micros.SECOND : 0,
+        mayExpire && draws.oneIn(3) ? draws.pick(1, 2, 3, 4, 5, 600, 7_776_000) * Micros.SECOND : 0,
         0,
         1,
         Settings.DEFAULTS.partitions(),
         awayAfterSeconds * Micros.SECOND,
         Settings.DEFAULTS.copyBytesPerSecond(),
-        dice.pick(0, 1, 3, 300) * Micros.SECOND,
-        new ClockFaults(dice.pick(List.of("auto", "auto", "auto", "auto", "2", "off"))));
+        draws.pick(0, 1, 3, 300) * Micros.SECOND,
+        new ClockFaults(draws.pick(List.of("auto", "auto", "auto", "auto", "2", "off"))));
   }
 
   /** Whether the faults come at random, so that nothing is promised about time until they end. */
@@ -180,26 +182,27 @@ record Scenario(
   }
 
   /** In a third of the seeds, each size has an even chance of being far smaller than usual. */
-  Map<Size, Integer> drawSizes(Dice dice) {
-    Map<Size, Integer> sizes = new EnumMap<>(Size.class);
-    boolean tiny = dice.oneIn(3);
-    for (Size size : Size.values()) {
+  Map<SizeLimit, Integer> drawSizes(RandomDraws draws) {
+    Map<SizeLimit, Integer> sizes = new EnumMap<>(SizeLimit.class);
+    boolean tiny = draws.oneIn(3);
+    for (SizeLimit size : SizeLimit.values()) {
       // A reader gets one answer each round trip, so tiny answers can't keep up with short windows.
       boolean limitsPace =
           tolerable
-              && (size == Size.ANSWER_BYTES || size == Size.ANSWER_WINDOWS)
-              && cluster.settings().window() < 500 * Micros.MILLI;
-      if (tiny && size.least() < size.usual() && dice.oneIn(2) && !limitsPace) {
+              && (size == SizeLimit.ANSWER_BYTES || size == SizeLimit.ANSWER_WINDOWS)
+              && cluster.settings().windowMicros() < 500 * Micros.MILLI;
+      if (tiny && size.least() < size.usual() && draws.oneIn(2) && !limitsPace) {
         sizes.put(
             size,
             (int)
-                dice.roughly(
+                draws.roughly(
                     size.least(), Math.min(size.usual(), Math.max(size.least() * 16L, 1 << 10))));
       }
     }
     // Else a run is so short that all of its history is recent.
-    if (dice.oneIn(2)) {
-      sizes.put(Size.RECENT_HISTORY_MARGIN_SECONDS, Size.RECENT_HISTORY_MARGIN_SECONDS.least());
+    if (draws.oneIn(2)) {
+      sizes.put(
+          SizeLimit.RECENT_HISTORY_MARGIN_SECONDS, SizeLimit.RECENT_HISTORY_MARGIN_SECONDS.least());
     }
     return sizes;
   }

@@ -2,9 +2,9 @@ package io.tidemark.simulator;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Milestone;
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.client.Subscriber;
-import io.tidemark.simulator.world.World;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.simulator.client.SimulatedSubscriber;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,7 +26,7 @@ final class SlowWindows {
   /** The longest that a task waited for its thread, on any node, during one window. */
   private record Queue(int node, long waitMicros) {}
 
-  private final Fleet fleet;
+  private final SimulatedCluster nodes;
   private final World world;
   private final long window;
 
@@ -35,20 +35,20 @@ final class SlowWindows {
 
   private final NavigableMap<Long, Queue> queues = new TreeMap<>();
 
-  SlowWindows(Fleet fleet) {
-    this.fleet = fleet;
-    world = fleet.world();
-    window = world.layout().settings().window();
+  SlowWindows(SimulatedCluster nodes) {
+    this.nodes = nodes;
+    world = nodes.world();
+    window = world.layout().settings().windowMicros();
     world.onMilestone(
         (node, milestone, end) ->
             passed
                 .computeIfAbsent(new Point(node, milestone), first -> new TreeMap<>())
-                .putIfAbsent(end, world.now()));
+                .putIfAbsent(end, world.nowMicros()));
     world.loop().every(window, this::noteLongestQueue);
   }
 
   /** One line for each of the phase's windows whose totals or pairs took longer than that. */
-  List<String> explain(Phase phase, long limitMicros) {
+  List<String> explain(MeasuredPhase phase, long limitMicros) {
     List<String> lines = new ArrayList<>();
     long[] ends = phase.windowEnds();
     long[] totals = phase.lags(phase.totalsSubscribers());
@@ -60,7 +60,7 @@ final class SlowWindows {
                 .formatted(
                     phase.name(),
                     i,
-                    (ends[i] - World.EPOCH) / Micros.MILLI,
+                    (ends[i] - World.EPOCH_MICROS) / Micros.MILLI,
                     totals[i] / Micros.MILLI,
                     pairs[i] / Micros.MILLI,
                     trace(phase, ends[i], ends[i] + totals[i])));
@@ -69,25 +69,25 @@ final class SlowWindows {
     return lines;
   }
 
-  private String trace(Phase phase, long end, long deliveredAt) {
+  private String trace(MeasuredPhase phase, long endMicros, long deliveredAtMicros) {
     StringJoiner steps = new StringJoiner("; ");
-    List<Long> lanes = fleet.ledger().passedAt(end);
+    List<Long> lanes = nodes.replication().passedAt(endMicros);
     int lane =
         IntStream.range(0, lanes.size())
-            .filter(one -> world.layout().countedFrom(one) < end)
+            .filter(one -> world.layout().countedFrom(one) < endMicros)
             .boxed()
             .max(Comparator.comparing(lanes::get))
             .orElseThrow();
     steps.add(
         "Last lane %s committed %s"
-            .formatted(name(lane), after(end, lanes.get(lane) + World.EPOCH)));
-    slowest(phase.totalsSubscribers(), end)
-        .lastDelivery(end - window)
-        .ifPresent(last -> steps.add(traceOwner(last, end, deliveredAt)));
-    slowest(phase.pairsSubscribers(), end)
-        .lastDelivery(end - window)
+            .formatted(name(lane), after(endMicros, lanes.get(lane) + World.EPOCH_MICROS)));
+    slowest(phase.totalsSubscribers(), endMicros)
+        .lastDelivery(endMicros - window)
+        .ifPresent(last -> steps.add(traceOwner(last, endMicros, deliveredAtMicros)));
+    slowest(phase.pairsSubscribers(), endMicros)
+        .lastDelivery(endMicros - window)
         .ifPresent(last -> steps.add("last pairs from " + name(last.owner())));
-    queues.subMap(end, deliveredAt + window).values().stream()
+    queues.subMap(endMicros, deliveredAtMicros + window).values().stream()
         .max(Comparator.comparingLong(Queue::waitMicros))
         .ifPresent(
             queue ->
@@ -97,37 +97,38 @@ final class SlowWindows {
     return steps.toString();
   }
 
-  private String traceOwner(Subscriber.Delivery last, long end, long deliveredAt) {
+  private String traceOwner(
+      SimulatedSubscriber.Delivery last, long endMicros, long deliveredAtMicros) {
     Layout layout = world.layout();
     int column = layout.columnOfPartition(last.partition());
     int relay =
         IntStream.range(0, layout.rows())
-            .mapToObj(row -> relayInUse(layout.relays(row, column), end, deliveredAt))
-            .max(Comparator.comparingLong(node -> passedAt(node, Milestone.RELAYED, end)))
+            .mapToObj(row -> relayInUse(layout.relays(row, column), endMicros, deliveredAtMicros))
+            .max(Comparator.comparingLong(node -> passedAt(node, Milestone.RELAYED, endMicros)))
             .orElseThrow();
     return "last relay %s %s; owner %s of partition %d fed %s, computed %s; delivered %s"
         .formatted(
             name(relay),
-            after(end, passedAt(relay, Milestone.RELAYED, end)),
+            after(endMicros, passedAt(relay, Milestone.RELAYED, endMicros)),
             name(last.owner()),
             last.partition(),
-            after(end, passedAt(last.owner(), Milestone.FED, end)),
-            after(end, passedAt(last.owner(), Milestone.COMPUTED, end)),
-            after(end, deliveredAt));
+            after(endMicros, passedAt(last.owner(), Milestone.FED, endMicros)),
+            after(endMicros, passedAt(last.owner(), Milestone.COMPUTED, endMicros)),
+            after(endMicros, deliveredAtMicros));
   }
 
   /** The first that was in time. A stand-in's time may be that of its work for another column. */
-  private int relayInUse(int[] relays, long end, long deliveredAt) {
+  private int relayInUse(int[] relays, long endMicros, long deliveredAtMicros) {
     return IntStream.of(relays)
-        .filter(node -> passedAt(node, Milestone.RELAYED, end) <= deliveredAt)
+        .filter(node -> passedAt(node, Milestone.RELAYED, endMicros) <= deliveredAtMicros)
         .findFirst()
         .orElse(relays[0]);
   }
 
-  private long passedAt(int node, Milestone milestone, long end) {
+  private long passedAt(int node, Milestone milestone, long endMicros) {
     return passed
         .getOrDefault(new Point(node, milestone), new TreeMap<>())
-        .tailMap(end)
+        .tailMap(endMicros)
         .values()
         .stream()
         .mapToLong(time -> time)
@@ -135,12 +136,15 @@ final class SlowWindows {
         .orElse(Micros.NEVER);
   }
 
-  private static Subscriber slowest(List<Subscriber> subscribers, long end) {
-    return subscribers.stream().max(Comparator.comparingLong(one -> one.lag(end))).orElseThrow();
+  private static SimulatedSubscriber slowest(
+      List<SimulatedSubscriber> subscribers, long endMicros) {
+    return subscribers.stream()
+        .max(Comparator.comparingLong(one -> one.lagMicros(endMicros)))
+        .orElseThrow();
   }
 
-  private static String after(long end, long time) {
-    return time >= Micros.NEVER ? "never" : "at " + (time - end) / Micros.MILLI;
+  private static String after(long endMicros, long timeMicros) {
+    return timeMicros >= Micros.NEVER ? "never" : "at " + (timeMicros - endMicros) / Micros.MILLI;
   }
 
   private String name(int node) {
@@ -151,6 +155,6 @@ final class SlowWindows {
     world.machines().stream()
         .map(machine -> new Queue(machine.node(), machine.takeLongestWaitMicros()))
         .max(Comparator.comparingLong(Queue::waitMicros))
-        .ifPresent(queue -> queues.put(world.now(), queue));
+        .ifPresent(queue -> queues.put(world.nowMicros(), queue));
   }
 }

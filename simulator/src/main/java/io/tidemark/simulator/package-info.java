@@ -1,2 +1,2 @@
-/** Runs the production nodes through seeded stories. Start at {@code Trial}. */
+/** Runs the production nodes through seeded stories. Start at {@code SeedRun}. */
 package io.tidemark.simulator;

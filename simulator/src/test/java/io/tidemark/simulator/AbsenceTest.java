@@ -25,17 +25,17 @@ class AbsenceTest {
   @Test
   void nodesThatSeeNoEventsInAnyRoleDoNotDelayPairs() {
     var plan =
-        new CalmRun.Plan(
+        new MeasuredRun.Plan(
             48,
             Settings.DEFAULTS,
-            CalmRun.Clocks.EVERYDAY,
+            MeasuredRun.Clocks.EVERYDAY,
             0,
-            List.of(Strike.ADD_NODES),
+            List.of(MeasuredFault.ADD_NODES),
             10,
             false,
             Absence.NOTHING,
             Micros.NEVER);
-    Outcome outcome = CalmRun.run(1, plan, line -> {});
+    SeedResult outcome = MeasuredRun.run(1, plan, line -> {});
 
     assertThat(outcome.violation()).isNull();
     assertThat(outcome.figures().get("add_nodes_ends.pairs_ms"))
@@ -43,8 +43,9 @@ class AbsenceTest {
   }
 
   private static Map<String, Double> figuresWithout(Absence absence) {
-    Outcome outcome =
-        CalmRun.run(4, 24, Settings.DEFAULTS, CalmRun.Clocks.EVERYDAY, null, false, absence);
+    SeedResult outcome =
+        MeasuredRun.run(
+            4, 24, Settings.DEFAULTS, MeasuredRun.Clocks.EVERYDAY, null, false, absence);
     assertThat(outcome.violation()).isNull();
     return outcome.figures();
   }

@@ -2,28 +2,28 @@ package io.tidemark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.cluster.Change;
 import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.ClusterSize;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Disk;
-import io.tidemark.host.Topic;
+import io.tidemark.host.MessageTopic;
 import io.tidemark.query.Interest;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.client.Inquirer;
-import io.tidemark.simulator.client.Merchants;
-import io.tidemark.simulator.client.Producer;
-import io.tidemark.simulator.client.Subscriber;
-import io.tidemark.simulator.fault.Dice;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.SimulatedDisk;
-import io.tidemark.simulator.world.World;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.simulator.client.EventGenerator;
+import io.tidemark.simulator.client.QueryClient;
+import io.tidemark.simulator.client.SimulatedProducer;
+import io.tidemark.simulator.client.SimulatedSubscriber;
+import io.tidemark.simulator.fault.RandomDraws;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -40,10 +40,10 @@ class ChangingMembersTest {
   private static final long SECOND = Micros.SECOND;
 
   private World world;
-  private Fleet fleet;
-  private Merchants merchants;
-  private Producer producer;
-  private Subscriber subscriber;
+  private SimulatedCluster simulatedCluster;
+  private EventGenerator generator;
+  private SimulatedProducer producer;
+  private SimulatedSubscriber subscriber;
   private long start;
 
   @Test
@@ -54,7 +54,7 @@ class ChangingMembersTest {
     assertThat(world.layout().partitionsOf(first)).isNotEmpty();
     world.runFor(5 * SECOND);
 
-    assertThat(decide(2, new Change.Leave(List.of(0, 4))))
+    assertThat(decide(2, new MemberChange.Leave(List.of(0, 4))))
         .isInstanceOf(ChangeOutcome.Accepted.class);
     for (int node : List.of(0, 4)) {
       await(node, MemberState.REMOVED);
@@ -63,8 +63,10 @@ class ChangingMembersTest {
     }
     world.runFor(3 * SECOND);
 
-    for (long end = start + SECOND; end < world.now() - SECOND; end += SECOND) {
-      assertThat(subscriber.lag(end)).as("the window ending at %d", end - start).isLessThan(SECOND);
+    for (long end = start + SECOND; end < world.nowMicros() - SECOND; end += SECOND) {
+      assertThat(subscriber.lagMicros(end))
+          .as("the window ending at %d", end - start)
+          .isLessThan(SECOND);
     }
     reckon();
   }
@@ -72,10 +74,12 @@ class ChangingMembersTest {
   @Test
   void aLeavingNodePassesMessagesOnBetweenTheLastThreeHolders() {
     boot(5);
-    assertThat(decide(0, new Change.Leave(List.of(1, 4))))
+    assertThat(decide(0, new MemberChange.Leave(List.of(1, 4))))
         .isInstanceOf(ChangeOutcome.Accepted.class);
-    world.runUntil(() -> IntStream.of(fleet.ledger().holders(0)).allMatch(this::stays), 9 * SECOND);
-    assertThat(fleet.ledger().holders(0)).containsExactlyInAnyOrder(0, 2, 3);
+    world.runUntil(
+        () -> IntStream.of(simulatedCluster.replication().holders(0)).allMatch(this::stays),
+        9 * SECOND);
+    assertThat(simulatedCluster.replication().holders(0)).containsExactlyInAnyOrder(0, 2, 3);
     assertThat(world.layout().nodes(MemberState.LEAVING)).containsExactly(1, 4);
 
     // A node that starts must hear from node 3, which now only the leaving nodes can reach.
@@ -86,9 +90,9 @@ class ChangingMembersTest {
       world.machine(node).crash();
       world.machine(node).start();
     }
-    long after = world.now() + SECOND;
-    world.runUntil(() -> fleet.status(0).frontier() > after, 15 * SECOND);
-    assertThat(fleet.status(0).frontier()).isGreaterThan(after);
+    long after = world.nowMicros() + SECOND;
+    world.runUntil(() -> simulatedCluster.status(0).frontier() > after, 15 * SECOND);
+    assertThat(simulatedCluster.status(0).frontier()).isGreaterThan(after);
 
     cuts.forEach(Cancellable::cancel);
     await(1, MemberState.REMOVED);
@@ -110,7 +114,7 @@ class ChangingMembersTest {
     world.runFor(5 * SECOND);
 
     assertThat(world.layout().version()).isZero();
-    assertThat(fleet.status(0).ready()).isTrue();
+    assertThat(simulatedCluster.status(0).ready()).isTrue();
     reckon();
   }
 
@@ -123,11 +127,11 @@ class ChangingMembersTest {
     addAndAwait(1);
     world.runFor(15 * SECOND);
     for (int node = 0; node < 5; node++) {
-      assertThat(fleet.status(node).whole()).isTrue();
+      assertThat(simulatedCluster.status(node).whole()).isTrue();
     }
 
     world.machine(0).crash();
-    fleet.excuses().damaged(0);
+    simulatedCluster.allowances().damaged(0);
     if (empty) {
       world.machine(0).disk().wipe();
     } else {
@@ -145,8 +149,10 @@ class ChangingMembersTest {
   void ofTwoOperatorsWhoTogetherWouldRemoveTooManyExactlyOneSucceeds() {
     boot(4);
     List<ChangeOutcome> outcomes = new ArrayList<>();
-    fleet.call(0, node -> node.propose(new Change.Leave(List.of(2)), outcomes::add));
-    fleet.call(1, node -> node.propose(new Change.Leave(List.of(3)), outcomes::add));
+    simulatedCluster.call(
+        0, node -> node.propose(new MemberChange.Leave(List.of(2)), outcomes::add));
+    simulatedCluster.call(
+        1, node -> node.propose(new MemberChange.Leave(List.of(3)), outcomes::add));
     world.runUntil(() -> outcomes.size() == 2, 5 * SECOND);
 
     assertThat(outcomes.stream().map(outcome -> outcome.getClass().getSimpleName()))
@@ -158,14 +164,14 @@ class ChangingMembersTest {
   @Test
   void aChangeThatWasSavedButNotYetJudgedOutlivesAPowerCutOfAll() {
     boot(3);
-    fleet.call(1, node -> node.hold("slow", node.promised(), "token"));
+    simulatedCluster.call(1, node -> node.hold("slow", node.promisedMicros(), "token"));
     world.runFor(SECOND / 4);
-    fleet.call(0, node -> node.propose(join(3), outcome -> {}));
+    simulatedCluster.call(0, node -> node.propose(join(3), outcome -> {}));
     world.runFor(SECOND);
     assertThat(world.layout().version()).isZero();
 
-    world.machines().forEach(Machine::crash);
-    world.machines().forEach(Machine::start);
+    world.machines().forEach(SimulatedMachine::crash);
+    world.machines().forEach(SimulatedMachine::start);
     assertThat(world.runUntil(() -> world.layout().version() == 1, 10 * SECOND)).isTrue();
     world.machine(3).start();
     await(3, MemberState.ACTIVE);
@@ -180,12 +186,12 @@ class ChangingMembersTest {
     boot(3);
     int joiner = addAndAwait(3);
     world.runFor(15 * SECOND);
-    world.machines().forEach(Machine::crash);
+    world.machines().forEach(SimulatedMachine::crash);
     for (int founder = 0; founder < joiner; founder++) {
       world.machine(founder).disk().delete("members/layout");
     }
     world.machine(joiner).disk().delete("members/layout");
-    world.machines().forEach(Machine::start);
+    world.machines().forEach(SimulatedMachine::start);
     world.runFor(5 * SECOND);
     reckon();
   }
@@ -204,15 +210,15 @@ class ChangingMembersTest {
     await(3, MemberState.ACTIVE);
     world.runFor(15 * SECOND);
 
-    world.machines().forEach(Machine::crash);
-    for (Machine machine : world.machines()) {
+    world.machines().forEach(SimulatedMachine::crash);
+    for (SimulatedMachine machine : world.machines()) {
       try (Disk.File file = machine.disk().open("members/layout")) {
         file.truncate(0);
         file.write(0, old, 0, old.length);
         file.sync();
       }
     }
-    world.machines().forEach(Machine::start);
+    world.machines().forEach(SimulatedMachine::start);
     world.runFor(5 * SECOND);
     reckon();
   }
@@ -224,11 +230,11 @@ class ChangingMembersTest {
     List<Integer> leaving = List.of(2, 3);
     assertThat(world.layout().holders(2)).contains(3);
     assertThat(world.layout().holders(3)).contains(2);
-    cutPowerOnceAllHaveSaved(new Change.Leave(leaving));
+    cutPowerOnceAllHaveSaved(new MemberChange.Leave(leaving));
 
     leaving.forEach(node -> world.machine(node).start());
     world.runFor(2 * SECOND);
-    world.machines().forEach(Machine::start);
+    world.machines().forEach(SimulatedMachine::start);
 
     leaving.forEach(node -> await(node, MemberState.REMOVED));
     reckon();
@@ -244,13 +250,14 @@ class ChangingMembersTest {
     world.runFor(200 * SECOND);
     long allHistory = computedBytes();
     Layout before = world.layout();
-    cutPowerOnceAllHaveSaved(new Change.Leave(List.of(1, 3, 4)));
+    cutPowerOnceAllHaveSaved(new MemberChange.Leave(List.of(1, 3, 4)));
     assertThat(world.layout().owners(7)).doesNotContain(before.owners(7));
 
-    long cutAt = world.now();
+    long cutAt = world.nowMicros();
 
-    world.machines().forEach(Machine::start);
-    assertThat(world.runUntil(() -> subscriber.completeBefore() > cutAt, 15 * SECOND)).isTrue();
+    world.machines().forEach(SimulatedMachine::start);
+    assertThat(world.runUntil(() -> subscriber.completeBeforeMicros() > cutAt, 15 * SECOND))
+        .isTrue();
 
     assertThat(computedBytes()).isLessThan(allHistory / 4);
     reckon();
@@ -267,17 +274,17 @@ class ChangingMembersTest {
    * The lanes' messages are lost from the moment of the change, so that no lane changes its
    * holders.
    */
-  private void cutPowerOnceAllHaveSaved(Change change) {
+  private void cutPowerOnceAllHaveSaved(MemberChange change) {
     Cancellable frozen =
         world
             .network()
             .drop(
                 (from, to, message) ->
-                    world.layout().version() > 0 && message[0] == Topic.LANE.ordinal());
-    fleet.call(0, node -> node.propose(change, outcome -> {}));
+                    world.layout().version() > 0 && message[0] == MessageTopic.LANE.ordinal());
+    simulatedCluster.call(0, node -> node.propose(change, outcome -> {}));
     assertThat(world.runUntil(() -> world.layout().version() > 0, 15 * SECOND)).isTrue();
     world.runFor(SECOND);
-    world.machines().forEach(Machine::crash);
+    world.machines().forEach(SimulatedMachine::crash);
     world.runFor(SECOND);
     frozen.cancel();
   }
@@ -287,7 +294,8 @@ class ChangingMembersTest {
     boot(4);
     world.network().cutOneWay(0, 1);
     world.network().cutOneWay(1, 2);
-    assertThat(decide(0, new Change.Leave(List.of(3)))).isInstanceOf(ChangeOutcome.Accepted.class);
+    assertThat(decide(0, new MemberChange.Leave(List.of(3))))
+        .isInstanceOf(ChangeOutcome.Accepted.class);
     await(3, MemberState.REMOVED);
   }
 
@@ -295,7 +303,7 @@ class ChangingMembersTest {
   void aRowThatHasGainedALaneStillWaitsForItsOldOnes() {
     boot(3);
     addAndAwait(0);
-    fleet.call(0, node -> node.hold("slow", node.promised(), "token"));
+    simulatedCluster.call(0, node -> node.hold("slow", node.promisedMicros(), "token"));
     world.runFor(3 * SECOND);
     reckon();
   }
@@ -313,24 +321,26 @@ class ChangingMembersTest {
 
   private void boot(int nodes) {
     world = new World(7, Cluster.standard(nodes, Settings.of(Map.of("horizon", "2s"))));
-    Dice dice = new Dice(world.random());
-    fleet = new Fleet(world);
-    fleet.excuses().changeAskedFor();
-    fleet.boot(Scenario.AMPLE);
-    new Recovery(fleet).awaitReady();
+    RandomDraws draws = new RandomDraws(world.random());
+    simulatedCluster = new SimulatedCluster(world);
+    simulatedCluster.allowances().changeAskedFor();
+    simulatedCluster.boot(Scenario.AMPLE);
+    new RecoveryCheck(simulatedCluster).awaitReady();
     world.runFor(SECOND);
-    merchants = new Merchants(world, 40, dice.split());
-    producer = new Producer(fleet, merchants, dice.split());
+    generator = new EventGenerator(world, 40, draws.split());
+    producer = new SimulatedProducer(simulatedCluster, generator, draws.split());
     producer.start(50 * Micros.MILLI, Micros.NEVER);
-    start = world.layout().settings().windowOf(world.now());
+    start = world.layout().settings().windowOf(world.nowMicros());
     Interest totals = new Interest(Stage.TOTALS_FINAL, KeyFilter.ALL, false);
-    subscriber = new Subscriber(fleet, totals, start, fleet.reads(Math.min(1, nodes - 1), true));
+    subscriber =
+        new SimulatedSubscriber(
+            simulatedCluster, totals, start, simulatedCluster.reads(Math.min(1, nodes - 1), true));
     world.runFor(3 * SECOND);
   }
 
-  private Change join(int region) {
+  private MemberChange join(int region) {
     String name = "new-" + world.layout().cluster().size();
-    return new Change.Join(List.of(new Change.Joiner(name, region, Map.of())));
+    return new MemberChange.Join(List.of(new MemberChange.Joiner(name, region, Map.of())));
   }
 
   private int addAndAwait(int region) {
@@ -341,9 +351,9 @@ class ChangingMembersTest {
     return node;
   }
 
-  private ChangeOutcome decide(int via, Change change) {
+  private ChangeOutcome decide(int via, MemberChange change) {
     List<ChangeOutcome> outcome = new ArrayList<>();
-    fleet.call(via, node -> node.propose(change, outcome::add));
+    simulatedCluster.call(via, node -> node.propose(change, outcome::add));
     world.runUntil(() -> !outcome.isEmpty(), 15 * SECOND);
     return outcome.get(0);
   }
@@ -355,9 +365,10 @@ class ChangingMembersTest {
 
   private void reckon() {
     producer.stop();
-    Inquirer inquirer = new Inquirer(fleet, merchants, new Dice(world.random()));
-    new Recovery(fleet).require(merchants, inquirer, List.of(subscriber));
+    QueryClient queryClient =
+        new QueryClient(simulatedCluster, generator, new RandomDraws(world.random()));
+    new RecoveryCheck(simulatedCluster).require(generator, queryClient, List.of(subscriber));
     subscriber.close();
-    fleet.reckon();
+    simulatedCluster.checkResults();
   }
 }

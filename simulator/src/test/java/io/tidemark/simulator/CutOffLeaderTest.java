@@ -9,28 +9,30 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Refusal;
 import io.tidemark.host.Counters;
-import io.tidemark.host.Size;
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.world.World;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What a node tells producers while its lane's entries wait. All times are simulated. */
 class CutOffLeaderTest {
   private final World world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
-  private final Fleet fleet = new Fleet(world);
+  private final SimulatedCluster nodes = new SimulatedCluster(world);
   private final Counters counters;
 
   CutOffLeaderTest() {
-    world.machine(0).setTuning(size -> size == Size.UNCONFIRMED_BYTES ? 8_000 : size.usual());
-    fleet.boot(Scenario.AMPLE);
-    new Recovery(fleet).awaitReady();
+    world.machine(0).setTuning(size -> size == SizeLimit.UNCONFIRMED_BYTES ? 8_000 : size.usual());
+    nodes.boot(Scenario.AMPLE);
+    new RecoveryCheck(nodes).awaitReady();
     counters = world.machine(0).host().counters();
     world
         .loop()
         .every(
             10 * MILLI,
-            () -> fleet.submit(0, List.of(Event.signal("s" + world.now(), "m")), receipts -> {}));
+            () ->
+                nodes.submit(
+                    0, List.of(Event.signal("s" + world.nowMicros(), "m")), receipts -> {}));
     world.runFor(SECOND);
   }
 

@@ -8,13 +8,13 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.host.Host;
-import io.tidemark.host.Size;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.Lane;
 import io.tidemark.node.Node;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.Program;
-import io.tidemark.simulator.world.SimulatedDisk;
-import io.tidemark.simulator.world.World;
+import io.tidemark.testkit.world.NodeProgram;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.Arrays;
@@ -42,13 +42,13 @@ class DiskTroubleTest {
 
     assertThat(nodes[0].status().notReady()).anyMatch(why -> why.contains("finishing writes"));
     assertThat(nodes[0].lanes().all()).noneMatch(Lane::leads);
-    assertThat(nodes[1].status().frontier()).isGreaterThan(world.now() - Micros.SECOND);
+    assertThat(nodes[1].status().frontier()).isGreaterThan(world.nowMicros() - Micros.SECOND);
     long taken = nodes[0].lanes().get(1).committed();
     send(1, 10, 5 * Micros.SECOND);
     assertThat(saved).isEqualTo(sent);
     assertThat(nodes[0].lanes().get(1).committed()).as("as a follower").isEqualTo(taken);
 
-    assertThat(nodes[1].liveness().isAway(0)).isTrue();
+    assertThat(nodes[1].failureDetector().isAway(0)).isTrue();
 
     disk(0).respond();
     awaitReady();
@@ -73,19 +73,19 @@ class DiskTroubleTest {
   @Test
   void relaysLeaveAHolderThatCannotReadTheEntriesThatItHasCommitted() {
     world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
-    world.machine(0).setTuning(size -> size == Size.JOURNAL_CACHE_BYTES ? 1 : size.usual());
+    world.machine(0).setTuning(size -> size == SizeLimit.JOURNAL_CACHE_BYTES ? 1 : size.usual());
     start();
     world.runFor(3 * Micros.SECOND);
     disk(0).failReads(1);
     world.runFor(4 * Micros.SECOND);
-    assertThat(nodes[1].status().frontier()).isGreaterThan(world.now() - Micros.SECOND);
+    assertThat(nodes[1].status().frontier()).isGreaterThan(world.nowMicros() - Micros.SECOND);
   }
 
   @ParameterizedTest
   @ValueSource(doubles = {0.2, 0.4})
   void relaysLeaveAHolderWhoseDiskFailsOnlySomeReads(double share) {
     world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
-    Set<Size> tiny = Set.of(Size.JOURNAL_CACHE_BYTES, Size.LANE_READ_BYTES);
+    Set<SizeLimit> tiny = Set.of(SizeLimit.JOURNAL_CACHE_BYTES, SizeLimit.LANE_READ_BYTES);
     world.machine(0).setTuning(size -> tiny.contains(size) ? 1 : size.usual());
     start();
     world.runFor(3 * Micros.SECOND);
@@ -98,7 +98,7 @@ class DiskTroubleTest {
         node.submit(events.array(), 0, events.size(), receipts -> {});
       }
       world.runFor(20 * Micros.MILLI);
-      longestLag = Math.max(longestLag, world.now() - nodes[1].status().frontier());
+      longestLag = Math.max(longestLag, world.nowMicros() - nodes[1].status().frontier());
     }
     assertThat(longestLag).isLessThan(3 * Micros.SECOND / 2);
   }
@@ -106,7 +106,7 @@ class DiskTroubleTest {
   @Test
   void eventsAreRefusedOnceTooManyWaitForTheNodesOwnDisk() {
     world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
-    world.machine(0).setTuning(size -> size == Size.UNWRITTEN_BYTES ? 32 << 10 : size.usual());
+    world.machine(0).setTuning(size -> size == SizeLimit.UNWRITTEN_BYTES ? 32 << 10 : size.usual());
     start();
     disk(0).hang(SimulatedDisk.Hang.INSIDE_JOBS);
     send(0, 500, 4 * Micros.SECOND);
@@ -122,11 +122,12 @@ class DiskTroubleTest {
     disk(0).fill(200 << 20);
     runUntilSegmentCloses();
     long before = allocatedBytes();
-    long since = world.now();
+    long since = world.nowMicros();
     runUntilSegmentCloses();
-    long perDay = (allocatedBytes() - before) * 86_400 / ((world.now() - since) / Micros.SECOND);
+    long perDay =
+        (allocatedBytes() - before) * 86_400 / ((world.nowMicros() - since) / Micros.SECOND);
     assertThat(perDay).isLessThan(2 << 20);
-    assertThat(nodes[0].status().frontier()).isGreaterThan(world.now() - Micros.SECOND);
+    assertThat(nodes[0].status().frontier()).isGreaterThan(world.nowMicros() - Micros.SECOND);
   }
 
   private void runUntilSegmentCloses() {
@@ -156,7 +157,7 @@ class DiskTroubleTest {
     world.runFor(60 * Micros.SECOND);
     assertThat(nodes).noneMatch(node -> node.status().ready());
 
-    world.machines().forEach(machine -> machine.disk().mend());
+    world.machines().forEach(machine -> machine.disk().repair());
     awaitReady();
   }
 
@@ -169,8 +170,8 @@ class DiskTroubleTest {
     World before = world;
 
     world = new World(2, Cluster.standard(3, Settings.of(Map.of("horizon", "1s", "keep", "10s"))));
-    world.runFor(before.now() - world.now());
-    for (Machine machine : world.machines()) {
+    world.runFor(before.nowMicros() - world.nowMicros());
+    for (SimulatedMachine machine : world.machines()) {
       machine.disk().rollBackTo(before.machine(machine.node()).disk());
       machine.disk().fill(0);
     }
@@ -179,8 +180,10 @@ class DiskTroubleTest {
     world.runFor(40 * Micros.SECOND);
 
     assertThat(disk(0).usedBytes()).isLessThan(used / 2);
-    assertThat(disk(0).paths()).noneMatch(path -> path.endsWith("/" + World.EPOCH + ".data"));
-    assertThat(nodes).allMatch(node -> node.status().frontier() > world.now() - Micros.SECOND);
+    assertThat(disk(0).paths())
+        .noneMatch(path -> path.endsWith("/" + World.EPOCH_MICROS + ".data"));
+    assertThat(nodes)
+        .allMatch(node -> node.status().frontier() > world.nowMicros() - Micros.SECOND);
   }
 
   private void boot(Map<String, String> settings) {
@@ -193,7 +196,7 @@ class DiskTroubleTest {
     awaitReady();
   }
 
-  private Program.Receiver open(Host host) throws IOException {
+  private NodeProgram.Receiver open(Host host) throws IOException {
     nodes[host.self()] = Node.open(host, segmentBytes);
     return nodes[host.self()]::receive;
   }
@@ -206,7 +209,9 @@ class DiskTroubleTest {
 
   /** Sends a batch every 100 ms, and waits for the last receipts. */
   private void send(int node, int batch, long micros) {
-    for (long end = world.now() + micros; world.now() < end; world.runFor(100 * Micros.MILLI)) {
+    for (long end = world.nowMicros() + micros;
+        world.nowMicros() < end;
+        world.runFor(100 * Micros.MILLI)) {
       EventWriter events = new EventWriter(64);
       for (int i = 0; i < batch; i++) {
         events.add(Event.authorization("event-" + sent++, "m" + i, 100));

@@ -18,7 +18,7 @@ class FailureCostTest {
   private static final int EVENTS_PER_NODE_SECOND = 5_000;
 
   /** The larger cluster is three times the smaller, and a replay of all lanes grows as much. */
-  private static final double MOST_GROWTH = 1.5;
+  private static final double MAX_GROWTH = 1.5;
 
   private static final double SLOWEST_WINDOW_MILLIS = 1_000;
 
@@ -37,7 +37,7 @@ class FailureCostTest {
   @Test
   void nodesThatJoinHaveNoOldEntriesReadForThem() {
     Settings settings = Settings.of(Map.of("partitions", "2", "horizon", "4s"));
-    Outcome outcome = run(12, settings, Strike.ADD_NODES, 6);
+    SeedResult outcome = run(12, settings, MeasuredFault.ADD_NODES, 6);
 
     assertThat(outcome.violation()).isNull();
     assertThat(outcome.figures().get("add_nodes.lanes_read_mb"))
@@ -45,19 +45,19 @@ class FailureCostTest {
         .isLessThan(outcome.figures().get("calm.lanes_read_mb"));
   }
 
-  private static Outcome run(int nodes, Settings settings, Strike strike, int windows) {
-    CalmRun.Plan plan =
-        new CalmRun.Plan(
+  private static SeedResult run(int nodes, Settings settings, MeasuredFault fault, int windows) {
+    MeasuredRun.Plan plan =
+        new MeasuredRun.Plan(
             nodes,
             settings,
-            CalmRun.Clocks.EVERYDAY,
+            MeasuredRun.Clocks.EVERYDAY,
             EVENTS_PER_NODE_SECOND,
-            List.of(strike),
+            List.of(fault),
             windows,
             false,
             Absence.NOTHING,
             Micros.NEVER);
-    return CalmRun.run(0, plan, System.out::println);
+    return MeasuredRun.run(0, plan, System.out::println);
   }
 
   private static void compare(int small, int large, Map<String, String> settings, int windows) {
@@ -65,12 +65,12 @@ class FailureCostTest {
     double many = megabytesPerLostNode(large, Settings.of(settings), windows);
 
     assertThat(few).isPositive();
-    assertThat(many).as("against %.0f MB at %d nodes", few, small).isLessThan(MOST_GROWTH * few);
+    assertThat(many).as("against %.0f MB at %d nodes", few, small).isLessThan(MAX_GROWTH * few);
   }
 
   /** From the kill until its nodes have been back for as long as they were away. */
   private static double megabytesPerLostNode(int nodes, Settings settings, int windows) {
-    Outcome outcome = run(nodes, settings, Strike.REGION_KILL, windows);
+    SeedResult outcome = run(nodes, settings, MeasuredFault.REGION_KILL, windows);
 
     assertThat(outcome.violation()).isNull();
     assertThat(outcome.figures().get("during_ms")).isLessThan(SLOWEST_WINDOW_MILLIS);

@@ -3,14 +3,14 @@ package io.tidemark.simulator;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.cluster.Change;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
-import io.tidemark.node.DiskLoss.Word;
+import io.tidemark.node.DiskLoss.Declaration;
 import io.tidemark.node.Node;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.World;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,17 +30,17 @@ class ForcedRemovalTest {
     world = new World(seed, Cluster.standard(6, Settings.DEFAULTS));
     world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
     world.runFor(5 * SECOND);
-    world.machines().forEach(Machine::crash);
+    world.machines().forEach(SimulatedMachine::crash);
     LEFT.forEach(node -> world.machine(node).start());
     world.runFor(seed * 3 * SECOND);
 
-    long stalledAt = world.now();
+    long stalledAt = world.nowMicros();
     for (int round = 0; round < 10 && nodes[0].status().frontier() < stalledAt; round++) {
-      tellAll(Word.ACCEPT_LOSS);
+      tellAll(Declaration.ACCEPT_LOSS);
     }
     for (int round = 0; round < 15 && world.layout().members().length > 4; round++) {
-      nodes[0].propose(new Change.Leave(LOST), outcome -> {});
-      tellAll(Word.GONE);
+      nodes[0].propose(new MemberChange.Leave(LOST), outcome -> {});
+      tellAll(Declaration.GONE);
     }
 
     assertThat(LEFT)
@@ -48,7 +48,7 @@ class ForcedRemovalTest {
     assertThat(world.layout().nodes(MemberState.REMOVED)).containsExactly(2, 3);
   }
 
-  private void tellAll(Word word) {
+  private void tellAll(Declaration word) {
     LEFT.forEach(node -> nodes[node].considerGone(Set.copyOf(LOST), word, true, loss -> {}));
     world.runFor(4 * SECOND);
   }

@@ -9,16 +9,16 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
-import io.tidemark.host.Topic;
+import io.tidemark.host.MessageTopic;
 import io.tidemark.node.DiskLoss;
-import io.tidemark.node.DiskLoss.Word;
+import io.tidemark.node.DiskLoss.Declaration;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Stage;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.World;
-import io.tidemark.wire.Reader;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
+import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +51,7 @@ class GoneDisksTest {
 
   @Test
   void aNodeThatAnswersAndHasItsDataIsRefusedEvenIfALossIsAccepted() {
-    for (Word word : List.of(Word.GONE, Word.ACCEPT_LOSS)) {
+    for (Declaration word : List.of(Declaration.GONE, Declaration.ACCEPT_LOSS)) {
       for (int node = 0; node < 3; node++) {
         DiskLoss loss = consider(node, Set.of(0), word);
         assertThat(loss.intact()).containsExactly(0);
@@ -65,9 +65,9 @@ class GoneDisksTest {
     world.machine(0).crash();
     world.runFor(3 * SECOND);
 
-    assertThat(consider(1, Set.of(0), Word.GONE))
+    assertThat(consider(1, Set.of(0), Declaration.GONE))
         .isEqualTo(new DiskLoss(List.of(), List.of(), List.of(), List.of()));
-    assertThat(consider(1, Set.of(2), Word.DRY_RUN).unheard()).containsExactly(0);
+    assertThat(consider(1, Set.of(2), Declaration.DRY_RUN).unheard()).containsExactly(0);
   }
 
   @Test
@@ -81,10 +81,10 @@ class GoneDisksTest {
     world.network().heal();
     world.runFor(5 * SECOND);
 
-    DiskLoss loss = consider(2, Set.of(0, 1), Word.GONE);
+    DiskLoss loss = consider(2, Set.of(0, 1), Declaration.GONE);
 
     assertThat(loss.intact()).isEmpty();
-    assertThat(loss.allows(Word.GONE)).isFalse();
+    assertThat(loss.allows(Declaration.GONE)).isFalse();
     assertThat(loss.tails()).extracting(DiskLoss.Tail::lane).containsExactly(0, 1, 2);
     assertThat(loss.tails().get(0).fromMicros()).isBetween(kept + SECOND, lost + SECOND);
   }
@@ -97,9 +97,9 @@ class GoneDisksTest {
     world.runFor(5 * SECOND);
     loseTheOnlyCopiesOfEntriesUpTo(200);
 
-    DiskLoss refused = consider(1, Set.of(0), Word.GONE);
+    DiskLoss refused = consider(1, Set.of(0), Declaration.GONE);
     assertThat(refused.tails()).isEmpty();
-    assertThat(refused.allows(Word.GONE)).isFalse();
+    assertThat(refused.allows(Declaration.GONE)).isFalse();
     assertThat(refused.history())
         .filteredOn(item -> item.lane() == 0)
         .singleElement()
@@ -119,13 +119,13 @@ class GoneDisksTest {
     assertThat(nodes).noneMatch(node -> node.status().whole());
 
     // One node is told, and the others learn of it from that one.
-    consider(1, Set.of(0), Word.ACCEPT_LOSS);
+    consider(1, Set.of(0), Declaration.ACCEPT_LOSS);
     awaitWhole();
     assertThat(result(old)).isInstanceOf(Answer.Missing.class);
     assertThat(finalSum(recent)).isEqualTo(8);
 
-    world.machines().forEach(Machine::crash);
-    world.machines().forEach(Machine::start);
+    world.machines().forEach(SimulatedMachine::crash);
+    world.machines().forEach(SimulatedMachine::start);
     awaitWhole();
     assertThat(result(old)).isInstanceOf(Answer.Missing.class);
     assertThat(finalSum(save(0, "new", 9))).isEqualTo(9);
@@ -143,7 +143,7 @@ class GoneDisksTest {
     world.runFor(10 * SECOND);
     assertThat(nodes).noneMatch(node -> node.status().whole());
 
-    IntStream.range(0, 3).forEach(node -> consider(node, Set.of(0), Word.ACCEPT_LOSS));
+    IntStream.range(0, 3).forEach(node -> consider(node, Set.of(0), Declaration.ACCEPT_LOSS));
 
     awaitWhole();
     assertThat(finalSum(save(0, "new", 9))).isEqualTo(9);
@@ -160,7 +160,7 @@ class GoneDisksTest {
     holders.forEach(this::empty);
     world.runFor(5 * SECOND);
     IntStream.range(0, 7)
-        .forEach(node -> consider(node, Set.copyOf(holders), Word.ACCEPT_LOSS, true));
+        .forEach(node -> consider(node, Set.copyOf(holders), Declaration.ACCEPT_LOSS, true));
     awaitWhole();
     world.runFor(20 * SECOND);
 
@@ -178,7 +178,7 @@ class GoneDisksTest {
         .network()
         .drop(
             (from, to, message) ->
-                message[0] == Topic.ARCHIVE.ordinal() || asksForEntryUpTo(message, number));
+                message[0] == MessageTopic.ARCHIVE.ordinal() || asksForEntryUpTo(message, number));
     for (int node : List.of(1, 2)) {
       empty(node);
       world.runFor(10 * SECOND);
@@ -196,8 +196,8 @@ class GoneDisksTest {
   }
 
   private static boolean asksForEntryUpTo(byte[] message, long number) {
-    Reader in = new Reader(message);
-    if (in.int8() != Topic.LANE_REPAIR.ordinal() || in.natural() != FETCH) {
+    WireReader in = new WireReader(message);
+    if (in.int8() != MessageTopic.LANE_REPAIR.ordinal() || in.natural() != FETCH) {
       return false;
     }
     IntStream.range(0, 3).forEach(laneSenderAndReceiver -> in.natural());
@@ -217,11 +217,11 @@ class GoneDisksTest {
         .allSatisfy(node -> assertThat(node.status().whole()).as("%s", node.status()).isTrue());
   }
 
-  private DiskLoss consider(int node, Set<Integer> gone, Word word) {
+  private DiskLoss consider(int node, Set<Integer> gone, Declaration word) {
     return consider(node, gone, word, false);
   }
 
-  private DiskLoss consider(int node, Set<Integer> gone, Word word, boolean repeated) {
+  private DiskLoss consider(int node, Set<Integer> gone, Declaration word, boolean repeated) {
     List<DiskLoss> outcome = new ArrayList<>();
     nodes[node].considerGone(gone, word, repeated, outcome::add);
     world.runUntil(() -> !outcome.isEmpty(), 5 * SECOND);
@@ -250,7 +250,7 @@ class GoneDisksTest {
     List<Answer> answers = new ArrayList<>();
     var query = new Query.KeyResult(world.layout().partitionOf(KEY), KEY, window);
     int owner = world.layout().owners(query.partition())[0];
-    nodes[owner].asker().ask(owner, query, 0, answers::add);
+    nodes[owner].querySender().ask(owner, query, 0, answers::add);
     world.runUntil(() -> !answers.isEmpty(), 10 * SECOND);
     return answers.get(0);
   }

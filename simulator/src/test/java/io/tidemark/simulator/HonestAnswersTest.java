@@ -8,13 +8,13 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
-import io.tidemark.host.Topic;
+import io.tidemark.host.MessageTopic;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
+import io.tidemark.query.HedgedReads;
 import io.tidemark.query.Query;
-import io.tidemark.query.Reads;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.World;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -60,14 +60,14 @@ class HonestAnswersTest {
   void anEventIsNotDeniedWhileItsOwnerReadsTheDiskToSeeWhetherItIsARepeat() {
     boot(3, Map.of("horizon", "4s"));
     world.machines().forEach(machine -> machine.setClock(0, Micros.MILLI, 0));
-    long start = world.layout().settings().windowOf(world.now()) + 2 * SECOND;
+    long start = world.layout().settings().windowOf(world.nowMicros()) + 2 * SECOND;
     // The second copy repeats the first. The third follows it by just over two horizons, and
     // counts.
     for (long at : new long[] {100, 2_100}) {
-      world.runFor(start + at * Micros.MILLI - world.now());
+      world.runFor(start + at * Micros.MILLI - world.nowMicros());
       save(1, "again");
     }
-    world.runFor(start + 10_600 * Micros.MILLI - world.now());
+    world.runFor(start + 10_600 * Micros.MILLI - world.nowMicros());
     world.machine(0).disk().failReads(1);
     Event third = Event.authorization("again", KEY, 42).withStamp(save(1, "again").stamp());
 
@@ -81,42 +81,44 @@ class HonestAnswersTest {
   @Test
   void neitherAHoldNorGraceKeepsALookUpFromAnswering() {
     boot(3, Map.of("grace", "10s"));
-    onLoop(1, node -> assertThat(node.hold("slow", node.promised() + SECOND, "token")).isNull());
+    onLoop(
+        1, node -> assertThat(node.hold("slow", node.promisedMicros() + SECOND, "token")).isNull());
     world.runFor(8 * SECOND);
-    long askedAt = world.now();
+    long askedAt = world.nowMicros();
 
     assertThat(read(0, find("unpaid", null))).isInstanceOf(Answer.NotFound.class);
-    assertThat(world.now() - askedAt).isLessThan(SECOND);
+    assertThat(world.nowMicros() - askedAt).isLessThan(SECOND);
   }
 
   @Test
   void removedHistoryIsNotAbsenceAndTheStartOutlivesKeepAndEveryDisk() {
     boot(3, Map.of("horizon", "1s", "keep", "3s"));
-    long sent = world.now();
+    long sent = world.nowMicros();
     long window = save(0, "paid").stamp().window(SECOND);
-    Query ancient = new Query.KeyResult(partition(), KEY, World.EPOCH - 3 * SECOND);
+    Query ancient = new Query.KeyResult(partition(), KEY, World.EPOCH_MICROS - 3 * SECOND);
     Answer first = read(0, ancient);
     assertThat(first).isInstanceOf(Answer.BeforeStart.class);
-    assertThat(read(0, new Query.KeyResult(partition(), KEY, World.EPOCH - SECOND)))
+    assertThat(read(0, new Query.KeyResult(partition(), KEY, World.EPOCH_MICROS - SECOND)))
         .isInstanceOf(Answer.OneResult.class);
 
-    for (Machine machine : world.machines()) {
+    for (SimulatedMachine machine : world.machines()) {
       machine.crash();
       machine.disk().wipe();
       machine.start();
       awaitReady();
       world.runFor(6 * SECOND);
     }
-    world.machines().forEach(Machine::crash);
+    world.machines().forEach(SimulatedMachine::crash);
     world.runFor(5 * SECOND);
-    world.machines().forEach(Machine::start);
+    world.machines().forEach(SimulatedMachine::start);
     awaitReady();
     world.runFor(15 * SECOND);
 
     Set<Answer> answers = new HashSet<>();
     for (int node = 0; node < nodes.length; node++) {
       answers.add(askOwner(node, ancient));
-      answers.add(askOwner(node, new Query.Window(partition(), World.EPOCH - 3600 * SECOND)));
+      answers.add(
+          askOwner(node, new Query.Window(partition(), World.EPOCH_MICROS - 3600 * SECOND)));
     }
     assertThat(answers).containsExactly(first);
     assertThat(read(0, new Query.KeyResult(partition(), KEY, window)))
@@ -130,7 +132,7 @@ class HonestAnswersTest {
     boot(size, Map.of());
     save(0, "before");
     world.runFor(2 * SECOND);
-    world.machines().forEach(Machine::kill);
+    world.machines().forEach(SimulatedMachine::kill);
     IntStream.range(1, size).forEach(node -> world.machine(node).start());
     world.runFor(6 * SECOND);
 
@@ -171,8 +173,10 @@ class HonestAnswersTest {
   @Test
   void aNodeIsBehindWhenOthersHaveFinalsThatItCannotGetButNotInAStall() {
     boot(6, Map.of());
-    long window = world.layout().settings().windowOf(world.now());
-    world.network().drop((from, to, message) -> to == 0 && message[0] == Topic.QUERY.ordinal());
+    long window = world.layout().settings().windowOf(world.nowMicros());
+    world
+        .network()
+        .drop((from, to, message) -> to == 0 && message[0] == MessageTopic.QUERY.ordinal());
     world.network().isolate(1);
     world.runFor(13 * SECOND);
     assertThat(nodes[0].whyBehind(window, 13 * SECOND)).contains("can't get its finals");
@@ -180,8 +184,8 @@ class HonestAnswersTest {
     assertThat(nodes[0].whyBehind(window, SECOND)).as("while it reads history").isNull();
 
     world.network().heal();
-    world.network().drop((from, to, message) -> message[0] == Topic.LANE.ordinal());
-    long stalled = world.layout().settings().windowOf(world.now());
+    world.network().drop((from, to, message) -> message[0] == MessageTopic.LANE.ordinal());
+    long stalled = world.layout().settings().windowOf(world.nowMicros());
     world.runFor(13 * SECOND);
     assertThat(nodes).allMatch(node -> node.whyBehind(stalled, 13 * SECOND) == null);
   }
@@ -225,13 +229,16 @@ class HonestAnswersTest {
   private Answer read(int via, Query query) {
     List<Answer> got = new ArrayList<>();
     var loop = world.machine(via).host().loop();
-    onLoop(via, node -> Reads.at(via, world::layout, node.asker(), loop).ask(query, 0, got::add));
+    onLoop(
+        via,
+        node ->
+            HedgedReads.at(via, world::layout, node.querySender(), loop).ask(query, 0, got::add));
     return first(got);
   }
 
   private Answer askOwner(int owner, Query query) {
     List<Answer> got = new ArrayList<>();
-    onLoop(owner, node -> node.asker().ask(owner, query, 0, got::add));
+    onLoop(owner, node -> node.querySender().ask(owner, query, 0, got::add));
     return first(got);
   }
 

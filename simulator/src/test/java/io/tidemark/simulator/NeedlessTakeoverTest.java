@@ -8,15 +8,15 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
-import io.tidemark.host.Topic;
-import io.tidemark.lane.Entry;
+import io.tidemark.host.MessageTopic;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.Lanes;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
-import io.tidemark.simulator.world.Program;
-import io.tidemark.simulator.world.World;
-import io.tidemark.wire.Reader;
+import io.tidemark.testkit.world.NodeProgram;
+import io.tidemark.testkit.world.World;
+import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -33,7 +33,7 @@ class NeedlessTakeoverTest {
   void aLeaderThatKeepsPausingAtWindowEndsLosesItsLaneOnlyOnce() {
     long before = start(10 * MILLI);
     for (int i = 0; i < 5; i++) {
-      world.runFor(3 * SECOND - world.now() % SECOND - 20 * MILLI);
+      world.runFor(3 * SECOND - world.nowMicros() % SECOND - 20 * MILLI);
       world.machine(5).pause();
       world.runFor(280 * MILLI);
       world.machine(5).resume();
@@ -59,19 +59,21 @@ class NeedlessTakeoverTest {
     return changesOfLeader();
   }
 
-  private Program.Receiver open(Host host, long appendPeriodMicros) throws IOException {
+  private NodeProgram.Receiver open(Host host, long appendPeriodMicros) throws IOException {
     Lanes lanes =
-        new FencedLanes(host, Journal.open(host), () -> World.EPOCH, node -> true, lane -> false);
+        new FencedLanes(
+            host, Journal.open(host), () -> World.EPOCH_MICROS, node -> true, lane -> false);
     lanes.onOpen(lane -> host.loop().every(appendPeriodMicros, () -> append(lane)));
     return (from, message) -> {
-      Reader in = new Reader(message);
-      lanes.receive(Topic.values()[in.int8()], from, in);
+      WireReader in = new WireReader(message);
+      lanes.receive(MessageTopic.values()[in.int8()], from, in);
     };
   }
 
   private void append(Lane lane) {
     if (lane.leads()) {
-      lane.append(new Entry(Entry.header(world.now(), 0, 0).toBytes()), committed -> {});
+      lane.append(
+          new LaneEntry(LaneEntry.header(world.nowMicros(), 0, 0).toBytes()), committed -> {});
     }
   }
 

@@ -20,9 +20,9 @@ class PlannedRestartTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 5})
   void aPlannedRestartAddsUnder50MsToAnyWindowsTotalsOrPairs(int seed) {
-    Outcome outcome =
-        CalmRun.run(
-            seed, 12, Settings.DEFAULTS, CalmRun.Clocks.EVERYDAY, null, true, Absence.NOTHING);
+    SeedResult outcome =
+        MeasuredRun.run(
+            seed, 12, Settings.DEFAULTS, MeasuredRun.Clocks.EVERYDAY, null, true, Absence.NOTHING);
 
     assertThat(outcome.violation()).isNull();
     assertThat(outcome.figures().get("restart_totals_added_ms")).isLessThan(50);
@@ -33,19 +33,19 @@ class PlannedRestartTest {
   @ParameterizedTest
   @ValueSource(ints = {5, 11})
   void underLoadAStoppingOwnerGivesFinalsWhileItsStandInCatchesUp(int seed) {
-    CalmRun.Plan plan =
-        new CalmRun.Plan(
+    MeasuredRun.Plan plan =
+        new MeasuredRun.Plan(
             12,
             Settings.of(Map.of("horizon", "4s")),
-            CalmRun.Clocks.EVERYDAY,
+            MeasuredRun.Clocks.EVERYDAY,
             5_000,
-            List.of(Strike.SHUTDOWN),
+            List.of(MeasuredFault.SHUTDOWN),
             5,
             false,
             Absence.NOTHING,
             Micros.NEVER);
 
-    Outcome outcome = CalmRun.run(seed, plan, table -> {});
+    SeedResult outcome = MeasuredRun.run(seed, plan, table -> {});
 
     assertThat(outcome.violation()).isNull();
     assertThat(outcome.figures().get("during_ms") - outcome.figures().get("before_ms"))

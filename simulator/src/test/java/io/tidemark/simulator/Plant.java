@@ -26,7 +26,7 @@ import javax.tools.ToolProvider;
  * # What the bug is.
  * breaks: RIGHT_ANSWERS|NOT_EARLY
  * needs: CRASH (optional: seeds without one of these faults or sequences are skipped)
- * story: lane.BackfillTest aMethod (instead of those two, for a bug that chance would not find)
+ * story: lane.HistoryTransferTest aMethod (instead of those two, for a bug that chance would not find)
  * first: 17 (for a bug that few seeds find: the search begins here, and is among the slow tests)
  * file: engine owner/Shard.java
  * - a line to find, without its indent

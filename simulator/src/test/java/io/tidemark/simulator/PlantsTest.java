@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.simulator.check.Violation;
-import io.tidemark.simulator.fault.Dice;
 import io.tidemark.simulator.fault.Fault;
+import io.tidemark.simulator.fault.RandomDraws;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.net.URLClassLoader;
@@ -36,7 +36,7 @@ class PlantsTest {
    * Any change to the engine changes what each seed does. A bug that one seed in 700 finds escapes
    * a search of this length less than once in a million times.
    */
-  private static final int MOST_SEEDS = 10_000;
+  private static final int MAX_SEEDS = 10_000;
 
   private static final int QUICK_SEARCH = 10;
   private static final int CORES = Runtime.getRuntime().availableProcessors();
@@ -67,10 +67,10 @@ class PlantsTest {
       Long seed = search(plant, patched);
 
       assertThat(seed).as("a seed in which %s breaks one of %s", plant, plant.breaks()).isNotNull();
-      assertThat(Trial.run(seed, 0).violation())
+      assertThat(SeedRun.run(seed, 0).violation())
           .as("seed %d without the plant %s", seed, plant)
           .isNull();
-      if (Math.floorMod(seed - plant.firstSeed(), MOST_SEEDS) > QUICK_SEARCH) {
+      if (Math.floorMod(seed - plant.firstSeed(), MAX_SEEDS) > QUICK_SEARCH) {
         System.out.printf("The plant %s is found sooner with the line 'first: %d'.%n", plant, seed);
       }
     }
@@ -88,7 +88,7 @@ class PlantsTest {
   @MethodSource("forStories")
   void aStoryFinds(Plant plant, @TempDir Path folder) throws Exception {
     try (URLClassLoader patched = plant.grow(folder)) {
-      Class<?> test = patched.loadClass(getClass().getPackageName() + "." + plant.story().get(0));
+      Class<?> test = patched.loadClass("io.tidemark." + plant.story().get(0));
       Object started = ReflectionSupport.newInstance(test);
       Method story = test.getDeclaredMethod(plant.story().get(1));
 
@@ -121,8 +121,8 @@ class PlantsTest {
             .getDeclaredMethod("breaks", long.class, List.class);
     breaks.setAccessible(true);
     Iterator<Long> seeds =
-        LongStream.range(0, MOST_SEEDS)
-            .map(tried -> 1 + (plant.firstSeed() - 1 + tried) % MOST_SEEDS)
+        LongStream.range(0, MAX_SEEDS)
+            .map(tried -> 1 + (plant.firstSeed() - 1 + tried) % MAX_SEEDS)
             .filter(seed -> hasAnyFault(seed, plant.needs()))
             .iterator();
     for (int size = 1; seeds.hasNext(); size = Math.min(size + 1, 4 * CORES)) {
@@ -141,7 +141,7 @@ class PlantsTest {
   }
 
   private static boolean hasAnyFault(long seed, List<String> needs) {
-    Scenario scenario = Scenario.draw(new Dice(new SplittableRandom(seed)), 0);
+    Scenario scenario = Scenario.draw(new RandomDraws(new SplittableRandom(seed)), 0);
     return needs.isEmpty()
         || needs.contains(scenario.sequence().name())
         || scenario.faults().stream().map(Fault::name).anyMatch(needs::contains);
@@ -149,7 +149,7 @@ class PlantsTest {
 
   /** Runs among the patched classes. */
   static boolean breaks(long seed, List<String> promises) {
-    return Trial.run(seed, 0).violation() instanceof Violation violation
+    return SeedRun.run(seed, 0).violation() instanceof Violation violation
         && promises.contains(violation.getMessage().split(":")[0]);
   }
 }

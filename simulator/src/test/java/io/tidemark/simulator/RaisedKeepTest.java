@@ -11,9 +11,9 @@ import io.tidemark.host.Host;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.Program;
-import io.tidemark.simulator.world.World;
+import io.tidemark.testkit.world.NodeProgram;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class RaisedKeepTest {
   private static final String KEY = "m";
-  private static final long OLD_WINDOW = World.EPOCH + 10 * SECOND;
+  private static final long OLD_WINDOW = World.EPOCH_MICROS + 10 * SECOND;
   private static final long SEGMENT_BYTES = 32 << 10;
 
   private final Node[] nodes = new Node[3];
@@ -59,7 +59,7 @@ class RaisedKeepTest {
     saveOldWindow();
     World beforeOutage = world;
     world = worldWith("0");
-    world.runFor(beforeOutage.now() + 7_200 * SECOND - world.now());
+    world.runFor(beforeOutage.nowMicros() + 7_200 * SECOND - world.nowMicros());
     // The archive must end after the outage, since a start takes that end for the present.
     startWith("0", beforeOutage, world);
     send(20 * SECOND);
@@ -135,8 +135,8 @@ class RaisedKeepTest {
   /** The {@code chosen} nodes take their disks from {@code later}, and the rest from before. */
   private void startWith(String keep, World earlier, World later, int... chosen) {
     world = worldWith(keep);
-    world.runFor(later.now() - world.now());
-    for (Machine machine : world.machines()) {
+    world.runFor(later.nowMicros() - world.nowMicros());
+    for (SimulatedMachine machine : world.machines()) {
       boolean isChosen = IntStream.of(chosen).anyMatch(node -> node == machine.node());
       machine.disk().rollBackTo((isChosen ? later : earlier).machine(machine.node()).disk());
     }
@@ -148,7 +148,7 @@ class RaisedKeepTest {
     return new World(1, Cluster.standard(3, Settings.of(Map.of("horizon", "1s", "keep", keep))));
   }
 
-  private Program.Receiver open(Host host) throws IOException {
+  private NodeProgram.Receiver open(Host host) throws IOException {
     nodes[host.self()] = Node.open(host, SEGMENT_BYTES);
     return nodes[host.self()]::receive;
   }
@@ -200,7 +200,9 @@ class RaisedKeepTest {
   }
 
   private void send(long micros) {
-    for (long end = world.now() + micros; world.now() < end; world.runFor(100 * Micros.MILLI)) {
+    for (long end = world.nowMicros() + micros;
+        world.nowMicros() < end;
+        world.runFor(100 * Micros.MILLI)) {
       EventWriter events = new EventWriter(64);
       events.add(Event.authorization("event-" + sent++, KEY, 100));
       nodes[sent % nodes.length].submit(events.array(), 0, events.size(), receipts -> {});

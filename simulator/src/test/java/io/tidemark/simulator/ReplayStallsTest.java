@@ -10,16 +10,16 @@ import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
-import io.tidemark.host.Size;
-import io.tidemark.node.Status;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.node.NodeStatus;
 import io.tidemark.query.Interest;
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.client.Merchants;
-import io.tidemark.simulator.client.Producer;
-import io.tidemark.simulator.client.Subscriber;
-import io.tidemark.simulator.fault.Dice;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.World;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.simulator.client.EventGenerator;
+import io.tidemark.simulator.client.SimulatedProducer;
+import io.tidemark.simulator.client.SimulatedSubscriber;
+import io.tidemark.simulator.fault.RandomDraws;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Map;
@@ -37,21 +37,21 @@ class ReplayStallsTest {
   /**
    * The busy lane has a hundredth of 2.2 MB/s, and history is copied at a hundredth of the speed.
    */
-  private static final Map<Size, Integer> SCALED =
+  private static final Map<SizeLimit, Integer> SCALED =
       Map.of(
-          Size.LANE_COPY_BYTES_PER_SECOND, Size.LANE_COPY_BYTES_PER_SECOND.usual() / 100,
-          Size.HISTORY_REPLY_BYTES, Size.HISTORY_REPLY_BYTES.usual() / 100);
+          SizeLimit.LANE_COPY_BYTES_PER_SECOND, SizeLimit.LANE_COPY_BYTES_PER_SECOND.usual() / 100,
+          SizeLimit.HISTORY_REPLY_BYTES, SizeLimit.HISTORY_REPLY_BYTES.usual() / 100);
 
-  private static final Map<Size, Integer> SLOW_COPIES =
-      Map.of(Size.LANE_COPY_BYTES_PER_SECOND, 2_000, Size.HISTORY_REPLY_BYTES, 4_000);
+  private static final Map<SizeLimit, Integer> SLOW_COPIES =
+      Map.of(SizeLimit.LANE_COPY_BYTES_PER_SECOND, 2_000, SizeLimit.HISTORY_REPLY_BYTES, 4_000);
 
   private static final int LANE = 8;
 
-  private final Dice dice = new Dice(new SplittableRandom(1));
+  private final RandomDraws draws = new RandomDraws(new SplittableRandom(1));
   private World world;
-  private Fleet fleet;
-  private Merchants merchants;
-  private Producer producer;
+  private SimulatedCluster nodes;
+  private EventGenerator generator;
+  private SimulatedProducer producer;
   private int sent;
 
   @Test
@@ -101,7 +101,7 @@ class ReplayStallsTest {
               assertThat(status.unavailableEntries()).anyMatch(entries -> entries.lane() == LANE);
             });
 
-    world.machines().forEach(machine -> machine.setTuning(Size::usual));
+    world.machines().forEach(machine -> machine.setTuning(SizeLimit::usual));
     IntStream.of(crashed).forEach(node -> world.machine(node).start());
     assertFinalsPass(lostAt, 30 * SECOND);
     reckonWith();
@@ -112,14 +112,14 @@ class ReplayStallsTest {
   void manyReplaysWithSmallReadsDoNotEachWaitForTheirOwnTurnAtTheDisk() {
     boot(
         Cluster.standard(13, Settings.DEFAULTS),
-        Map.of(Size.LANE_READ_BYTES, 1, Size.JOURNAL_CACHE_BYTES, 1));
+        Map.of(SizeLimit.LANE_READ_BYTES, 1, SizeLimit.JOURNAL_CACHE_BYTES, 1));
     world.runFor(65 * SECOND);
 
     assertFinalsPass(loseAllArchives(), 30 * SECOND);
     reckonWith();
   }
 
-  private static boolean holdsTheLane(Status status) {
+  private static boolean holdsTheLane(NodeStatus status) {
     return status.copies().lanes().stream().anyMatch(copy -> copy.lane() == LANE && copy.votes());
   }
 
@@ -133,32 +133,32 @@ class ReplayStallsTest {
     return new Cluster(members, Regions.STANDARD, Settings.of(settings));
   }
 
-  private void boot(Cluster cluster, Map<Size, Integer> sizes) {
+  private void boot(Cluster cluster, Map<SizeLimit, Integer> sizes) {
     world = new World(1, cluster);
-    for (Machine machine : world.machines()) {
+    for (SimulatedMachine machine : world.machines()) {
       machine.setTuning(
           size ->
-              size == Size.RECENT_HISTORY_MARGIN_SECONDS
+              size == SizeLimit.RECENT_HISTORY_MARGIN_SECONDS
                   ? size.least()
                   : sizes.getOrDefault(size, size.usual()));
     }
-    fleet = new Fleet(world);
-    fleet.boot(Scenario.AMPLE / 100);
-    new Recovery(fleet).awaitReady();
-    merchants = new Merchants(world, 20, dice.split());
-    producer = new Producer(fleet, merchants, dice.split());
+    nodes = new SimulatedCluster(world);
+    nodes.boot(Scenario.AMPLE / 100);
+    new RecoveryCheck(nodes).awaitReady();
+    generator = new EventGenerator(world, 20, draws.split());
+    producer = new SimulatedProducer(nodes, generator, draws.split());
     producer.start(100 * MILLI, Micros.NEVER);
   }
 
   private void loadTheLaneFor(long micros) {
-    for (long end = world.now() + micros; world.now() < end; world.runFor(20 * MILLI)) {
+    for (long end = world.nowMicros() + micros; world.nowMicros() < end; world.runFor(20 * MILLI)) {
       List<Event> batch =
           IntStream.range(0, 5)
               .mapToObj(i -> Event.signal("x".repeat(50) + sent++, "busy-" + sent % 400))
               .toList();
-      fleet.submit(LANE, batch, receipts -> {});
+      nodes.submit(LANE, batch, receipts -> {});
     }
-    assertThat(fleet.receipts().savedCopies()).isGreaterThan(sent * 9 / 10);
+    assertThat(nodes.receipts().savedCopies()).isGreaterThan(sent * 9 / 10);
   }
 
   private int[] crashTheLanesHolders(long gapMicros) {
@@ -172,37 +172,38 @@ class ReplayStallsTest {
 
   /** Restarts all running nodes without their archives, and returns the time. */
   private long loseAllArchives() {
-    for (Machine machine : world.machines().stream().filter(Machine::isUp).toList()) {
+    for (SimulatedMachine machine :
+        world.machines().stream().filter(SimulatedMachine::isUp).toList()) {
       machine.crash();
       machine.disk().lose("finals/");
       machine.start();
     }
-    return world.now();
+    return world.nowMicros();
   }
 
-  private void assertFinalsPass(long time, long patienceMicros) {
+  private void assertFinalsPass(long time, long timeoutMicros) {
     Layout layout = world.layout();
-    Subscriber subscriber =
-        new Subscriber(
-            fleet, Interest.ALL_FINALS, layout.settings().windowOf(time), fleet.reads(0, true));
-    assertThat(world.runUntil(() -> subscriber.completeBefore() > time, patienceMicros))
+    SimulatedSubscriber subscriber =
+        new SimulatedSubscriber(
+            nodes, Interest.ALL_FINALS, layout.settings().windowOf(time), nodes.reads(0, true));
+    assertThat(world.runUntil(() -> subscriber.completeBeforeMicros() > time, timeoutMicros))
         .as("all partitions give finals again")
         .isTrue();
     subscriber.close();
   }
 
-  private List<Status> statuses() {
+  private List<NodeStatus> statuses() {
     return world.machines().stream()
-        .filter(Machine::isUp)
-        .map(machine -> fleet.status(machine.node()))
+        .filter(SimulatedMachine::isUp)
+        .map(machine -> nodes.status(machine.node()))
         .toList();
   }
 
   private void reckonWith(int... crashed) {
     IntStream.of(crashed).forEach(node -> world.machine(node).start());
     producer.stop();
-    new Recovery(fleet).awaitReady();
+    new RecoveryCheck(nodes).awaitReady();
     world.runFor(2 * SECOND);
-    fleet.reckon();
+    nodes.checkResults();
   }
 }

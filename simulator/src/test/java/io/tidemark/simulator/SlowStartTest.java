@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
-import io.tidemark.node.Status;
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.World;
+import io.tidemark.node.NodeStatus;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import java.util.Arrays;
 import java.util.List;
@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** Whole nodes take their work back after an absence. All times are simulated. */
 class SlowStartTest {
   private World world;
-  private Fleet fleet;
+  private SimulatedCluster simulatedCluster;
 
   @Test
   void aNodeThatReturnsAloneTakesEventsSoon() {
@@ -68,15 +68,15 @@ class SlowStartTest {
     world.runFor(3 * SECOND);
     assertThat(seats(0)).isZero();
 
-    fleet.shutDown(world.machine(1));
+    simulatedCluster.shutDown(world.machine(1));
     assertThat(world.runUntil(() -> seats(0) == 4, 2 * SECOND)).isTrue();
   }
 
   @Test
   void nodesThatAllRestartTogetherDoNotTakeTurns() {
     boot(12);
-    world.machines().forEach(Machine::kill);
-    world.machines().forEach(Machine::start);
+    world.machines().forEach(SimulatedMachine::kill);
+    world.machines().forEach(SimulatedMachine::start);
     assertThat(
             world.runUntil(() -> IntStream.range(0, 12).allMatch(this::leadsOwnLane), 4 * SECOND))
         .isTrue();
@@ -88,14 +88,16 @@ class SlowStartTest {
     int[] usual = world.layout().holders(0);
     killUntilReplaced(usual[1]);
     killUntilReplaced(usual[2]);
-    int[] replaced = fleet.ledger().holders(0);
+    int[] replaced = simulatedCluster.replication().holders(0);
     startWithStalls(usual[1]);
     world.machine(usual[2]).start();
     assertThat(
-            world.runUntil(() -> !Arrays.equals(fleet.ledger().holders(0), replaced), 8 * SECOND))
+            world.runUntil(
+                () -> !Arrays.equals(simulatedCluster.replication().holders(0), replaced),
+                8 * SECOND))
         .isTrue();
     world.runFor(SECOND);
-    assertThat(fleet.ledger().holders(0)).containsExactly(0, replaced[1], usual[2]);
+    assertThat(simulatedCluster.replication().holders(0)).containsExactly(0, replaced[1], usual[2]);
   }
 
   @Tag("slow")
@@ -123,15 +125,15 @@ class SlowStartTest {
 
   private void boot(int nodes) {
     world = new World(1, Cluster.standard(nodes, Settings.DEFAULTS));
-    fleet = new Fleet(world);
-    fleet.boot(Scenario.AMPLE);
-    new Recovery(fleet).awaitReady();
+    simulatedCluster = new SimulatedCluster(world);
+    simulatedCluster.boot(Scenario.AMPLE);
+    new RecoveryCheck(simulatedCluster).awaitReady();
     world.runFor(3 * SECOND);
   }
 
   /** The stalls are long enough for a slow start to notice, but not for a lane's leader to. */
   private Cancellable startWithStalls(int node) {
-    Machine machine = world.machine(node);
+    SimulatedMachine machine = world.machine(node);
     machine.start();
     return world
         .loop()
@@ -145,7 +147,7 @@ class SlowStartTest {
 
   private void killUntilReplaced(int... nodes) {
     IntStream.of(nodes).forEach(node -> world.machine(node).kill());
-    world.runFor(Settings.DEFAULTS.awayAfter() + 5 * SECOND);
+    world.runFor(Settings.DEFAULTS.awayAfterMicros() + 5 * SECOND);
   }
 
   private boolean hasAllItsLanes(int node) {
@@ -159,13 +161,16 @@ class SlowStartTest {
   /** In how many lanes the node votes, as their newest configurations have it. */
   private int seats(int node) {
     return (int)
-        IntStream.range(0, fleet.size())
-            .filter(lane -> IntStream.of(fleet.ledger().holders(lane)).anyMatch(one -> one == node))
+        IntStream.range(0, simulatedCluster.size())
+            .filter(
+                lane ->
+                    IntStream.of(simulatedCluster.replication().holders(lane))
+                        .anyMatch(one -> one == node))
             .count();
   }
 
   private boolean leadsOwnLane(int node) {
-    List<Status.LaneStatus> lanes = fleet.status(node).lanes();
+    List<NodeStatus.LaneStatus> lanes = simulatedCluster.status(node).lanes();
     String name = world.layout().cluster().name(node);
     return lanes.stream().anyMatch(lane -> lane.leads() && lane.lane().equals(name));
   }

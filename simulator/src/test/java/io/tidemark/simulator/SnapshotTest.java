@@ -2,24 +2,24 @@ package io.tidemark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.cluster.Change;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.EventCursor;
 import io.tidemark.host.Counter;
-import io.tidemark.host.Size;
-import io.tidemark.host.Topic;
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.client.Inquirer;
-import io.tidemark.simulator.client.Merchants;
-import io.tidemark.simulator.client.Producer;
-import io.tidemark.simulator.fault.Dice;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.simulator.client.EventGenerator;
+import io.tidemark.simulator.client.QueryClient;
+import io.tidemark.simulator.client.SimulatedProducer;
+import io.tidemark.simulator.fault.RandomDraws;
 import io.tidemark.simulator.fault.WrongDigests;
-import io.tidemark.simulator.world.World;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.Reader;
+import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,14 +41,14 @@ class SnapshotTest {
   private static final long SECOND = Micros.SECOND;
   private static final int PARTITION = 0;
 
-  /** The place of {@code SNAPSHOT_CHUNK} among the messages of {@link Topic#ARCHIVE}. */
+  /** The place of {@code SNAPSHOT_CHUNK} among the messages of {@link MessageTopic#ARCHIVE}. */
   private static final int CHUNK = 7;
 
-  private final Dice dice = new Dice(new SplittableRandom(1));
+  private final RandomDraws draws = new RandomDraws(new SplittableRandom(1));
   private World world;
-  private Fleet fleet;
-  private Merchants merchants;
-  private Producer producer;
+  private SimulatedCluster simulatedCluster;
+  private EventGenerator generator;
+  private SimulatedProducer producer;
   private int[] owners;
 
   @Test
@@ -58,7 +58,8 @@ class SnapshotTest {
     long rereads = count(Counter.FEED_REREADS);
     world.machine(owners[0]).crash();
     world.runFor(20 * SECOND);
-    int[] standIns = IntStream.of(fleet.computing(PARTITION)).filter(n -> !owns(n)).toArray();
+    int[] standIns =
+        IntStream.of(simulatedCluster.computing(PARTITION)).filter(n -> !owns(n)).toArray();
     assertThat(standIns).hasSize(1);
     assertThat(count(standIns[0], Counter.SNAPSHOT_BYTES_COPIED)).isPositive();
     assertThat(count(Counter.FEED_REREADS)).isEqualTo(rereads);
@@ -123,7 +124,8 @@ class SnapshotTest {
     world.runFor(40 * SECOND);
     cut.cancel();
     assertThat(laneBytesReadIn(4 * SECOND)).isLessThan(2 * calm);
-    assertThat(fleet.status(node).frontier()).isGreaterThan(world.now() - 800 * Micros.MILLI);
+    assertThat(simulatedCluster.status(node).frontier())
+        .isGreaterThan(world.nowMicros() - 800 * Micros.MILLI);
     reckon();
   }
 
@@ -139,7 +141,7 @@ class SnapshotTest {
     int node = nodeThatIsNoRelay();
     // Pages of the open window then leave the memory, and the window takes several chunks.
     world.machines().forEach(machine -> machine.setMemoryBudget(16 << 10));
-    shrink(Size.ARCHIVE_COPY_BYTES, 500);
+    shrink(SizeLimit.ARCHIVE_COPY_BYTES, 500);
     world.runFor(20 * SECOND);
     long rereads = count(Counter.FEED_REREADS);
     world.machine(node).crash();
@@ -154,21 +156,23 @@ class SnapshotTest {
     int node = nodeThatIsNoRelay();
     int holder = (node + 1) % 9;
     world.runFor(3 * SECOND);
-    long heldFrom = world.now();
-    Runnable hold = () -> fleet.call(holder, service -> service.hold("kafka", heldFrom, "token"));
+    long heldFrom = world.nowMicros();
+    Runnable hold =
+        () -> simulatedCluster.call(holder, service -> service.hold("kafka", heldFrom, "token"));
     hold.run();
     Cancellable renewing = world.loop().every(SECOND, hold);
     // The hold is then older than the relays' backlog.
     world.runFor(25 * SECOND);
-    assertThat(fleet.status(node).frontier()).isLessThan(heldFrom + SECOND);
+    assertThat(simulatedCluster.status(node).frontier()).isLessThan(heldFrom + SECOND);
     long rereads = count(Counter.FEED_REREADS);
     world.machine(node).crash();
 
     assertThat(microsToRestart(node)).isLessThan(3 * SECOND);
-    assertThat(world.runUntil(() -> fleet.notReady(node).isEmpty(), 5 * SECOND)).isTrue();
+    assertThat(world.runUntil(() -> simulatedCluster.notReady(node).isEmpty(), 5 * SECOND))
+        .isTrue();
     assertThat(count(Counter.FEED_REREADS)).isEqualTo(rereads);
     renewing.cancel();
-    fleet.call(holder, service -> service.liftHold("kafka", "token"));
+    simulatedCluster.call(holder, service -> service.liftHold("kafka", "token"));
     reckon();
   }
 
@@ -178,11 +182,12 @@ class SnapshotTest {
     int node = nodeThatIsNoRelay();
     int holder = (node + 1) % 9;
     world.runFor(3 * SECOND);
-    fleet.call(holder, service -> service.hold("kafka", service.promised(), "token"));
+    simulatedCluster.call(
+        holder, service -> service.hold("kafka", service.promisedMicros(), "token"));
     world.runFor(SECOND);
     int proposer = (node + 2) % 9;
-    fleet.call(
-        proposer, service -> service.propose(new Change.Leave(List.of(proposer)), any -> {}));
+    simulatedCluster.call(
+        proposer, service -> service.propose(new MemberChange.Leave(List.of(proposer)), any -> {}));
     world.runFor(3 * SECOND);
     world.machine(node).crash();
     microsToRestart(node);
@@ -191,8 +196,8 @@ class SnapshotTest {
     // The node must now judge the proposal itself.
     world
         .network()
-        .drop((from, to, message) -> to == node && message[0] == Topic.CHANGES.ordinal());
-    fleet.call(holder, service -> service.liftHold("kafka", "token"));
+        .drop((from, to, message) -> to == node && message[0] == MessageTopic.CHANGES.ordinal());
+    simulatedCluster.call(holder, service -> service.liftHold("kafka", "token"));
     assertThat(world.runUntil(() -> world.machine(node).host().layout().version() > 0, 2 * SECOND))
         .isTrue();
   }
@@ -202,7 +207,7 @@ class SnapshotTest {
     boot(4, Map.of());
     world.runFor(10 * SECOND);
     loseArchives(owners[0]);
-    WrongDigests.start(fleet, dice.split(), 1);
+    WrongDigests.start(simulatedCluster, draws.split(), 1);
     microsToRestart(owners[0]);
 
     assertThat(count(Counter.DIGEST_MISMATCHES)).isPositive();
@@ -269,7 +274,7 @@ class SnapshotTest {
   @Test
   void anotherSourceGoesOnWhereOneHasDied() {
     boot(6, Map.of());
-    shrink(Size.ARCHIVE_COPY_BYTES, 500);
+    shrink(SizeLimit.ARCHIVE_COPY_BYTES, 500);
     world.runFor(25 * SECOND);
     loseArchives(owners[0]);
     List<Integer> senders = new ArrayList<>();
@@ -339,21 +344,21 @@ class SnapshotTest {
 
   private long microsUntilEmptiedNodeIsReady(long historyMicros) {
     boot(3, Map.of("horizon", "30s"), 250 * Micros.MILLI);
-    shrink(Size.ARCHIVE_COPY_BYTES, 500);
+    shrink(SizeLimit.ARCHIVE_COPY_BYTES, 500);
     world.runFor(historyMicros);
     world.machine(0).crash();
-    fleet.excuses().damaged(0);
+    simulatedCluster.allowances().damaged(0);
     world.machine(0).disk().wipe();
-    long start = world.now();
+    long start = world.nowMicros();
     microsToRestart(0);
-    assertThat(world.runUntil(() -> fleet.notReady(0).isEmpty(), 60 * SECOND)).isTrue();
+    assertThat(world.runUntil(() -> simulatedCluster.notReady(0).isEmpty(), 60 * SECOND)).isTrue();
     assertThat(count(0, Counter.SNAPSHOTS_INSTALLED)).isEqualTo(partitionsOf(0));
-    return world.now() - start;
+    return world.nowMicros() - start;
   }
 
   /** Changes the first event's id in a chunk of the partition, and drops no message. */
   private static boolean changeAnId(byte[] message) {
-    Reader in = new Reader(message);
+    WireReader in = new WireReader(message);
     if (isChunkOfPartition(message)) {
       in.skip(3 + Long.BYTES);
       int length = in.bool() ? in.natural() : 0;
@@ -370,7 +375,7 @@ class SnapshotTest {
   }
 
   private static boolean isArchiveMessage(byte[] message) {
-    return message[0] == Topic.ARCHIVE.ordinal();
+    return message[0] == MessageTopic.ARCHIVE.ordinal();
   }
 
   private long snapshotsAfterPause(long micros) {
@@ -393,22 +398,25 @@ class SnapshotTest {
     assertThat(
             world.runUntil(
                 () ->
-                    fleet.status(node).ownerCaughtUp()
-                        && fleet.status(node).frontier() > world.now() - SECOND,
+                    simulatedCluster.status(node).ownerCaughtUp()
+                        && simulatedCluster.status(node).frontier() > world.nowMicros() - SECOND,
                 limitMicros))
         .isTrue();
   }
 
   /** Starts a node that is down, and runs until it gives finals. */
   private long microsToRestart(int node) {
-    long start = world.now();
-    int starts = fleet.starts();
+    long start = world.nowMicros();
+    int starts = simulatedCluster.starts();
     world.machine(node).start();
     assertThat(
             world.runUntil(
-                () -> fleet.starts() > starts && fleet.status(node).ownerCaughtUp(), 30 * SECOND))
+                () ->
+                    simulatedCluster.starts() > starts
+                        && simulatedCluster.status(node).ownerCaughtUp(),
+                30 * SECOND))
         .isTrue();
-    return world.now() - start;
+    return world.nowMicros() - start;
   }
 
   private void loseArchives(int node) {
@@ -416,7 +424,7 @@ class SnapshotTest {
     world.machine(node).disk().lose("finals/");
   }
 
-  private void shrink(Size small, int value) {
+  private void shrink(SizeLimit small, int value) {
     world
         .machines()
         .forEach(machine -> machine.setTuning(size -> size == small ? value : size.usual()));
@@ -445,11 +453,11 @@ class SnapshotTest {
     Map<String, String> settings = new HashMap<>(Map.of("horizon", "10s", "away_after", "2s"));
     settings.putAll(overrides);
     world = new World(1, Cluster.standard(nodes, Settings.of(settings)));
-    fleet = new Fleet(world);
-    fleet.boot(Scenario.AMPLE);
+    simulatedCluster = new SimulatedCluster(world);
+    simulatedCluster.boot(Scenario.AMPLE);
     owners = world.layout().owners(PARTITION);
-    merchants = new Merchants(world, 40, dice.split());
-    producer = new Producer(fleet, merchants, dice.split());
+    generator = new EventGenerator(world, 40, draws.split());
+    producer = new SimulatedProducer(simulatedCluster, generator, draws.split());
     producer.start(batchGapMicros, Micros.NEVER);
   }
 
@@ -466,12 +474,13 @@ class SnapshotTest {
   }
 
   private long count(Counter counter) {
-    return fleet.count(counters -> counters.get(counter));
+    return simulatedCluster.count(counters -> counters.get(counter));
   }
 
   private void reckon() {
     producer.stop();
-    new Recovery(fleet).require(merchants, new Inquirer(fleet, merchants, dice.split()), List.of());
-    fleet.reckon();
+    new RecoveryCheck(simulatedCluster)
+        .require(generator, new QueryClient(simulatedCluster, generator, draws.split()), List.of());
+    simulatedCluster.checkResults();
   }
 }

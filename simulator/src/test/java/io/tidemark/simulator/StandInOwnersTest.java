@@ -5,18 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
-import io.tidemark.host.Size;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Query;
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.client.Inquirer;
-import io.tidemark.simulator.client.Merchants;
-import io.tidemark.simulator.client.Producer;
-import io.tidemark.simulator.client.Subscriber;
-import io.tidemark.simulator.fault.Dice;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.World;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.simulator.client.EventGenerator;
+import io.tidemark.simulator.client.QueryClient;
+import io.tidemark.simulator.client.SimulatedProducer;
+import io.tidemark.simulator.client.SimulatedSubscriber;
+import io.tidemark.simulator.fault.RandomDraws;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -34,13 +34,13 @@ class StandInOwnersTest {
   private static final long SECOND = Micros.SECOND;
   private static final int PARTITION = 0;
 
-  private final Dice dice = new Dice(new SplittableRandom(1));
-  private final List<Subscriber> subscribers = new ArrayList<>();
+  private final RandomDraws draws = new RandomDraws(new SplittableRandom(1));
+  private final List<SimulatedSubscriber> subscribers = new ArrayList<>();
   private World world;
-  private Fleet fleet;
-  private Merchants merchants;
-  private Producer producer;
-  private Inquirer inquirer;
+  private SimulatedCluster simulatedCluster;
+  private EventGenerator generator;
+  private SimulatedProducer producer;
+  private QueryClient queryClient;
   private int[] owners;
   private int bystander;
 
@@ -48,26 +48,26 @@ class StandInOwnersTest {
   void finalsAndHistoryOutliveAllThreeOwnersWhoThenTakeTheirWorkBack() {
     boot(12, Map.of());
     world.runFor(12 * SECOND);
-    long start = settings().windowOf(world.now());
-    Subscriber client = subscribe(start, true);
-    Subscriber viaNode = subscribe(start, false);
+    long start = settings().windowOf(world.nowMicros());
+    SimulatedSubscriber client = subscribe(start, true);
+    SimulatedSubscriber viaNode = subscribe(start, false);
     for (int owner : owners) {
       world.machine(owner).crash();
       world.runFor(5 * SECOND);
     }
-    assertThat(fleet.computing(PARTITION)).hasSize(3).doesNotContain(owners);
+    assertThat(simulatedCluster.computing(PARTITION)).hasSize(3).doesNotContain(owners);
     assertThat(count(Counter.ARCHIVE_BYTES_COPIED)).as("copied before anyone asks").isZero();
 
-    Subscriber late = subscribe(World.EPOCH, true);
-    assertThat(world.runUntil(() -> late.completeBefore() > start, 15 * SECOND)).isTrue();
+    SimulatedSubscriber late = subscribe(World.EPOCH_MICROS, true);
+    assertThat(world.runUntil(() -> late.completeBeforeMicros() > start, 15 * SECOND)).isTrue();
     assertThat(count(Counter.ARCHIVE_RECOMPUTATIONS)).isPositive();
 
     IntStream.of(owners).forEach(owner -> world.machine(owner).start());
     world.runFor(12 * SECOND);
-    assertThat(fleet.computing(PARTITION)).containsExactlyInAnyOrder(owners);
+    assertThat(simulatedCluster.computing(PARTITION)).containsExactlyInAnyOrder(owners);
 
-    for (long end = start + SECOND; end < world.now(); end += SECOND) {
-      assertThat(Math.max(client.lag(end), viaNode.lag(end)))
+    for (long end = start + SECOND; end < world.nowMicros(); end += SECOND) {
+      assertThat(Math.max(client.lagMicros(end), viaNode.lagMicros(end)))
           .as("lag at %d", end - start)
           .isLessThan(2 * SECOND);
     }
@@ -77,10 +77,10 @@ class StandInOwnersTest {
   @Test
   void whatTheOtherOwnersHaveRemovedIsStillServedByOneWhoseKeepIsUnset() {
     boot(3, Map.of());
-    Query old = new Query.Window(PARTITION, World.EPOCH + 10 * SECOND);
+    Query old = new Query.Window(PARTITION, World.EPOCH_MICROS + 10 * SECOND);
     world.runFor(40 * SECOND);
-    fleet.removeOldFinals(1);
-    fleet.removeOldFinals(2);
+    simulatedCluster.removeOldFinals(1);
+    simulatedCluster.removeOldFinals(2);
     world.runFor(3 * SECOND);
     assertThat(ask(1, old)).isInstanceOf(Answer.Removed.class);
 
@@ -88,9 +88,10 @@ class StandInOwnersTest {
         .machines()
         .forEach(
             machine ->
-                machine.setTuning(size -> size == Size.LANE_READ_BYTES ? 200 : size.usual()));
+                machine.setTuning(size -> size == SizeLimit.LANE_READ_BYTES ? 200 : size.usual()));
     microsToCatchUpWithoutArchives(0);
-    assertThat(world.runUntil(() -> fleet.archiveFaults(0).isEmpty(), 30 * SECOND)).isTrue();
+    assertThat(world.runUntil(() -> simulatedCluster.archiveFaults(0).isEmpty(), 30 * SECOND))
+        .isTrue();
     assertThat(count(Counter.ARCHIVE_BYTES_COPIED)).isPositive();
     assertThat(ask(0, old)).isInstanceOf(Answer.Blocks.class);
     reckon();
@@ -100,23 +101,25 @@ class StandInOwnersTest {
   void anEmptiedOwnerComputesOnlyThePresentAndCopiesThePast() {
     boot(3, Map.of());
     // History then takes many reads, and a window is often too large for one message.
-    Set<Size> small = Set.of(Size.LANE_READ_BYTES, Size.ARCHIVE_COPY_BYTES);
+    Set<SizeLimit> small = Set.of(SizeLimit.LANE_READ_BYTES, SizeLimit.ARCHIVE_COPY_BYTES);
     world
         .machines()
         .forEach(machine -> machine.setTuning(size -> small.contains(size) ? 200 : size.usual()));
     world.runFor(70 * SECOND);
     world.machine(0).crash();
-    fleet.excuses().damaged(0);
+    simulatedCluster.allowances().damaged(0);
     world.machine(0).disk().wipe();
     world.machine(0).start();
     assertThat(
             world.runUntil(
-                () -> fleet.starts() > 3 && fleet.status(0).ownerCaughtUp(), 10 * SECOND))
+                () -> simulatedCluster.starts() > 3 && simulatedCluster.status(0).ownerCaughtUp(),
+                10 * SECOND))
         .isTrue();
 
-    assertThat(ask(0, new Query.Window(PARTITION, World.EPOCH + 50 * SECOND)))
+    assertThat(ask(0, new Query.Window(PARTITION, World.EPOCH_MICROS + 50 * SECOND)))
         .isInstanceOf(Answer.Missing.class);
-    assertThat(fleet.archiveFaults(0)).anyMatch(fault -> fault.contains("lacks the windows"));
+    assertThat(simulatedCluster.archiveFaults(0))
+        .anyMatch(fault -> fault.contains("lacks the windows"));
     reckon();
     assertThat(count(Counter.ARCHIVE_BYTES_COPIED)).isPositive();
     assertThat(count(Counter.ARCHIVE_RECOMPUTATIONS)).isZero();
@@ -131,14 +134,16 @@ class StandInOwnersTest {
         .machines()
         .forEach(
             machine ->
-                machine.setTuning(size -> size == Size.LANE_READ_BYTES ? 200 : size.usual()));
+                machine.setTuning(size -> size == SizeLimit.LANE_READ_BYTES ? 200 : size.usual()));
     world.runFor(40 * SECOND);
     breakLink(owners[0], owners[1]);
     breakLink(owners[2], owners[0]);
     microsToCatchUpWithoutArchives(owners[0]);
-    assertThat(fleet.archiveFaults(owners[0])).anyMatch(one -> one.contains("lacks the windows"));
+    assertThat(simulatedCluster.archiveFaults(owners[0]))
+        .anyMatch(one -> one.contains("lacks the windows"));
 
-    assertThat(world.runUntil(() -> fleet.archiveFaults(owners[0]).isEmpty(), 30 * SECOND))
+    assertThat(
+            world.runUntil(() -> simulatedCluster.archiveFaults(owners[0]).isEmpty(), 30 * SECOND))
         .isTrue();
     assertThat(count(Counter.ARCHIVE_RECOMPUTATIONS)).isZero();
     reckon();
@@ -149,8 +154,8 @@ class StandInOwnersTest {
   void aStandInThatStartsInAStallLeavesOutNoWindow() {
     boot(12, Map.of());
     world.runFor(8 * SECOND);
-    long start = settings().windowOf(world.now());
-    Subscriber client = subscribe(start, true);
+    long start = settings().windowOf(world.nowMicros());
+    SimulatedSubscriber client = subscribe(start, true);
     // With two of its holders gone at once, a lane stands still, and so do all finals.
     int[] holders =
         IntStream.range(0, 12)
@@ -170,15 +175,16 @@ class StandInOwnersTest {
       world.machine(owner).crash();
     }
     world.runFor(4 * SECOND);
-    assertThat(client.completeBefore()).isLessThanOrEqualTo(start + SECOND);
+    assertThat(client.completeBeforeMicros()).isLessThanOrEqualTo(start + SECOND);
 
     cut.cancel();
     assertThat(
-            world.runUntil(() -> client.completeBefore() > world.now() - 2 * SECOND, 15 * SECOND))
+            world.runUntil(
+                () -> client.completeBeforeMicros() > world.nowMicros() - 2 * SECOND, 15 * SECOND))
         .isTrue();
     assertThat(count(Counter.ARCHIVE_RECOMPUTATIONS)).isZero();
-    subscribers.forEach(Subscriber::close);
-    fleet.reckon();
+    subscribers.forEach(SimulatedSubscriber::close);
+    simulatedCluster.checkResults();
   }
 
   @Test
@@ -189,19 +195,19 @@ class StandInOwnersTest {
     int[] region = world.layout().nodesIn(world.layout().cluster().region(owners[0]));
     IntStream.of(region).forEach(node -> world.machine(node).kill());
     world.runFor(12 * SECOND);
-    assertThat(fleet.computing(PARTITION)).hasSize(3);
+    assertThat(simulatedCluster.computing(PARTITION)).hasSize(3);
     assertThat(count(Counter.ARCHIVE_BYTES_COPIED)).isZero();
 
     IntStream.of(region).forEach(node -> world.machine(node).start());
-    new Recovery(fleet).require(merchants, inquirer, subscribers);
+    new RecoveryCheck(simulatedCluster).require(generator, queryClient, subscribers);
     long copied = count(Counter.ARCHIVE_BYTES_COPIED);
     world.machine(owners[1]).pause();
     world.runFor(7 * SECOND);
     assertThat(count(Counter.ARCHIVE_BYTES_COPIED)).isEqualTo(copied);
     world.runFor(5 * SECOND);
-    Query old = new Query.Window(PARTITION, World.EPOCH + 2 * SECOND);
+    Query old = new Query.Window(PARTITION, World.EPOCH_MICROS + 2 * SECOND);
     assertThat(
-            IntStream.of(fleet.computing(PARTITION))
+            IntStream.of(simulatedCluster.computing(PARTITION))
                 .filter(node -> node != owners[1])
                 .mapToObj(node -> ask(node, old)))
         .hasSize(3)
@@ -218,7 +224,8 @@ class StandInOwnersTest {
         .machines()
         .forEach(
             machine ->
-                machine.setTuning(size -> size == Size.LANE_READ_BYTES ? 1_000 : size.usual()));
+                machine.setTuning(
+                    size -> size == SizeLimit.LANE_READ_BYTES ? 1_000 : size.usual()));
     world.runFor(80 * SECOND);
     assertThat(microsToCatchUpWithoutArchives(owners[0])).isLessThan(4 * SECOND);
     assertThat(microsToCatchUpWithoutArchives(owners)).isLessThan(4 * SECOND);
@@ -232,14 +239,14 @@ class StandInOwnersTest {
     world.runFor(12 * SECOND);
     int[] region = world.layout().nodesIn(world.layout().cluster().region(owners[0]));
     for (int node : region) {
-      fleet.shutDown(world.machine(node));
+      simulatedCluster.shutDown(world.machine(node));
     }
     assertComputeOnlyTheirOwnPartitions(region, 6 * SECOND);
     assertThat(IntStream.of(region)).noneMatch(node -> world.machine(node).isUp());
 
     IntStream.of(region).forEach(node -> world.machine(node).start());
     assertComputeOnlyTheirOwnPartitions(region, 14 * SECOND);
-    assertThat(fleet.computing(PARTITION)).containsExactlyInAnyOrder(owners);
+    assertThat(simulatedCluster.computing(PARTITION)).containsExactlyInAnyOrder(owners);
     reckon();
   }
 
@@ -252,7 +259,8 @@ class StandInOwnersTest {
         .machines()
         .forEach(
             machine ->
-                machine.setTuning(size -> size == Size.ARCHIVE_COPY_BYTES ? 200 : size.usual()));
+                machine.setTuning(
+                    size -> size == SizeLimit.ARCHIVE_COPY_BYTES ? 200 : size.usual()));
     world.runFor(65 * SECOND);
     world.machine(owners[0]).crash();
     assertThat(world.runUntil(() -> standIns(PARTITION).length > 0, 5 * SECOND)).isTrue();
@@ -267,11 +275,13 @@ class StandInOwnersTest {
 
   /** Runs for that long, and looks every 10 ms. A node decides what to compute every 250 ms. */
   private void assertComputeOnlyTheirOwnPartitions(int[] nodes, long micros) {
-    for (long end = world.now() + micros; world.now() < end; ) {
+    for (long end = world.nowMicros() + micros; world.nowMicros() < end; ) {
       world.runFor(10 * Micros.MILLI);
       for (int partition = 0; partition < world.layout().partitions(); partition++) {
         assertThat(standIns(partition))
-            .as("stand-ins for partition %d, %d us before the end", partition, end - world.now())
+            .as(
+                "stand-ins for partition %d, %d us before the end",
+                partition, end - world.nowMicros())
             .doesNotContain(nodes);
       }
     }
@@ -280,19 +290,19 @@ class StandInOwnersTest {
   /** The nodes that compute a partition without being its owners. */
   private int[] standIns(int partition) {
     int[] own = world.layout().owners(partition);
-    return IntStream.of(fleet.computing(partition))
+    return IntStream.of(simulatedCluster.computing(partition))
         .filter(node -> IntStream.of(own).noneMatch(owner -> owner == node))
         .toArray();
   }
 
   private void breakLink(int from, int to) {
-    fleet.excuses().broke(from, to);
+    simulatedCluster.allowances().broke(from, to);
     world.network().cutOneWay(from, to);
   }
 
   private long microsToCatchUpWithoutArchives(int... nodes) {
-    long start = world.now();
-    int starts = fleet.starts() + nodes.length;
+    long start = world.nowMicros();
+    int starts = simulatedCluster.starts() + nodes.length;
     for (int node : nodes) {
       world.machine(node).crash();
       world.machine(node).disk().lose("finals/");
@@ -300,44 +310,47 @@ class StandInOwnersTest {
     }
     assertThat(
             world.runUntil(
-                () -> fleet.starts() == starts && fleet.status(nodes[0]).ownerCaughtUp(),
+                () ->
+                    simulatedCluster.starts() == starts
+                        && simulatedCluster.status(nodes[0]).ownerCaughtUp(),
                 30 * SECOND))
         .isTrue();
-    return world.now() - start;
+    return world.nowMicros() - start;
   }
 
   private void boot(int nodes, Map<String, String> overrides) {
     Map<String, String> settings = new HashMap<>(Map.of("horizon", "1s", "away_after", "2s"));
     settings.putAll(overrides);
     world = new World(1, Cluster.standard(nodes, Settings.of(settings)));
-    fleet = new Fleet(world);
-    fleet.boot(Scenario.AMPLE);
+    simulatedCluster = new SimulatedCluster(world);
+    simulatedCluster.boot(Scenario.AMPLE);
     owners = world.layout().owners(PARTITION);
     bystander = IntStream.range(0, nodes).filter(node -> !owns(node)).max().orElse(1);
-    merchants = new Merchants(world, 20, dice.split());
-    inquirer = new Inquirer(fleet, merchants, dice.split());
-    producer = new Producer(fleet, merchants, dice.split());
+    generator = new EventGenerator(world, 20, draws.split());
+    queryClient = new QueryClient(simulatedCluster, generator, draws.split());
+    producer = new SimulatedProducer(simulatedCluster, generator, draws.split());
     producer.start(50 * Micros.MILLI, Micros.NEVER);
   }
 
   /** A direct subscriber asks each owner itself, as the Java client does. */
-  private Subscriber subscribe(long from, boolean direct) {
-    Subscriber subscriber =
-        new Subscriber(fleet, Interest.ALL_FINALS, from, fleet.reads(bystander, direct));
+  private SimulatedSubscriber subscribe(long from, boolean direct) {
+    SimulatedSubscriber subscriber =
+        new SimulatedSubscriber(
+            simulatedCluster, Interest.ALL_FINALS, from, simulatedCluster.reads(bystander, direct));
     subscribers.add(subscriber);
     return subscriber;
   }
 
   private Answer ask(int node, Query query) {
     List<Answer> got = new ArrayList<>();
-    fleet.asker(node).ask(node, query, 0, got::add);
+    simulatedCluster.querySender(node).ask(node, query, 0, got::add);
     assertThat(world.runUntil(() -> !got.isEmpty(), SECOND)).isTrue();
     return got.get(0);
   }
 
   private long count(Counter counter) {
     return world.machines().stream()
-        .filter(Machine::isUp)
+        .filter(SimulatedMachine::isUp)
         .mapToLong(machine -> machine.host().counters().get(counter))
         .sum();
   }
@@ -352,8 +365,8 @@ class StandInOwnersTest {
 
   private void reckon() {
     producer.stop();
-    new Recovery(fleet).require(merchants, inquirer, subscribers);
-    subscribers.forEach(Subscriber::close);
-    fleet.reckon();
+    new RecoveryCheck(simulatedCluster).require(generator, queryClient, subscribers);
+    subscribers.forEach(SimulatedSubscriber::close);
+    simulatedCluster.checkResults();
   }
 }

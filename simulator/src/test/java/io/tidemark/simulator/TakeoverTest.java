@@ -7,21 +7,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.world.World;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.World;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 
 /** How soon whole nodes act on a failure. All times are simulated, and all clocks are exact. */
 class TakeoverTest {
   private final World world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
-  private final Fleet fleet = new Fleet(world);
+  private final SimulatedCluster nodes = new SimulatedCluster(world);
 
   TakeoverTest() {
     world.machines().forEach(machine -> machine.setClock(0, MILLI, 0));
-    fleet.boot(Scenario.AMPLE);
-    new Recovery(fleet).awaitReady();
-    world.runFor(4 * SECOND - world.now() % SECOND);
+    nodes.boot(Scenario.AMPLE);
+    new RecoveryCheck(nodes).awaitReady();
+    world.runFor(4 * SECOND - world.nowMicros() % SECOND);
   }
 
   @Test
@@ -53,10 +53,10 @@ class TakeoverTest {
 
   @Test
   void streamsOfAProcessThatHasEndedAreReplacedAtOnce() {
-    long before = sum(node -> count(node, Counter.FEED_DETOURS));
+    long before = sum(node -> count(node, Counter.FEED_FAILOVERS));
     world.machine(0).kill();
     world.runFor(100 * MILLI);
-    assertThat(sum(node -> count(node, Counter.FEED_DETOURS))).isGreaterThan(before);
+    assertThat(sum(node -> count(node, Counter.FEED_FAILOVERS))).isGreaterThan(before);
   }
 
   @Test

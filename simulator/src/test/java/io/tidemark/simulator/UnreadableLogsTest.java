@@ -13,9 +13,9 @@ import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Stage;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.SimulatedDisk;
-import io.tidemark.simulator.world.World;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,13 +49,13 @@ class UnreadableLogsTest {
     saveAnEventAndStop(3);
     world.machines().forEach(machine -> inflict(damage, machine.disk()));
     for (int start = 1; start <= 3; start++) {
-      world.machines().forEach(Machine::start);
+      world.machines().forEach(SimulatedMachine::start);
       world.runFor(20 * SECOND);
       for (int node = 0; node < nodes.length; node++) {
         assertThat(nodes[node].status().ready()).as("ready after start %d", start).isFalse();
         assertThat(finalSum(node)).as("a final after start %d", start).isNull();
       }
-      world.machines().forEach(Machine::crash);
+      world.machines().forEach(SimulatedMachine::crash);
     }
   }
 
@@ -64,7 +64,7 @@ class UnreadableLogsTest {
   void oneHoldersUnreadableLogIsFetchedAgain(Damage damage) {
     saveAnEventAndStop(3);
     inflict(damage, world.machine(0).disk());
-    world.machines().forEach(Machine::start);
+    world.machines().forEach(SimulatedMachine::start);
     world.runFor(20 * SECOND);
     assertThat(nodes).allMatch(node -> node.status().whole());
     assertThat(finalSum(0)).isEqualTo(1_200);
@@ -108,7 +108,7 @@ class UnreadableLogsTest {
     saveAnEventAndStop(3);
     inflict(Damage.FIRST_HEADER, world.machine(0).disk());
     world.machine(0).disk().corrupt("lanes/cluster", 5);
-    world.machines().forEach(Machine::start);
+    world.machines().forEach(SimulatedMachine::start);
     world.runFor(20 * SECOND);
     assertThat(nodes).allMatch(node -> node.status().whole());
     assertThat(finalSum(0)).isEqualTo(1_200);
@@ -118,11 +118,11 @@ class UnreadableLogsTest {
   void anOperatorAcceptsTheLossOfTheLogsEndsByTakingAwayWhatWasSetAside() {
     saveAnEventAndStop(3);
     world.machines().forEach(machine -> inflict(Damage.MIDDLE, machine.disk()));
-    world.machines().forEach(Machine::start);
+    world.machines().forEach(SimulatedMachine::start);
     world.runFor(10 * SECOND);
-    world.machines().forEach(Machine::crash);
+    world.machines().forEach(SimulatedMachine::crash);
     world.machines().forEach(machine -> machine.disk().lose(LOG + ".damaged"));
-    world.machines().forEach(Machine::start);
+    world.machines().forEach(SimulatedMachine::start);
     world.runFor(20 * SECOND);
     assertThat(nodes).allMatch(node -> node.status().whole());
   }
@@ -141,7 +141,7 @@ class UnreadableLogsTest {
     world.runFor(3 * SECOND);
     window = ((Receipt.Saved) receipts.get(0)).stamp().window(SECOND);
     assertThat(finalSum(0)).isEqualTo(1_200);
-    world.machines().forEach(Machine::crash);
+    world.machines().forEach(SimulatedMachine::crash);
   }
 
   private static void inflict(Damage damage, SimulatedDisk disk) {
@@ -163,7 +163,7 @@ class UnreadableLogsTest {
   private Long finalSum(int node) {
     List<Answer> answers = new ArrayList<>();
     Query query = new Query.KeyResult(world.layout().partitionOf(KEY), KEY, window);
-    onLoop(node, () -> nodes[node].asker().ask(node, query, 0, answers::add));
+    onLoop(node, () -> nodes[node].querySender().ask(node, query, 0, answers::add));
     assertThat(world.runUntil(() -> !answers.isEmpty(), SECOND)).isTrue();
     return answers.get(0) instanceof Answer.OneResult one
             && one.result().stage() != Stage.PROVISIONAL

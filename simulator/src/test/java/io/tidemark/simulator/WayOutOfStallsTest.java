@@ -3,16 +3,16 @@ package io.tidemark.simulator;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.cluster.Change;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.node.Node;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.World;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Each story first shows that waiting alone does not end its stall. All times are simulated.
  */
 class WayOutOfStallsTest {
-  private static final long PATIENCE_MICROS = 60 * SECOND;
+  private static final long TIMEOUT_MICROS = 60 * SECOND;
 
   private World world;
   private Node[] nodes;
@@ -212,13 +212,14 @@ class WayOutOfStallsTest {
   }
 
   private void cutPower() {
-    List<Machine> running = world.machines().stream().filter(Machine::isUp).toList();
-    running.forEach(Machine::crash);
-    running.forEach(Machine::start);
+    List<SimulatedMachine> running =
+        world.machines().stream().filter(SimulatedMachine::isUp).toList();
+    running.forEach(SimulatedMachine::crash);
+    running.forEach(SimulatedMachine::start);
   }
 
   private void assertStalls() {
-    long since = world.now();
+    long since = world.nowMicros();
     world.runFor(40 * SECOND);
     assertThat(running()).allMatch(node -> node.status().frontier() < since + SECOND);
   }
@@ -229,7 +230,7 @@ class WayOutOfStallsTest {
   }
 
   private void awaitFinals(Runnable everySecond) {
-    long since = world.now();
+    long since = world.nowMicros();
     await(
         "finals",
         everySecond,
@@ -239,7 +240,9 @@ class WayOutOfStallsTest {
   }
 
   private void remove(Set<Integer> gone) {
-    running().get(0).propose(new Change.Leave(gone.stream().sorted().toList()), outcome -> {});
+    running()
+        .get(0)
+        .propose(new MemberChange.Leave(gone.stream().sorted().toList()), outcome -> {});
     await(
         "the removal",
         () -> {},
@@ -253,7 +256,7 @@ class WayOutOfStallsTest {
     List<Receipt> receipts = new ArrayList<>();
     for (Node node : running()) {
       EventWriter events = new EventWriter(64);
-      events.add(Event.signal(node.status().node() + "-" + world.now(), "key"));
+      events.add(Event.signal(node.status().node() + "-" + world.nowMicros(), "key"));
       node.submit(events.array(), 0, events.size(), batch -> receipts.add(batch.get(0)));
     }
     world.runFor(2 * SECOND);
@@ -262,8 +265,10 @@ class WayOutOfStallsTest {
   }
 
   private void await(String goal, Runnable everySecond, BooleanSupplier done) {
-    for (long end = world.now() + PATIENCE_MICROS; !done.getAsBoolean(); world.runFor(SECOND)) {
-      assertThat(world.now()).as(() -> "waiting for " + goal + complaints()).isLessThan(end);
+    for (long end = world.nowMicros() + TIMEOUT_MICROS;
+        !done.getAsBoolean();
+        world.runFor(SECOND)) {
+      assertThat(world.nowMicros()).as(() -> "waiting for " + goal + complaints()).isLessThan(end);
       everySecond.run();
     }
   }
@@ -284,6 +289,9 @@ class WayOutOfStallsTest {
   }
 
   private List<Node> running() {
-    return world.machines().stream().filter(Machine::isUp).map(one -> nodes[one.node()]).toList();
+    return world.machines().stream()
+        .filter(SimulatedMachine::isUp)
+        .map(one -> nodes[one.node()])
+        .toList();
   }
 }

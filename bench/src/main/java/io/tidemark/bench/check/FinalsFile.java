@@ -1,6 +1,6 @@
 package io.tidemark.bench.check;
 
-import io.tidemark.bench.record.Verdict;
+import io.tidemark.bench.record.FailureLog;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -23,8 +23,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /** Keeps every block as it came, unread, in a scratch file, and compares key by key. */
-public final class FinalsFile implements Finals, Closeable {
-  private static final int MOST_WAITING_BLOCKS = 100_000;
+public final class FinalsFile implements ReceivedFinals, Closeable {
+  private static final int MAX_WAITING_BLOCKS = 100_000;
 
   private record Kept(
       int subscriber,
@@ -44,7 +44,7 @@ public final class FinalsFile implements Finals, Closeable {
           1,
           1,
           TimeUnit.SECONDS,
-          new ArrayBlockingQueue<>(MOST_WAITING_BLOCKS),
+          new ArrayBlockingQueue<>(MAX_WAITING_BLOCKS),
           new ThreadPoolExecutor.CallerRunsPolicy());
 
   private long size;
@@ -72,8 +72,8 @@ public final class FinalsFile implements Finals, Closeable {
   }
 
   @Override
-  public void compare(long window, Int2ObjectMap<Figures> expected, Verdict verdict) {
-    Comparison comparison = new Comparison(window, expected, busiest, verdict);
+  public void compare(long window, Int2ObjectMap<ResultFigures> expected, FailureLog failures) {
+    WindowComparison comparison = new WindowComparison(window, expected, busiest, failures);
     for (Kept kept : keptFor(window)) {
       comparison.add(kept.subscriber, kept.stage, withBytes(kept.label, read(kept)));
     }

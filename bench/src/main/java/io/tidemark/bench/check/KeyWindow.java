@@ -5,10 +5,10 @@ import java.util.List;
 
 /** One key's events in one window, totalled as {@code reference/results.py} does. */
 final class KeyWindow {
-  private final long start;
-  private final long end;
-  private final List<Counted> filed = new ArrayList<>();
-  private final List<Counted> signals = new ArrayList<>();
+  private final long startMicros;
+  private final long endMicros;
+  private final List<CountedEvent> filed = new ArrayList<>();
+  private final List<CountedEvent> signals = new ArrayList<>();
   private boolean touched;
   private long sum;
   private long sumLow;
@@ -18,26 +18,26 @@ final class KeyWindow {
   private long straddling;
   private long misfiled;
 
-  KeyWindow(long start, long length, List<Counted> events) {
-    this.start = start;
-    end = start + length;
+  KeyWindow(long startMicros, long lengthMicros, List<CountedEvent> events) {
+    this.startMicros = startMicros;
+    endMicros = startMicros + lengthMicros;
     events.forEach(this::add);
   }
 
-  private void add(Counted event) {
-    boolean touches = event.earliest() < end && event.latest() >= start;
+  private void add(CountedEvent event) {
+    boolean touches = event.earliest() < endMicros && event.latest() >= startMicros;
     boolean inside = holds(event.earliest()) && holds(event.latest());
-    boolean isFiled = holds(event.midpoint());
+    boolean isFiled = holds(event.midpointMicros());
     touched |= touches;
     straddling += isFiled && !inside ? 1 : 0;
-    misfiled += isFiled && !holds(event.trueTime()) ? 1 : 0;
+    misfiled += isFiled && !holds(event.trueTimeMicros()) ? 1 : 0;
     if (event.isSignal()) {
       signals.add(event);
       signalsFiled += isFiled ? 1 : 0;
     } else if (touches) {
       sumLow += inside ? event.amount() : Math.min(0, event.amount());
       sumHigh += inside ? event.amount() : Math.max(0, event.amount());
-      trueSum += holds(event.trueTime()) ? event.amount() : 0;
+      trueSum += holds(event.trueTimeMicros()) ? event.amount() : 0;
       if (isFiled) {
         sum += event.amount();
         filed.add(event);
@@ -45,12 +45,12 @@ final class KeyWindow {
     }
   }
 
-  private boolean holds(long time) {
-    return time >= start && time < end;
+  private boolean holds(long timeMicros) {
+    return timeMicros >= startMicros && timeMicros < endMicros;
   }
 
-  Figures figures(PairRule.Counts pairs) {
-    return new Figures(
+  ResultFigures figures(ReferencePairCounter.Counts pairs) {
+    return new ResultFigures(
         filed.size(),
         sum,
         sumLow,
@@ -67,12 +67,12 @@ final class KeyWindow {
   }
 
   /** The authorizations that are filed here. */
-  List<Counted> authorizations() {
+  List<CountedEvent> authorizations() {
     return filed;
   }
 
   /** The signals that are near enough to pair, wherever they are filed. */
-  List<Counted> signals() {
+  List<CountedEvent> signals() {
     return signals;
   }
 

@@ -1,26 +1,26 @@
 package io.tidemark.bench.local;
 
-import io.tidemark.bench.check.Check;
+import io.tidemark.bench.check.CheckStatistics;
+import io.tidemark.bench.check.FinalsCheck;
 import io.tidemark.bench.check.FinalsFile;
-import io.tidemark.bench.check.Findings;
-import io.tidemark.bench.load.Load;
-import io.tidemark.bench.load.Part;
-import io.tidemark.bench.load.Site;
-import io.tidemark.bench.load.Wall;
-import io.tidemark.bench.meter.Meter;
-import io.tidemark.bench.meter.Usage;
-import io.tidemark.bench.record.Doubt;
-import io.tidemark.bench.record.Failure;
+import io.tidemark.bench.load.LoadPart;
+import io.tidemark.bench.load.LoadRun;
+import io.tidemark.bench.load.RegionClients;
+import io.tidemark.bench.load.WallClock;
+import io.tidemark.bench.meter.RunUsage;
+import io.tidemark.bench.meter.UsageMeter;
+import io.tidemark.bench.record.FailureKind;
 import io.tidemark.bench.record.Observations;
-import io.tidemark.bench.report.Outcome;
-import io.tidemark.bench.traffic.Traffic;
-import io.tidemark.bench.workload.Plan;
+import io.tidemark.bench.record.UnknownCopies;
+import io.tidemark.bench.report.RunResult;
+import io.tidemark.bench.traffic.TrafficModel;
+import io.tidemark.bench.workload.RunPlan;
 import io.tidemark.bench.workload.Workload;
-import io.tidemark.cli.local.Folders;
-import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.cli.local.LocalSpec;
-import io.tidemark.cli.operate.Progress;
+import io.tidemark.cli.operate.ProgressBar;
 import io.tidemark.cluster.Settings;
+import io.tidemark.server.local.Folders;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
@@ -52,14 +52,14 @@ public final class LocalRun {
       Path parent,
       Integer port,
       boolean keepData,
-      long linger) {}
+      long lingerMicros) {}
 
   private final Workload workload;
   private final Options options;
   private final PrintWriter log;
   private final Settings settings;
   private final List<ClockSpec> clocks;
-  private final Collection<Doubt> doubts = new ConcurrentLinkedQueue<>();
+  private final Collection<UnknownCopies> unknowns = new ConcurrentLinkedQueue<>();
   private Path dir;
 
   private volatile LocalCluster local;
@@ -69,14 +69,14 @@ public final class LocalRun {
     this.options = options;
     this.log = log;
     settings = Settings.of(options.settings);
-    long now = Wall.now();
+    long now = WallClock.nowMicros();
     clocks =
         workload.clocks().draw(workload.nodesEver(), workload.seed()).stream()
             .map(clock -> clock.driftingFrom(now))
             .toList();
   }
 
-  public Outcome run() throws IOException, InterruptedException {
+  public RunResult run() throws IOException, InterruptedException {
     Path parent =
         Objects.requireNonNullElse(options.parent, Path.of(System.getProperty("java.io.tmpdir")));
     dir = Files.createTempDirectory(Files.createDirectories(parent), "tidemark-bench-");
@@ -103,44 +103,45 @@ public final class LocalRun {
             .clocks(clocks);
     Optional.ofNullable(options.port).ifPresent(spec::port);
     log.printf("Starting %d nodes in %s%n", workload.nodes(), dir);
-    long started = Wall.now();
+    long started = WallClock.nowMicros();
 
-    var progress = new Progress(log, workload.nodes(), System.nanoTime());
+    var progress = new ProgressBar(log, workload.nodes(), System.nanoTime());
     local = LocalCluster.start(spec);
     local.awaitReady(progress);
-    return (Wall.now() - started) / 1e6;
+    return (WallClock.nowMicros() - started) / 1e6;
   }
 
-  private Site.Access access() {
-    return new Site.Access(local.file(), local.token(), local.sslContext());
+  private RegionClients.Endpoint access() {
+    return new RegionClients.Endpoint(local.file(), local.token(), local.sslContext());
   }
 
-  private List<Site> connect() throws IOException {
-    List<Site> sites = new ArrayList<>();
+  private List<RegionClients> connect() throws IOException {
+    List<RegionClients> sites = new ArrayList<>();
     for (int region = 0; region < Workload.REGIONS; region++) {
-      sites.add(Site.connect(new Part(region, Workload.REGIONS), access()));
+      sites.add(RegionClients.connect(new LoadPart(region, Workload.REGIONS), access()));
     }
     return sites;
   }
 
-  private Outcome loadAndCheck(List<Site> sites, double startSeconds)
+  private RunResult loadAndCheck(List<RegionClients> sites, double startSeconds)
       throws IOException, InterruptedException {
-    long start = ((Wall.now() + Micros.SECOND / 2) / Micros.SECOND + 1) * Micros.SECOND;
+    long start = ((WallClock.nowMicros() + Micros.SECOND / 2) / Micros.SECOND + 1) * Micros.SECOND;
     Observations seen =
-        Observations.empty(new Traffic(new Plan(workload, settings, start, options.linger, 0)));
+        Observations.empty(
+            new TrafficModel(new RunPlan(workload, settings, start, options.lingerMicros, 0)));
     try (FinalsFile finals =
         new FinalsFile(dir.resolve("received-finals"), seen.traffic().busiestKeys())) {
-      Usage usage = load(sites, seen, finals);
+      RunUsage usage = load(sites, seen, finals);
       long diskBytes = diskBytes();
-      long checking = Wall.now();
-      long inDoubt = doubts.stream().mapToLong(doubt -> doubt.serials().length).sum();
+      long checking = WallClock.nowMicros();
+      long inDoubt = unknowns.stream().mapToLong(unknown -> unknown.serials().length).sum();
       log.printf(
           Locale.ROOT,
           "Checking every final; %,d copies without a receipt are looked up in the lanes.%n",
           inDoubt);
-      LaneSearch.resolve(doubts, local, seen);
-      Findings findings = Check.run(seen, finals, new SimulatedTime(clocks));
-      return new Outcome(
+      LaneSearch.resolve(unknowns, local, seen);
+      CheckStatistics findings = FinalsCheck.run(seen, finals, new SimulatedTime(clocks));
+      return new RunResult(
           seen,
           findings,
           usage,
@@ -149,29 +150,30 @@ public final class LocalRun {
               "start_s",
               startSeconds,
               "check_s",
-              (Wall.now() - checking) / 1e6,
+              (WallClock.nowMicros() - checking) / 1e6,
               "copies_in_doubt",
               inDoubt));
     }
   }
 
-  private Usage load(List<Site> sites, Observations seen, FinalsFile finals)
+  private RunUsage load(List<RegionClients> sites, Observations seen, FinalsFile finals)
       throws InterruptedException {
-    Meter meter =
-        new Meter(
+    UsageMeter meter =
+        new UsageMeter(
             seen.plan(),
             this::access,
             IntStream.range(0, workload.nodesEver()).boxed().toList(),
             local::pids);
-    try (Saboteur saboteur = new Saboteur(local, seen.plan(), meter, clocks, seen.verdict(), log);
-        Load load = new Load(sites, seen, finals, true, doubts::add)) {
-      load.await(saboteur::isDone, log);
+    try (WorkloadFaultInjector injector =
+            new WorkloadFaultInjector(local, seen.plan(), meter, clocks, seen.failures(), log);
+        LoadRun load = new LoadRun(sites, seen, finals, true, unknowns::add)) {
+      load.await(injector::isDone, log);
     }
-    Usage usage = meter.finish(seen.verdict());
+    RunUsage usage = meter.finish(seen.failures());
     for (int node : local.nodes()) {
-      seen.verdict()
+      seen.failures()
           .add(
-              Failure.MISHAPS,
+              FailureKind.MISHAPS,
               local.running(node) ? 0 : 1,
               () -> local.cluster().name(node) + " ended by itself:\n" + endOfLog(node));
     }

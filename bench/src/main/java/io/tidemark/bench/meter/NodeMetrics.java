@@ -1,6 +1,6 @@
 package io.tidemark.bench.meter;
 
-import io.tidemark.bench.load.Site;
+import io.tidemark.bench.load.RegionClients;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -16,14 +16,14 @@ import java.util.stream.Collectors;
 final class NodeMetrics {
   private static final Pattern UNLABELLED_SAMPLE =
       Pattern.compile("^(\\w+) (-?[\\d.]+(?:[eE][-+]?\\d+)?)$", Pattern.MULTILINE);
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  private final Supplier<Site.Access> current;
+  private final Supplier<RegionClients.Endpoint> current;
   private final HttpClient http;
 
-  NodeMetrics(Supplier<Site.Access> current) {
+  NodeMetrics(Supplier<RegionClients.Endpoint> current) {
     this.current = current;
-    Site.Access access = current.get();
+    RegionClients.Endpoint access = current.get();
     HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -33,13 +33,13 @@ final class NodeMetrics {
 
   /** By name; empty if the node does not answer, or is not a member now. */
   CompletableFuture<Map<String, Double>> of(int node) {
-    Site.Access access = current.get();
+    RegionClients.Endpoint access = current.get();
     if (!access.file().present().contains(node)) {
       return CompletableFuture.completedFuture(Map.of());
     }
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(access.file().clientUrl(node) + "/metrics"))
-            .timeout(PATIENCE);
+            .timeout(TIMEOUT);
     if (access.token() != null) {
       request.header("Authorization", "Bearer " + access.token());
     }

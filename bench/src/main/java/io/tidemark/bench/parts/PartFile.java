@@ -4,18 +4,18 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
-import io.tidemark.bench.check.Checksums;
-import io.tidemark.bench.load.Part;
-import io.tidemark.bench.meter.Usage;
+import io.tidemark.bench.check.FinalsChecksums;
+import io.tidemark.bench.load.LoadPart;
+import io.tidemark.bench.meter.RunUsage;
+import io.tidemark.bench.record.FailureLog;
+import io.tidemark.bench.record.FinalArrivals;
 import io.tidemark.bench.record.Observations;
+import io.tidemark.bench.record.ProducerStatistics;
 import io.tidemark.bench.record.Samples;
-import io.tidemark.bench.record.Tally;
-import io.tidemark.bench.record.Timeline;
-import io.tidemark.bench.record.Verdict;
-import io.tidemark.bench.workload.Plan;
+import io.tidemark.bench.workload.RunPlan;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -28,7 +28,10 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.HdrHistogram.Histogram;
 
-/** All that one part saw: a version, a summary in JSON, and then its counts and ledger, gzipped. */
+/**
+ * All that one part saw: a version, a summary in JSON, and then its counts and receipt log,
+ * gzipped.
+ */
 final class PartFile {
   private static final int VERSION = 2;
   private static final ObjectMapper JSON =
@@ -37,26 +40,31 @@ final class PartFile {
           .setVisibility(PropertyAccessor.IS_GETTER, JsonAutoDetect.Visibility.NONE);
 
   record Summary(
-      Plan plan,
-      Part part,
-      Usage usage,
+      RunPlan plan,
+      LoadPart part,
+      RunUsage usage,
       long copiesInDoubt,
-      Map<Long, Timeline.Arrival> totals,
-      Map<Long, Timeline.Arrival> pairs,
-      List<Checksums.Row> checksums,
+      Map<Long, FinalArrivals.Arrival> totals,
+      Map<Long, FinalArrivals.Arrival> pairs,
+      List<FinalsChecksums.Row> checksums,
       Samples samples,
-      Verdict.Summary verdict) {}
+      FailureLog.Summary verdict) {}
 
   private final Summary summary;
-  private final Reader rest;
+  private final WireReader rest;
 
-  private PartFile(Summary summary, Reader rest) {
+  private PartFile(Summary summary, WireReader rest) {
     this.summary = summary;
     this.rest = rest;
   }
 
   static void write(
-      Path path, Part part, Observations seen, Checksums checksums, Usage usage, long copiesInDoubt)
+      Path path,
+      LoadPart part,
+      Observations seen,
+      FinalsChecksums checksums,
+      RunUsage usage,
+      long copiesInDoubt)
       throws IOException {
     Summary summary =
         new Summary(
@@ -68,10 +76,10 @@ final class PartFile {
             seen.pairs().all(),
             checksums.rows(),
             seen.samples(),
-            seen.verdict().summary());
-    Writer out = new Writer().int32(VERSION).bytes(JSON.writeValueAsBytes(summary));
+            seen.failures().summary());
+    WireWriter out = new WireWriter().int32(VERSION).bytes(JSON.writeValueAsBytes(summary));
     writeTally(seen.tally(), out);
-    LedgerCodec.write(seen.ledger(), seen.plan(), part, out);
+    ReceiptLogCodec.write(seen.receiptLog(), seen.plan(), part, out);
     try (OutputStream file = new GZIPOutputStream(Files.newOutputStream(path))) {
       file.write(out.array(), 0, out.size());
     }
@@ -79,7 +87,7 @@ final class PartFile {
 
   static PartFile read(Path path) {
     try (InputStream file = new GZIPInputStream(Files.newInputStream(path))) {
-      Reader in = new Reader(file.readAllBytes());
+      WireReader in = new WireReader(file.readAllBytes());
       if (in.int32() != VERSION) {
         throw new IOException("It is from another version of Tidemark.");
       }
@@ -94,18 +102,18 @@ final class PartFile {
   }
 
   /** Call it once. */
-  void addTo(Observations seen, Checksums checksums) {
+  void addTo(Observations seen, FinalsChecksums checksums) {
     summary.totals.forEach(seen.totals()::add);
     summary.pairs.forEach(seen.pairs()::add);
     summary.checksums.forEach(checksums::add);
     seen.samples().authorizations().addAll(summary.samples.authorizations());
     seen.samples().provisionals().addAll(summary.samples.provisionals());
-    seen.verdict().add(summary.verdict);
+    seen.failures().add(summary.verdict);
     seen.tally().add(readTally(rest));
-    LedgerCodec.read(rest, summary.plan, summary.part, seen.ledger());
+    ReceiptLogCodec.read(rest, summary.plan, summary.part, seen.receiptLog());
   }
 
-  private static void writeTally(Tally tally, Writer out) {
+  private static void writeTally(ProducerStatistics tally, WireWriter out) {
     out.varint(tally.offered).varint(tally.saved).varint(tally.shed);
     Arrays.stream(tally.refused).forEach(out::varint);
     for (Histogram histogram : tally.histograms()) {
@@ -118,8 +126,8 @@ final class PartFile {
     }
   }
 
-  private static Tally readTally(Reader in) {
-    Tally tally = new Tally();
+  private static ProducerStatistics readTally(WireReader in) {
+    ProducerStatistics tally = new ProducerStatistics();
     tally.offered = in.varint();
     tally.saved = in.varint();
     tally.shed = in.varint();

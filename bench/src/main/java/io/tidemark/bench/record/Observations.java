@@ -1,8 +1,8 @@
 package io.tidemark.bench.record;
 
-import io.tidemark.bench.traffic.Draw;
-import io.tidemark.bench.traffic.Traffic;
-import io.tidemark.bench.workload.Plan;
+import io.tidemark.bench.traffic.GeneratedEvent;
+import io.tidemark.bench.traffic.TrafficModel;
+import io.tidemark.bench.workload.RunPlan;
 import io.tidemark.event.Event;
 import io.tidemark.result.Stage;
 import io.tidemark.time.Stamp;
@@ -11,46 +11,46 @@ import java.util.Objects;
 
 /** All that the clients of a run saw, apart from the finals' contents. */
 public record Observations(
-    Traffic traffic,
-    Ledger ledger,
-    Tally tally,
-    Timeline totals,
-    Timeline pairs,
+    TrafficModel traffic,
+    ReceiptLog receiptLog,
+    ProducerStatistics tally,
+    FinalArrivals totals,
+    FinalArrivals pairs,
     Samples samples,
-    Verdict verdict) {
+    FailureLog failures) {
   public static final List<Stage> STAGES = List.of(Stage.TOTALS_FINAL, Stage.FINAL);
 
-  public static Observations empty(Traffic traffic) {
+  public static Observations empty(TrafficModel traffic) {
     return new Observations(
         traffic,
-        new Ledger(traffic),
-        new Tally(),
-        new Timeline(),
-        new Timeline(),
+        new ReceiptLog(traffic),
+        new ProducerStatistics(),
+        new FinalArrivals(),
+        new FinalArrivals(),
         new Samples(),
-        new Verdict());
+        new FailureLog());
   }
 
-  public Plan plan() {
+  public RunPlan plan() {
     return traffic.plan();
   }
 
-  public Timeline timeline(Stage stage) {
+  public FinalArrivals timeline(Stage stage) {
     return stage == Stage.FINAL ? pairs : totals;
   }
 
   /** The last window that a saved copy touches. */
   public long lastWindow() {
-    return plan().settings().windowOf(ledger.latest());
+    return plan().settings().windowOf(receiptLog.latest());
   }
 
   /** Whether a copy that the cluster shows has the content that was sent. If not, that is wrong. */
   public boolean confirms(long serial, Event found) {
-    Event sent = new Draw(traffic).at(serial).toEvent();
+    Event sent = new GeneratedEvent(traffic).at(serial).toEvent();
     Stamp stamp = Objects.requireNonNullElse(sent.stamp(), found.stamp());
     boolean same = sent.withStamp(stamp).equals(found.withSent(sent.sent()));
     if (!same) {
-      verdict.add(Failure.WRONG, 1, () -> sent + " was saved as " + found);
+      failures.add(FailureKind.WRONG, 1, () -> sent + " was saved as " + found);
     }
     return same;
   }

@@ -1,6 +1,6 @@
 package io.tidemark.bench.record;
 
-import io.tidemark.bench.traffic.Traffic;
+import io.tidemark.bench.traffic.TrafficModel;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.result.PairCounts;
 import io.tidemark.time.Stamp;
@@ -16,13 +16,13 @@ public record Samples(Queue<Authorization> authorizations, Queue<Provisional> pr
   /** So few that a provisional count and sum tell which of them are in. */
   private static final double WATCHED_AUTHORIZATIONS_PER_WINDOW = 4;
 
-  /** One authorization's own pairs, as they were called final at {@code time}. */
-  public record Authorization(long serial, long time, Stamp stamp, PairCounts pairs) {}
+  /** One authorization's own pairs, as they were called final at {@code timeMicros}. */
+  public record Authorization(long serial, long timeMicros, Stamp stamp, PairCounts pairs) {}
 
-  /** A watched merchant's totals, as a subscriber had them at {@code time}. */
-  public record Provisional(int merchant, long window, long time, long count, long sum) {}
+  /** A watched merchant's totals, as a subscriber had them at {@code timeMicros}. */
+  public record Provisional(int merchant, long window, long timeMicros, long count, long sum) {}
 
-  public static List<Integer> watched(Traffic traffic) {
+  public static List<Integer> watched(TrafficModel traffic) {
     return traffic.quietMerchants(
         Workload.REGIONS * WATCHED_PER_REGION, WATCHED_AUTHORIZATIONS_PER_WINDOW);
   }

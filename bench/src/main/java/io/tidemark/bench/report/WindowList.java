@@ -1,7 +1,7 @@
 package io.tidemark.bench.report;
 
 import io.tidemark.bench.record.Observations;
-import io.tidemark.bench.workload.Plan;
+import io.tidemark.bench.workload.RunPlan;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,13 +11,14 @@ public final class WindowList {
 
   /** The lines of a CSV file, with the warm-up's windows too. */
   public static List<String> csv(Observations seen) {
-    Plan plan = seen.plan();
-    long[] totals = new WindowTimes(plan, seen.totals()).ending(plan.start(), plan.end());
-    long[] pairs = new WindowTimes(plan, seen.pairs()).ending(plan.start(), plan.end());
+    RunPlan plan = seen.plan();
+    long[] totals =
+        new WindowTimes(plan, seen.totals()).ending(plan.startMicros(), plan.endMicros());
+    long[] pairs = new WindowTimes(plan, seen.pairs()).ending(plan.startMicros(), plan.endMicros());
     List<String> lines = new ArrayList<>(List.of("window_end_us,totals_ms,pairs_ms"));
-    long end = plan.settings().windowOf(plan.start());
+    long end = plan.settings().windowOf(plan.startMicros());
     for (int i = 0; i < totals.length; i++) {
-      end += plan.settings().window();
+      end += plan.settings().windowMicros();
       lines.add(end + "," + Latency.ms(totals[i]) + "," + Latency.ms(pairs[i]));
     }
     return lines;

@@ -1,7 +1,7 @@
 package io.tidemark.bench.report;
 
-import io.tidemark.bench.record.Timeline;
-import io.tidemark.bench.workload.Plan;
+import io.tidemark.bench.record.FinalArrivals;
+import io.tidemark.bench.workload.RunPlan;
 import java.util.Arrays;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
@@ -9,28 +9,29 @@ import java.util.stream.LongStream;
 /**
  * How long after their true ends windows were final. One that never was counts until the deadline.
  */
-record WindowTimes(Plan plan, Timeline timeline) {
+record WindowTimes(RunPlan plan, FinalArrivals timeline) {
   /** The windows that ended in the measured period. */
   long[] measured() {
-    return ending(plan.measuredFrom(), plan.end());
+    return ending(plan.measuredFromMicros(), plan.endMicros());
   }
 
-  /** In order, the windows that ended after {@code from} and up to {@code to}. */
-  long[] ending(long from, long to) {
-    return ending(from, to, Timeline.Arrival::last);
+  /** In order, the windows that ended after {@code fromMicros} and up to {@code toMicros}. */
+  long[] ending(long fromMicros, long toMicros) {
+    return ending(fromMicros, toMicros, FinalArrivals.Arrival::lastMicros);
   }
 
   /** The same for some of each window's blocks. Windows without any such are left out. */
-  long[] ending(long from, long to, ToLongFunction<Timeline.Arrival> time) {
-    long length = plan.settings().window();
+  long[] ending(long fromMicros, long toMicros, ToLongFunction<FinalArrivals.Arrival> time) {
+    long length = plan.settings().windowMicros();
     return LongStream.iterate(
-            plan.settings().windowOf(from) + length,
-            end -> end <= Math.min(to, plan.end()),
+            plan.settings().windowOf(fromMicros) + length,
+            end -> end <= Math.min(toMicros, plan.endMicros()),
             end -> end + length)
         .flatMap(
             end -> {
-              Timeline.Arrival arrival = timeline.of(end - length);
-              long arrived = arrival.isComplete() ? time.applyAsLong(arrival) : plan.deadline();
+              FinalArrivals.Arrival arrival = timeline.of(end - length);
+              long arrived =
+                  arrival.isComplete() ? time.applyAsLong(arrival) : plan.deadlineMicros();
               return arrived == 0 ? LongStream.empty() : LongStream.of(arrived - end);
             })
         .toArray();

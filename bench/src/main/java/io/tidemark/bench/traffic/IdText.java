@@ -21,18 +21,18 @@ final class IdText {
 
   static void write(IdStyle style, long number, byte[] out) {
     int high = (int) (number >>> 32);
-    long filling = Dice.mix(~number);
+    long filling = StatelessRandom.mix(~number);
     switch (style) {
       case HEX -> {
-        Hex.write(high, out, 0);
-        Hex.write((int) number, out, 8);
+        HexKeys.write(high, out, 0);
+        HexKeys.write((int) number, out, 8);
       }
       case UUID -> {
-        Hex.write(high, out, 0);
-        Hex.write((int) filling, out, 9);
-        Hex.write((int) (filling >>> 32), out, 17);
-        Hex.write((int) (Dice.mix(filling)), out, 20);
-        Hex.write((int) number, out, 28);
+        HexKeys.write(high, out, 0);
+        HexKeys.write((int) filling, out, 9);
+        HexKeys.write((int) (filling >>> 32), out, 17);
+        HexKeys.write((int) (StatelessRandom.mix(filling)), out, 20);
+        HexKeys.write((int) number, out, 28);
         out[8] = out[13] = out[18] = out[23] = '-';
         out[14] = '4';
         out[19] = '8';
@@ -48,13 +48,13 @@ final class IdText {
   /** The id must have the style's length. If it is no such id, the number is arbitrary. */
   static long read(IdStyle style, byte[] id) {
     return switch (style) {
-      case HEX, UUID -> Hex.read(id, 0, 8) << 32 | Hex.read(id, id.length - 8, 8);
+      case HEX, UUID -> HexKeys.read(id, 0, 8) << 32 | HexKeys.read(id, id.length - 8, 8);
       case TEXT -> readHalf(id, PREFIX.length) << 32 | readHalf(id, PREFIX.length + HALF);
     };
   }
 
   private static void writeHalf(int half, long filling, byte[] out, int offset) {
-    long value = (long) Dice.below(filling, FILLINGS) << 32 | half & 0xFFFFFFFFL;
+    long value = (long) StatelessRandom.below(filling, FILLINGS) << 32 | half & 0xFFFFFFFFL;
     for (int i = HALF - 1; i >= 0; i--) {
       out[offset + i] = ALPHABET[(int) (value % ALPHABET.length)];
       value /= ALPHABET.length;

@@ -22,7 +22,9 @@ final class Zipf {
   /** From 1 to {@code count}. */
   int rank(long seed) {
     for (int n = 1; ; n++) {
-      double area = highestArea + Dice.share(Dice.roll(seed, n)) * (lowestArea - highestArea);
+      double area =
+          highestArea
+              + StatelessRandom.share(StatelessRandom.roll(seed, n)) * (lowestArea - highestArea);
       double x = inverseArea(area);
       int rank = Math.max(1, Math.min(count, (int) (x + 0.5)));
       if (rank - x <= surelyAccepted || area >= area(rank + 0.5) - weight(rank)) {

@@ -8,22 +8,22 @@ import java.util.stream.Collectors;
 /**
  * A file of {@code workloads/}, read and scaled. Times are microseconds from the start of the run.
  *
- * @param length how long new events are sent, warm-up included
+ * @param lengthMicros how long new events are sent, warm-up included
  */
 public record Workload(
     String name,
     long seed,
-    long length,
-    long warmup,
+    long lengthMicros,
+    long warmupMicros,
     int nodes,
-    Rate rate,
+    RateSchedule rate,
     List<Double> regionWeights,
     Shares shares,
     Merchants merchants,
     List<Hot> hot,
     ClockSpec.Limits clocks,
     IdStyle ids,
-    List<Fault> faults) {
+    List<WorkloadFault> faults) {
 
   public static final int REGIONS = 6;
 
@@ -37,7 +37,7 @@ public record Workload(
 
   public record Range(long least, long most) {
     /** The value that lies {@code share} of the way through. */
-    public long at(double share) {
+    public long atMicros(double share) {
       return least + Math.round(share * (most - least));
     }
   }
@@ -77,7 +77,7 @@ public record Workload(
   public int nodesEver() {
     return nodes
         + faults.stream()
-            .filter(fault -> fault.type() == Fault.Type.ADD)
+            .filter(fault -> fault.type() == WorkloadFault.Type.ADD)
             .mapToInt(fault -> fault.victims().size())
             .sum();
   }

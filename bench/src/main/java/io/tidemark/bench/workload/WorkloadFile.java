@@ -21,10 +21,10 @@ import java.util.OptionalDouble;
 
 /** Reads and scales a workload as {@code workloads/README.md} says. Errors are fit for the user. */
 public final class WorkloadFile {
-  private static final int LONGEST_SECONDS = 100_000;
-  private static final int MOST = Integer.MAX_VALUE;
-  private static final int MOST_HOT_ENTRIES = 100;
-  private static final long DATA_LOSS_GAP = 30 * Micros.SECOND;
+  private static final int MAX_SECONDS = 100_000;
+  private static final int MAX = Integer.MAX_VALUE;
+  private static final int MAX_HOT_ENTRIES = 100;
+  private static final long DATA_LOSS_GAP_MICROS = 30 * Micros.SECOND;
   private static final double ROUNDING = 1e-9;
 
   private final Flags flags;
@@ -32,30 +32,29 @@ public final class WorkloadFile {
   private final int nodesInFile;
   private final int nodes;
   private final long length;
-  private final Rate rate;
+  private final RateSchedule rate;
   private final double factor;
-  private final Fleet fleet;
+  private final WorkloadNodes workloadNodes;
 
-  private WorkloadFile(Fields file, Flags flags) {
+  private WorkloadFile(StrictJsonObject file, Flags flags) {
     this.flags = flags;
     seed =
         Objects.requireNonNullElse(
             flags.seed(), file.whole("seed", Long.MIN_VALUE, Long.MAX_VALUE));
     nodesInFile = (int) file.whole("nodes", Workload.REGIONS, 100_000);
     nodes = Objects.requireNonNullElse(flags.nodes(), nodesInFile);
-    fleet = new Fleet(nodes);
+    workloadNodes = new WorkloadNodes(nodes);
     length =
         seconds(
-            Objects.requireNonNullElse(
-                flags.seconds(), file.number("seconds", 1, LONGEST_SECONDS)));
+            Objects.requireNonNullElse(flags.seconds(), file.number("seconds", 1, MAX_SECONDS)));
     rate = rate(file);
     factor = flags.rate() == null ? 1 : flags.rate() / rate.highest();
     require(
         nodes >= Workload.REGIONS,
         "--nodes is " + nodes + ", but a workload needs at least 6, one in each region.");
     require(
-        length >= Micros.SECOND && length <= seconds(LONGEST_SECONDS),
-        "--seconds must be from 1 to " + LONGEST_SECONDS + ".");
+        length >= Micros.SECOND && length <= seconds(MAX_SECONDS),
+        "--seconds must be from 1 to " + MAX_SECONDS + ".");
     require(
         factor > 0 && rate.highest() * factor <= 1e8,
         "The rate must be above 0 and at most 100 million.");
@@ -69,16 +68,16 @@ public final class WorkloadFile {
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("The workload is not JSON: " + e.getOriginalMessage(), e);
     }
-    return Fields.read(tree, "", file -> new WorkloadFile(file, flags).workload(file));
+    return StrictJsonObject.read(tree, "", file -> new WorkloadFile(file, flags).workload(file));
   }
 
-  private Workload workload(Fields file) {
+  private Workload workload(StrictJsonObject file) {
     Merchants merchants = file.object("merchants", this::merchants);
     return new Workload(
         file.text("name"),
         seed,
         length,
-        warmup(file),
+        warmupMicros(file),
         nodes,
         rate.times(factor),
         regionWeights(file),
@@ -91,26 +90,26 @@ public final class WorkloadFile {
   }
 
   /** A run too short for its warm-up measures its second half. */
-  private long warmup(Fields file) {
-    long warmup = seconds(file.number("warmup_seconds", 0, LONGEST_SECONDS, 10));
+  private long warmupMicros(StrictJsonObject file) {
+    long warmup = seconds(file.number("warmup_seconds", 0, MAX_SECONDS, 10));
     return warmup + Micros.SECOND <= length ? warmup : length / 2 / Micros.SECOND * Micros.SECOND;
   }
 
-  private static Rate rate(Fields file) {
-    List<Rate.Point> points = new ArrayList<>();
+  private static RateSchedule rate(StrictJsonObject file) {
+    List<RateSchedule.Point> points = new ArrayList<>();
     for (List<Double> row : file.rows("rate", 2)) {
       if (!points.isEmpty() && seconds(row.get(0)) < points.get(points.size() - 1).time()) {
         throw file.bad("rate", "must have its points in order of time");
       }
-      points.add(new Rate.Point(seconds(row.get(0)), row.get(1)));
+      points.add(new RateSchedule.Point(seconds(row.get(0)), row.get(1)));
     }
     if (points.stream().noneMatch(point -> point.perSecond() > 0)) {
       throw file.bad("rate", "needs a point above 0");
     }
-    return new Rate(points);
+    return new RateSchedule(points);
   }
 
-  private static List<Double> regionWeights(Fields file) {
+  private static List<Double> regionWeights(StrictJsonObject file) {
     if (!file.has("region_weights")) {
       return Collections.nCopies(Workload.REGIONS, 1.0);
     }
@@ -121,7 +120,7 @@ public final class WorkloadFile {
     return weights;
   }
 
-  private static Shares shares(Fields file) {
+  private static Shares shares(StrictJsonObject file) {
     Shares shares =
         new Shares(
             file.share("authorization_share", 0.5),
@@ -142,29 +141,29 @@ public final class WorkloadFile {
     return shares;
   }
 
-  private Merchants merchants(Fields merchants) {
+  private Merchants merchants(StrictJsonObject merchants) {
     return new Merchants(
-        scaled(merchants.whole("count", 1, MOST), factor),
+        scaled(merchants.whole("count", 1, MAX), factor),
         merchants.number("zipf", 0, 10),
-        scaled(merchants.count("devices", 1, MOST, 100_000), factor));
+        scaled(merchants.count("devices", 1, MAX, 100_000), factor));
   }
 
-  private List<Hot> hot(Fields file, Merchants merchants) {
+  private List<Hot> hot(StrictJsonObject file, Merchants merchants) {
     List<Hot> entries =
         file.objects(
             "hot",
             (entry, position) ->
                 new Hot(
-                    seconds(entry.number("from", 0, LONGEST_SECONDS)),
-                    seconds(entry.number("to", 0, LONGEST_SECONDS)),
+                    seconds(entry.number("from", 0, MAX_SECONDS)),
+                    seconds(entry.number("to", 0, MAX_SECONDS)),
                     (int) entry.whole("merchants", 1, 10_000_000),
                     entry.number("share", 0, 1),
                     region(entry),
                     entry.has("devices")
-                        ? scaled(entry.whole("devices", 1, MOST), factor)
+                        ? scaled(entry.whole("devices", 1, MAX), factor)
                         : merchants.devices()));
-    if (entries.size() > MOST_HOT_ENTRIES) {
-      throw file.bad("hot", "has " + entries.size() + " entries; the limit is " + MOST_HOT_ENTRIES);
+    if (entries.size() > MAX_HOT_ENTRIES) {
+      throw file.bad("hot", "has " + entries.size() + " entries; the limit is " + MAX_HOT_ENTRIES);
     }
     for (Hot entry : entries) {
       if (entries.stream().mapToDouble(other -> other.shareAt(entry.from())).sum() > 1 + ROUNDING) {
@@ -174,7 +173,7 @@ public final class WorkloadFile {
     return entries;
   }
 
-  private static IdStyle ids(Fields file) {
+  private static IdStyle ids(StrictJsonObject file) {
     String name = file.has("ids") ? file.text("ids") : "hex";
     if (!List.of("hex", "uuid", "text").contains(name)) {
       throw file.bad("ids", "is '" + name + "', but must be hex, uuid or text");
@@ -182,7 +181,7 @@ public final class WorkloadFile {
     return IdStyle.valueOf(name.toUpperCase(Locale.ROOT));
   }
 
-  private static ClockSpec.Limits clocks(Fields clocks) {
+  private static ClockSpec.Limits clocks(StrictJsonObject clocks) {
     long offset = millis(clocks.number("offset_ms", 0, 1e6));
     Range bound = range(clocks, "bound_ms");
     if (bound.most() < offset) {
@@ -199,8 +198,8 @@ public final class WorkloadFile {
   }
 
   /** Faults that would start after the last event are left out. */
-  private List<Fault> faults(Fields file) {
-    List<Fault> faults =
+  private List<WorkloadFault> faults(StrictJsonObject file) {
+    List<WorkloadFault> faults =
         file.objects("faults", this::fault).stream().filter(fault -> fault.at() < length).toList();
     for (int i = 0; i < faults.size(); i++) {
       for (int k = 0; k < i; k++) {
@@ -210,31 +209,31 @@ public final class WorkloadFile {
     return faults;
   }
 
-  private Fault fault(Fields fault, int position) {
-    Fault.Type type = type(fault);
-    long at = seconds(fault.number("at", 0, LONGEST_SECONDS));
-    long end = at + seconds(fault.number("for", 0, LONGEST_SECONDS));
+  private WorkloadFault fault(StrictJsonObject fault, int position) {
+    WorkloadFault.Type type = type(fault);
+    long at = seconds(fault.number("at", 0, MAX_SECONDS));
+    long end = at + seconds(fault.number("for", 0, MAX_SECONDS));
     int region = region(fault);
-    int count = fault.count("nodes", 1, MOST, MOST);
-    if (count == MOST && region == Workload.ANY_REGION) {
+    int count = fault.count("nodes", 1, MAX, MAX);
+    if (count == MAX && region == Workload.ANY_REGION) {
       throw fault.bad("nodes", "or region is needed");
     }
     long pick = fault.has("pick") ? fault.whole("pick", Long.MIN_VALUE, Long.MAX_VALUE) : position;
-    int wanted = count == 1 || count == MOST ? count : scaled(count, (double) nodes / nodesInFile);
-    if (type == Fault.Type.ADD && count == MOST) {
+    int wanted = count == 1 || count == MAX ? count : scaled(count, (double) nodes / nodesInFile);
+    if (type == WorkloadFault.Type.ADD && count == MAX) {
       throw fault.bad("nodes", "is needed for an add");
     }
     List<Integer> victims =
-        type == Fault.Type.ADD
-            ? fleet.add(wanted, region)
-            : Fault.chooseVictims(seed, pick, fleet.in(region), wanted);
-    if (type == Fault.Type.REMOVE) {
-      fleet.remove(victims);
+        type == WorkloadFault.Type.ADD
+            ? workloadNodes.add(wanted, region)
+            : WorkloadFault.chooseVictims(seed, pick, workloadNodes.in(region), wanted);
+    if (type == WorkloadFault.Type.REMOVE) {
+      workloadNodes.remove(victims);
     }
     if (type.losesData() && victims.size() != 1) {
       throw fault.bad("nodes", "must be 1 for a wipe or a rollback");
     }
-    return new Fault(
+    return new WorkloadFault(
         at,
         flags.seconds() == null ? end : Math.min(end, length),
         type,
@@ -243,16 +242,17 @@ public final class WorkloadFile {
         victims);
   }
 
-  private static Fault.Type type(Fields fault) {
-    List<String> labels = Arrays.stream(Fault.Type.values()).map(Fault.Type::label).toList();
+  private static WorkloadFault.Type type(StrictJsonObject fault) {
+    List<String> labels =
+        Arrays.stream(WorkloadFault.Type.values()).map(WorkloadFault.Type::label).toList();
     int index = labels.indexOf(fault.text("do"));
     if (index < 0) {
       throw fault.bad("do", "is '" + fault.text("do") + "', but must be one of " + labels);
     }
-    return Fault.Type.values()[index];
+    return WorkloadFault.Type.values()[index];
   }
 
-  private static long size(Fields fault, Fault.Type type) {
+  private static long size(StrictJsonObject fault, WorkloadFault.Type type) {
     return switch (type) {
       case ROLLBACK, SLOW, CLOCK_WIDEN -> millis(fault.number("ms", 0, 1e9));
       case CLOCK_JUMP -> millis(fault.number("ms", -1e12, 1e12));
@@ -261,8 +261,8 @@ public final class WorkloadFile {
     };
   }
 
-  private static void requireApart(Fault a, Fault b) {
-    long gap = Math.max(a.at() - b.end(), b.at() - a.end());
+  private static void requireApart(WorkloadFault a, WorkloadFault b) {
+    long gap = Math.max(a.at() - b.endMicros(), b.at() - a.endMicros());
     String both =
         "The %s at %s and the %s at %s"
             .formatted(
@@ -271,7 +271,7 @@ public final class WorkloadFile {
         !a.type().changesMembers() && !b.type().changesMembers() || a.at() <= b.at(),
         both + " must be listed in order of time, since one changes the members.");
     require(
-        !a.type().losesData() || !b.type().losesData() || gap >= DATA_LOSS_GAP,
+        !a.type().losesData() || !b.type().losesData() || gap >= DATA_LOSS_GAP_MICROS,
         both + " must be at least 30 s apart.");
     require(
         !a.type().stopsProcess()
@@ -281,11 +281,11 @@ public final class WorkloadFile {
         both + " stop the same node at once. Move one, or change its pick.");
   }
 
-  private static int region(Fields fields) {
+  private static int region(StrictJsonObject fields) {
     return fields.count("region", 0, Workload.REGIONS - 1, Workload.ANY_REGION);
   }
 
-  private static Range range(Fields fields, String name) {
+  private static Range range(StrictJsonObject fields, String name) {
     List<Double> ends = fields.numbers(name, 2);
     if (ends.get(0) > ends.get(1)) {
       throw fields.bad(name, "must have its smaller number first");
@@ -294,7 +294,7 @@ public final class WorkloadFile {
   }
 
   private static int scaled(long count, double factor) {
-    return (int) Math.max(1, Math.min(MOST, Math.round(count * factor)));
+    return (int) Math.max(1, Math.min(MAX, Math.round(count * factor)));
   }
 
   private static long seconds(double seconds) {

@@ -3,7 +3,7 @@ package io.tidemark.bench.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.bench.Examples;
+import io.tidemark.bench.WorkloadFixtures;
 import io.tidemark.bench.workload.Workload.Flags;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,10 +22,12 @@ class WorkloadFileTest {
   void withAnErrorShareEachClocksErrorFollowsFromItsBound() throws IOException {
     var clocks = shipped("everyday", Flags.NONE).clocks().draw(400, 1);
     assertThat(clocks.get(0).offset()).isEqualTo(100_000).isEqualTo(-clocks.get(5).offset());
-    assertThat(clocks).allMatch(clock -> clock.maxOffset() == clock.bound());
-    assertThat(clocks).filteredOn(clock -> Math.abs(clock.offset()) >= clock.bound()).hasSize(2);
+    assertThat(clocks).allMatch(clock -> clock.maxOffset() == clock.boundMicros());
+    assertThat(clocks)
+        .filteredOn(clock -> Math.abs(clock.offset()) >= clock.boundMicros())
+        .hasSize(2);
     assertThat(shipped("vague-clocks", Flags.NONE).clocks().draw(400, 1))
-        .allMatch(clock -> clock.bound() == 100_000 && clock.maxOffset() == 10_000);
+        .allMatch(clock -> clock.boundMicros() == 100_000 && clock.maxOffset() == 10_000);
   }
 
   @Test
@@ -43,7 +45,7 @@ class WorkloadFileTest {
 
   @Test
   void victimsComeInTheOrderOfTheirDigests() throws IOException {
-    List<Fault> faults = shipped("failures", new Flags(24, null, null, null)).faults();
+    List<WorkloadFault> faults = shipped("failures", new Flags(24, null, null, null)).faults();
 
     // Worked out with sha256sum.
     assertThat(faults.get(0).victims()).containsExactly(10);
@@ -53,9 +55,9 @@ class WorkloadFileTest {
   @Test
   void victimCountsScaleWithTheNodesExceptOne() {
     String json =
-        Examples.json(
+        WorkloadFixtures.json(
             "'faults': [{'at': 1, 'for': 1, 'do': 'cut', 'nodes': 2}, {'at': 1, 'for': 1, 'do': 'pause', 'nodes': 1, 'pick': 0}]");
-    List<Fault> faults = WorkloadFile.parse(json, new Flags(24, null, null, null)).faults();
+    List<WorkloadFault> faults = WorkloadFile.parse(json, new Flags(24, null, null, null)).faults();
 
     assertThat(faults.get(0).victims()).hasSize(8).startsWith(faults.get(1).victims().get(0));
     assertThat(faults.get(1).victims()).hasSize(1);
@@ -65,12 +67,12 @@ class WorkloadFileTest {
   void addedNodesGetTheNextNumbersAndCanBeVictimsLater() throws IOException {
     Workload scaled =
         WorkloadFile.parse(
-            Examples.json(
+            WorkloadFixtures.json(
                 "'faults': [{'at': 1, 'for': 0, 'do': 'add', 'nodes': 2}, {'at': 2, 'for': 0, 'do': 'remove', 'nodes': 2}]"),
             new Flags(12, null, null, null));
-    List<Fault> faults =
+    List<WorkloadFault> faults =
         WorkloadFile.parse(
-                Examples.json(
+                WorkloadFixtures.json(
                     "'faults': [{'at': 1, 'for': 0, 'do': 'add', 'nodes': 1, 'region': 2}, {'at': 2, 'for': 0, 'do': 'remove', 'region': 2}]"),
                 Flags.NONE)
             .faults();
@@ -83,9 +85,10 @@ class WorkloadFileTest {
 
   @Test
   void aShortRunKeepsSomethingToMeasureAndEndsItsFaults() throws IOException {
-    assertThat(shipped("steady", new Flags(null, null, 6.0, null)).warmup()).isEqualTo(3_000_000);
+    assertThat(shipped("steady", new Flags(null, null, 6.0, null)).warmupMicros())
+        .isEqualTo(3_000_000);
     assertThat(shipped("failures", new Flags(null, null, 30.0, null)).faults())
-        .extracting(Fault::end)
+        .extracting(WorkloadFault::endMicros)
         .containsExactly(19_000_000L, 30_000_000L);
   }
 
@@ -107,7 +110,7 @@ class WorkloadFileTest {
       'faults': [{'at': 1, 'for': 1, 'do': 'wipe', 'nodes': 2}] | must be 1
       """)
   void mistakesAreNamed(String change, String message) {
-    assertThatThrownBy(() -> WorkloadFile.parse(Examples.json(change), Flags.NONE))
+    assertThatThrownBy(() -> WorkloadFile.parse(WorkloadFixtures.json(change), Flags.NONE))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining(message);
   }

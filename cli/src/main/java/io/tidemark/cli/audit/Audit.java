@@ -21,23 +21,23 @@ import java.util.stream.Stream;
  * partition is replayed and compared by itself.
  */
 public final class Audit {
-  private static final int MOST_THREADS = 16;
-  private static final long MOST_BYTES_PER_THREAD = 96 << 20;
+  private static final int MAX_THREADS = 16;
+  private static final long MAX_BYTES_PER_THREAD = 96 << 20;
 
   /** What a lane's log vouches for. */
-  private record Extent(long removedReach, long frontier) {}
+  private record LaneExtent(long removedReachMicros, long frontier) {}
 
   private final DataFolders folders;
   private final Layout layout;
-  private final Findings findings = new Findings();
+  private final AuditFindings findings = new AuditFindings();
   private final LongAdder copies = new LongAdder();
   private final LongAdder events = new LongAdder();
   private final LongAdder results = new LongAdder();
   private final LongAdder compared = new LongAdder();
-  private final int threads = Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors());
+  private final int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
   private final long budgetBytes =
-      Math.min(MOST_BYTES_PER_THREAD, Runtime.getRuntime().maxMemory() / 3 / threads);
-  private Span span = Span.ALL;
+      Math.min(MAX_BYTES_PER_THREAD, Runtime.getRuntime().maxMemory() / 3 / threads);
+  private WindowSpan span = WindowSpan.ALL;
   private Path recordsFile;
   private Path resultsFile;
   private Path scratchParent = Path.of(System.getProperty("java.io.tmpdir"));
@@ -50,7 +50,7 @@ public final class Audit {
     layout = folders.layout();
   }
 
-  public Audit span(Span windows) {
+  public Audit span(WindowSpan windows) {
     span = windows;
     return this;
   }
@@ -83,10 +83,10 @@ public final class Audit {
     return this;
   }
 
-  public Report run() throws IOException {
+  public AuditReport run() throws IOException {
     Path scratch = Files.createTempDirectory(scratchParent, "tidemark-audit");
-    try (Export records = new Export(recordsFile);
-        Export replayed = new Export(resultsFile)) {
+    try (ExportFile records = new ExportFile(recordsFile);
+        ExportFile replayed = new ExportFile(resultsFile)) {
       run(scratch, records, replayed);
     } finally {
       try (Stream<Path> left = Files.list(scratch)) {
@@ -99,59 +99,61 @@ public final class Audit {
     return findings.report(copies.sum(), events.sum(), results.sum(), compared.sum());
   }
 
-  private void run(Path scratch, Export records, Export replayed) throws IOException {
+  private void run(Path scratch, ExportFile records, ExportFile replayed) throws IOException {
     folders.reportTo(findings);
-    Crew crew = new Crew(threads, progress);
-    List<Comparison> comparisons = new ArrayList<>();
-    List<Tape> partitions = new ArrayList<>();
+    ParallelJobs jobs = new ParallelJobs(threads, progress);
+    List<PartitionComparison> comparisons = new ArrayList<>();
+    List<SpillFile> partitions = new ArrayList<>();
     for (int partition = 0; partition < layout.partitions(); partition++) {
       // Before the logs, so that on a running cluster the logs cover all of these finals.
-      comparisons.add(new Comparison(folders, partition, findings));
-      partitions.add(new Tape(scratch));
+      comparisons.add(new PartitionComparison(folders, partition, findings));
+      partitions.add(new SpillFile(scratch));
     }
     folders.readChanges();
-    List<Extent> extents =
-        crew.run(
+    List<LaneExtent> extents =
+        jobs.run(
             folders.layout().cluster().size(),
             "Read %d of %d lanes",
             () -> "%,d copies".formatted(copies.sum()),
-            lane -> deal(lane, partitions, records));
-    Span comparable = comparable(extents);
-    long frontier = extents.stream().mapToLong(Extent::frontier).min().orElseThrow();
-    List<Tape> lines =
-        crew.run(
+            lane -> splitByPartition(lane, partitions, records));
+    WindowSpan comparable = comparable(extents);
+    long frontier = extents.stream().mapToLong(LaneExtent::frontier).min().orElseThrow();
+    List<SpillFile> lines =
+        jobs.run(
             partitions.size(),
             "Replayed %d of %d partitions",
             () -> "%,d results".formatted(results.sum()),
             partition -> {
-              Comparison comparison = comparisons.get(partition);
+              PartitionComparison comparison = comparisons.get(partition);
               comparison.begin(comparable, frontier);
               return replay(partitions.get(partition), comparison, scratch);
             });
     if (compared.sum() > 0) {
       folders.reportNodesWithoutFinals(findings);
     }
-    Sorter.Source merged =
-        Sorter.merge(lines.stream().<Sorter.Source>map(tape -> tape::read).toList());
+    ExternalSorter.Source merged =
+        ExternalSorter.merge(
+            lines.stream().<ExternalSorter.Source>map(spill -> spill::read).toList());
     for (byte[] row = merged.next(); row != null; row = merged.next()) {
-      Row.Fields fields = new Row.Fields(row);
+      SortKey.Fields fields = new SortKey.Fields(row);
       fields.text();
       fields.number();
       replayed.write(fields.text());
     }
   }
 
-  private Extent deal(int lane, List<Tape> partitions, Export records) throws IOException {
+  private LaneExtent splitByPartition(int lane, List<SpillFile> partitions, ExportFile records)
+      throws IOException {
     // The lane of a node that is joining, or never finished, has nothing, and nobody waits for it.
     long countedFrom = folders.layout().countedFrom(lane);
     if (countedFrom == Micros.NEVER) {
-      return new Extent(Micros.BEGINNING, Micros.NEVER);
+      return new LaneExtent(Micros.BEGINNING, Micros.NEVER);
     }
-    Span deciding = span.deciding(layout.settings());
-    CommittedLane entries = new CommittedLane(folders, lane, deciding.from(), findings);
+    WindowSpan deciding = span.deciding(layout.settings());
+    CommittedLane entries = new CommittedLane(folders, lane, deciding.fromMicros(), findings);
     new LaneScan(layout, folders.name(lane), entries, findings)
         .run(
-            deciding.to(),
+            deciding.toMicros(),
             (partition, section) -> {
               EventWriter run = new EventWriter(section.size() * 48);
               StringBuilder lines = new StringBuilder();
@@ -165,33 +167,34 @@ public final class Audit {
               records.write(lines);
               copies.add(run.count());
             });
-    return new Extent(entries.removedReach(), Math.max(countedFrom, entries.frontier()));
+    return new LaneExtent(entries.removedReachMicros(), Math.max(countedFrom, entries.frontier()));
   }
 
   /** Just after what {@code keep} has removed, a repeat can't be told from a first copy. */
-  private Span comparable(List<Extent> extents) {
-    long removed = extents.stream().mapToLong(Extent::removedReach).max().orElseThrow();
-    long whole = removed + 1 + Span.lookBack(layout.settings());
-    if (removed == Micros.BEGINNING || whole <= span.from()) {
+  private WindowSpan comparable(List<LaneExtent> extents) {
+    long removed = extents.stream().mapToLong(LaneExtent::removedReachMicros).max().orElseThrow();
+    long whole = removed + 1 + WindowSpan.lookBackMicros(layout.settings());
+    if (removed == Micros.BEGINNING || whole <= span.fromMicros()) {
       return span;
     }
     findings.note(
         "Windows before " + whole + " were not compared: keep has removed part of their logs.");
-    return new Span(whole, span.to());
+    return new WindowSpan(whole, span.toMicros());
   }
 
   /** Returns the lines to export, by key and then by window. */
-  private Tape replay(Tape partition, Comparison comparison, Path scratch) throws IOException {
-    Replay replay = new Replay(layout.settings(), span, scratch, budgetBytes * 3 / 4);
+  private SpillFile replay(SpillFile partition, PartitionComparison comparison, Path scratch)
+      throws IOException {
+    AuditReplay replay = new AuditReplay(layout.settings(), span, scratch, budgetBytes * 3 / 4);
     for (byte[] run = partition.read(); run != null; run = partition.read()) {
       for (EventCursor cursor = new EventCursor(run); cursor.next(); ) {
         replay.add(cursor.toEvent());
       }
     }
-    Sorter lines = new Sorter(scratch, budgetBytes / 4);
+    ExternalSorter lines = new ExternalSorter(scratch, budgetBytes / 4);
     events.add(
         replay.run(
-            new Replay.Sink() {
+            new AuditReplay.Sink() {
               @Override
               public void copy(Event copy) {
                 comparison.expect(copy);
@@ -208,7 +211,7 @@ public final class Audit {
                 comparison.expect(result);
                 if (resultsFile != null) {
                   lines.add(
-                      new Row()
+                      new SortKey()
                           .text(result.key())
                           .number(result.window())
                           .text(Ndjson.result(result))
@@ -216,7 +219,7 @@ public final class Audit {
                 }
               }
             }));
-    compared.add(comparison.finish(span.equals(Span.ALL)));
+    compared.add(comparison.finish(span.equals(WindowSpan.ALL)));
     return lines.record(lines.sorted());
   }
 }

@@ -88,7 +88,7 @@ public final class AuditCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     PrintWriter err = spec.commandLine().getErr();
-    Report report;
+    AuditReport report;
     try {
       report = prepare().progress(err::println).run();
     } catch (SetupException e) {
@@ -112,7 +112,7 @@ public final class AuditCommand implements Callable<Integer> {
   }
 
   /** The report as a person reads it, with the verdict last. */
-  public static void print(Report report, PrintWriter out) {
+  public static void print(AuditReport report, PrintWriter out) {
     report.notes().forEach(note -> out.println("Note: " + note));
     for (Finding.Kind kind : Finding.Kind.values()) {
       report.findings().stream()
@@ -145,8 +145,11 @@ public final class AuditCommand implements Callable<Integer> {
     require(Files.isDirectory(scratch), "--scratch " + scratch + " is not a folder.");
     require(
         records == null || !records.equals(results), "--records and --results need a file each.");
-    Span span = new Span(time(from, Span.ALL.from()), time(to, Span.ALL.to()));
-    require(span.from() < span.to(), "--from must be before --to.");
+    WindowSpan span =
+        new WindowSpan(
+            timeMicros(from, WindowSpan.ALL.fromMicros()),
+            timeMicros(to, WindowSpan.ALL.toMicros()));
+    require(span.fromMicros() < span.toMicros(), "--from must be before --to.");
     return new Audit(DataFolders.find(roots))
         .span(span)
         .records(records)
@@ -154,7 +157,7 @@ public final class AuditCommand implements Callable<Integer> {
         .scratch(scratch);
   }
 
-  private static long time(String text, long absent) {
+  private static long timeMicros(String text, long absent) {
     if (text == null) {
       return absent;
     }

@@ -1,12 +1,12 @@
 package io.tidemark.cli.audit;
 
 import io.tidemark.host.Disk;
-import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.LaneEntry;
+import io.tidemark.lane.store.EntryRange;
+import io.tidemark.lane.store.EntryRanges;
 import io.tidemark.lane.store.JournalReader;
-import io.tidemark.lane.store.Range;
-import io.tidemark.lane.store.Ranges;
-import io.tidemark.lane.store.SetAside;
+import io.tidemark.lane.store.QuarantinedSegments;
 import io.tidemark.lane.store.TermEnd;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -33,27 +33,29 @@ public final class CommittedLane {
   private final DataFolders folders;
   private final int lane;
   private final String name;
-  private final Findings findings;
+  private final AuditFindings findings;
   private final long last;
   private final long frontier;
-  private List<Copy> copies;
-  private Copy best;
+  private List<FolderCopy> copies;
+  private FolderCopy best;
   private long number;
-  private long removedReach = Micros.BEGINNING;
+  private long removedReachMicros = Micros.BEGINNING;
 
   /**
    * Gives the visitor, in order, every entry that some folder knows to be committed and that {@code
-   * keep} has left. Throws if one is lost, or if events from {@code neededFrom} on were removed.
+   * keep} has left. Throws if one is lost, or if events from {@code neededFromMicros} on were
+   * removed.
    */
   public static void forEachCommitted(
-      DataFolders folders, int lane, long neededFrom, Consumer<Entry> visitor) throws IOException {
-    CommittedLane entries = new CommittedLane(folders, lane, Micros.BEGINNING, new Findings());
-    if (entries.removedReach >= neededFrom) {
+      DataFolders folders, int lane, long neededFromMicros, Consumer<LaneEntry> visitor)
+      throws IOException {
+    CommittedLane entries = new CommittedLane(folders, lane, Micros.BEGINNING, new AuditFindings());
+    if (entries.removedReachMicros >= neededFromMicros) {
       throw new IOException("The setting keep has removed entries that are needed.");
     }
     long committed =
         entries.copies.stream()
-            .mapToLong(Copy::committed)
+            .mapToLong(FolderCopy::committed)
             .max()
             .orElseThrow(() -> new IOException("No folder has the lane."));
     while (entries.number < committed) {
@@ -65,8 +67,9 @@ public final class CommittedLane {
     }
   }
 
-  /** Starts early enough to miss no event with {@code earliest >= from}. */
-  CommittedLane(DataFolders folders, int lane, long from, Findings findings) throws IOException {
+  /** Starts early enough to miss no event with {@code earliest >= fromMicros}. */
+  CommittedLane(DataFolders folders, int lane, long fromMicros, AuditFindings findings)
+      throws IOException {
     this.folders = folders;
     this.lane = lane;
     this.findings = findings;
@@ -80,9 +83,9 @@ public final class CommittedLane {
     }
     checkSetAside();
     passWhatKeepRemoved();
-    for (Copy copy : copies) {
-      Lane.Start start = copy.journal.seek(lane, from);
-      number = start.reach() < from ? Math.max(number, start.after()) : number;
+    for (FolderCopy copy : copies) {
+      Lane.Start start = copy.journal.seek(lane, fromMicros);
+      number = start.reachMicros() < fromMicros ? Math.max(number, start.after()) : number;
       checkEnd(copy);
     }
   }
@@ -93,8 +96,8 @@ public final class CommittedLane {
   }
 
   /** The highest {@code earliest} among the events that {@code keep} has removed. */
-  long removedReach() {
-    return removedReach;
+  long removedReachMicros() {
+    return removedReachMicros;
   }
 
   boolean hasNext() {
@@ -102,10 +105,10 @@ public final class CommittedLane {
   }
 
   /** The next entry as most of its copies have it, or empty if none has it whole. */
-  Optional<Entry> next() throws IOException {
+  Optional<LaneEntry> next() throws IOException {
     number++;
-    Map<Copy, byte[]> versions = new LinkedHashMap<>();
-    for (Copy copy : copies) {
+    Map<FolderCopy, byte[]> versions = new LinkedHashMap<>();
+    for (FolderCopy copy : copies) {
       if (copy.moveTo(number) && copy.cursor.entry() != null && isThisEntry(copy)) {
         versions.put(copy, copy.cursor.entry().bytes());
       }
@@ -124,7 +127,7 @@ public final class CommittedLane {
             findings.damage(copy.node, place() + " differs from another holder's");
           }
         });
-    return agreed.map(Entry::new);
+    return agreed.map(LaneEntry::new);
   }
 
   /**
@@ -136,21 +139,21 @@ public final class CommittedLane {
   boolean skipAbsent() throws IOException {
     boolean deleted = false;
     boolean damaged = false;
-    for (Copy copy : copies) {
+    for (FolderCopy copy : copies) {
       if (copy.moveTo(number) && copy.cursor.entry() == null) {
         deleted |= copy.cursor.wasRemoved();
         damaged |= !copy.cursor.wasRemoved();
       }
     }
     if (damaged && !deleted) {
-      Copy trimmed = Collections.max(copies, Comparator.comparingLong(Copy::removed));
+      FolderCopy trimmed = Collections.max(copies, Comparator.comparingLong(FolderCopy::removed));
       if (trimmed.removed() < number) {
         return false;
       }
       startAfterRemoved(trimmed);
       return true;
     }
-    Ranges before = allRanges();
+    EntryRanges before = allRanges();
     finish();
     open(folders.byNode().keySet());
     number--;
@@ -163,7 +166,8 @@ public final class CommittedLane {
       return true;
     }
     number = Math.min(last, Math.max(number + 1, allRanges().absentUpTo(number)));
-    findings.damage(name, "no data folder has " + new Range(absentAfter, number) + " of its lane");
+    findings.damage(
+        name, "no data folder has " + new EntryRange(absentAfter, number) + " of its lane");
     return true;
   }
 
@@ -179,7 +183,7 @@ public final class CommittedLane {
   private void open(Collection<Integer> nodes) throws IOException {
     copies = new ArrayList<>();
     for (int node : nodes) {
-      Copy copy = new Copy(folders.name(node), folders.disk(node).orElseThrow());
+      FolderCopy copy = new FolderCopy(folders.name(node), folders.disk(node).orElseThrow());
       if (Arrays.stream(copy.journal.lanes()).anyMatch(held -> held == lane)) {
         copies.add(copy);
       }
@@ -187,8 +191,8 @@ public final class CommittedLane {
     best =
         copies.stream()
             .max(
-                Comparator.<Copy>comparingLong(copy -> copy.journal.termAt(lane, copy.last()))
-                    .thenComparingLong(Copy::last))
+                Comparator.<FolderCopy>comparingLong(copy -> copy.journal.termAt(lane, copy.last()))
+                    .thenComparingLong(FolderCopy::last))
             .orElse(null);
   }
 
@@ -197,32 +201,32 @@ public final class CommittedLane {
    * together they reach the entry up to which any node has removed.
    */
   private void passWhatKeepRemoved() {
-    Ranges committed = new Ranges();
+    EntryRanges committed = new EntryRanges();
     copies.forEach(copy -> committed.addAll(copy.committedRanges()));
-    long removed = copies.stream().mapToLong(Copy::removed).max().orElseThrow();
-    Copy oldest =
+    long removed = copies.stream().mapToLong(FolderCopy::removed).max().orElseThrow();
+    FolderCopy oldest =
         copies.stream()
             .filter(copy -> committed.unbrokenUpTo(Math.max(number, copy.removed())) >= removed)
-            .min(Comparator.comparingLong(Copy::removed))
+            .min(Comparator.comparingLong(FolderCopy::removed))
             .orElseThrow();
     if (oldest.removed() > number) {
       startAfterRemoved(oldest);
     }
   }
 
-  private void startAfterRemoved(Copy copy) {
+  private void startAfterRemoved(FolderCopy copy) {
     number = copy.removed();
-    removedReach = Math.max(removedReach, copy.journal.reachAt(lane, number));
+    removedReachMicros = Math.max(removedReachMicros, copy.journal.reachAt(lane, number));
   }
 
-  private Ranges allRanges() {
-    Ranges all = new Ranges();
+  private EntryRanges allRanges() {
+    EntryRanges all = new EntryRanges();
     copies.forEach(copy -> all.addAll(copy.ranges));
     return all;
   }
 
   /** Whether the entry at the copy's cursor is the lane's, and not one that was never committed. */
-  private boolean isThisEntry(Copy copy) {
+  private boolean isThisEntry(FolderCopy copy) {
     if (copy == best || best.journal.hasTerm(lane, number, copy.cursor.term())) {
       return true;
     }
@@ -239,7 +243,7 @@ public final class CommittedLane {
       findings.damage(name, "its lane is empty, and logs that can't be read were set aside");
     }
     for (var ofNode : folders.setAside().entrySet()) {
-      for (SetAside.CommittedEntry entry : ofNode.getValue()) {
+      for (QuarantinedSegments.CommittedEntry entry : ofNode.getValue()) {
         if (entry.lane() == lane && isLost(entry.end())) {
           findings.damage(
               folders.name(ofNode.getKey()),
@@ -252,7 +256,7 @@ public final class CommittedLane {
 
   /** If all holders fell back, the lane has since given the same numbers to later entries. */
   private boolean isLost(TermEnd entry) throws IOException {
-    for (Copy copy : copies) {
+    for (FolderCopy copy : copies) {
       if (copy.committed() >= entry.number()
           && copy.moveTo(entry.number())
           && copy.cursor.entry() != null) {
@@ -262,7 +266,7 @@ public final class CommittedLane {
     return entry.number() > last;
   }
 
-  private void checkEnd(Copy copy) {
+  private void checkEnd(FolderCopy copy) {
     if (copy.committed() > best.last()) {
       findings.damage(
           best.node,
@@ -271,13 +275,13 @@ public final class CommittedLane {
     }
   }
 
-  private final class Copy {
+  private final class FolderCopy {
     final String node;
     final JournalReader journal;
-    final Ranges ranges;
+    final EntryRanges ranges;
     JournalReader.Cursor cursor;
 
-    Copy(String node, Disk disk) throws IOException {
+    FolderCopy(String node, Disk disk) throws IOException {
       this.node = node;
       journal = JournalReader.open(disk);
       ranges = journal.ranges(lane);
@@ -295,8 +299,8 @@ public final class CommittedLane {
       return journal.committed(lane);
     }
 
-    Ranges committedRanges() {
-      return new Ranges().addAll(ranges).remove(committed(), last());
+    EntryRanges committedRanges() {
+      return new EntryRanges().addAll(ranges).remove(committed(), last());
     }
 
     /** Puts the cursor at that entry, if the folder has it. */

@@ -16,7 +16,7 @@ import java.util.Map;
  * finals. This shows a change to the logs that no total shows, such as another device or id.
  */
 final class CopyComparison {
-  private final Findings findings;
+  private final AuditFindings findings;
   private final MessageDigest sha256;
 
   /** Only fingerprints are kept in memory. A forger can't know the salt, so can't match one. */
@@ -25,7 +25,7 @@ final class CopyComparison {
   private final Map<StoredFinals, LongSet> unmatched = new LinkedHashMap<>();
   private long window;
 
-  CopyComparison(Findings findings) {
+  CopyComparison(AuditFindings findings) {
     this.findings = findings;
     new SecureRandom().nextBytes(salt);
     try {
@@ -35,8 +35,8 @@ final class CopyComparison {
     }
   }
 
-  void begin(long start, List<StoredFinals> owners) {
-    window = start;
+  void begin(long startMicros, List<StoredFinals> owners) {
+    window = startMicros;
     for (StoredFinals owner : owners) {
       LongSet stored = new LongOpenHashSet();
       if (owner.copies(window, copy -> stored.add(fingerprint(copy)))) {
@@ -79,6 +79,7 @@ final class CopyComparison {
 
   private long fingerprint(Event copy) {
     sha256.update(salt);
-    return ByteBuffer.wrap(sha256.digest(Replay.write(copy, new Row()).toBytes())).getLong();
+    return ByteBuffer.wrap(sha256.digest(AuditReplay.write(copy, new SortKey()).toBytes()))
+        .getLong();
   }
 }

@@ -5,8 +5,8 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Member;
 import io.tidemark.host.Disk;
 import io.tidemark.lane.store.JournalReader;
+import io.tidemark.lane.store.QuarantinedSegments;
 import io.tidemark.lane.store.SavedCluster;
-import io.tidemark.lane.store.SetAside;
 import io.tidemark.lane.store.UnusableFolderException;
 import io.tidemark.membership.SavedChanges;
 import io.tidemark.server.runtime.FolderDisk;
@@ -33,7 +33,7 @@ public final class DataFolders {
   private final Map<String, Set<Integer>> nodesByPartition = new HashMap<>();
   private final Map<Integer, Long> keepMicros = new HashMap<>();
   private Map<Integer, List<Integer>> nodesByLane;
-  private final Map<Integer, List<SetAside.CommittedEntry>> setAside = new TreeMap<>();
+  private final Map<Integer, List<QuarantinedSegments.CommittedEntry>> setAside = new TreeMap<>();
   private Layout layout;
   private String clusterId;
 
@@ -81,14 +81,14 @@ public final class DataFolders {
    * The nodes that hold the lane or once did, as of the first call for any lane. That call also
    * reports damaged journals, since one may be too damaged to show any lane.
    */
-  synchronized List<Integer> nodesWithLane(int lane, Findings findings) throws IOException {
+  synchronized List<Integer> nodesWithLane(int lane, AuditFindings findings) throws IOException {
     if (nodesByLane == null) {
       nodesByLane = new HashMap<>();
       for (int node : byNode.keySet()) {
         JournalReader journal = JournalReader.open(disk(node).orElseThrow());
         journal.damage().forEach(what -> findings.damage(name(node), what));
-        if (SetAside.exists(disk(node).orElseThrow())) {
-          setAside.put(node, SetAside.lastCommittedEntries(disk(node).orElseThrow()));
+        if (QuarantinedSegments.exists(disk(node).orElseThrow())) {
+          setAside.put(node, QuarantinedSegments.lastCommittedEntries(disk(node).orElseThrow()));
         }
         for (int held : journal.lanes()) {
           nodesByLane.computeIfAbsent(held, unused -> new ArrayList<>()).add(node);
@@ -102,7 +102,7 @@ public final class DataFolders {
    * The nodes that have set logs aside, with what can still be read of those. Call it after {@link
    * #nodesWithLane}.
    */
-  synchronized Map<Integer, List<SetAside.CommittedEntry>> setAside() {
+  synchronized Map<Integer, List<QuarantinedSegments.CommittedEntry>> setAside() {
     return setAside;
   }
 
@@ -131,7 +131,7 @@ public final class DataFolders {
   /**
    * Call it last, since a node that has just started on an empty disk stores its first in seconds.
    */
-  void reportNodesWithoutFinals(Findings findings) throws IOException {
+  void reportNodesWithoutFinals(AuditFindings findings) throws IOException {
     for (int node : byNode.keySet()) {
       if (layout.isMember(node)
           && layout.partitionsOf(node).length > 0
@@ -146,7 +146,7 @@ public final class DataFolders {
     return node < layout.cluster().size() ? layout.cluster().name(node) : "node " + node;
   }
 
-  void reportTo(Findings findings) {
+  void reportTo(AuditFindings findings) {
     unreadable.forEach((folder, why) -> findings.damage(folder.toString(), why));
     for (int node : byNode.keySet()) {
       if (node >= layout.cluster().size()) {
@@ -215,7 +215,7 @@ public final class DataFolders {
           .computeIfAbsent(partition, unused -> new TreeSet<>())
           .add(saved.get().node());
     }
-    keepMicros.put(saved.get().node(), cluster.settings().keep());
+    keepMicros.put(saved.get().node(), cluster.settings().keepMicros());
     Path other = byNode.put(saved.get().node(), folder);
     if (other != null && !other.equals(folder)) {
       throw new SetupException(

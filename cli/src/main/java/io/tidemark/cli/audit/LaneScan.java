@@ -3,8 +3,8 @@ package io.tidemark.cli.audit;
 import io.tidemark.cluster.Layout;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventCursor;
-import io.tidemark.lane.Entry;
-import io.tidemark.lane.Sections;
+import io.tidemark.lane.LaneEntry;
+import io.tidemark.lane.PartitionSections;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import java.io.IOException;
@@ -21,11 +21,11 @@ final class LaneScan {
   private final Layout layout;
   private final String name;
   private final CommittedLane entries;
-  private final Findings findings;
+  private final AuditFindings findings;
   private long frontier = Micros.BEGINNING;
-  private long reach = Micros.BEGINNING;
+  private long reachMicros = Micros.BEGINNING;
 
-  LaneScan(Layout layout, String name, CommittedLane entries, Findings findings) {
+  LaneScan(Layout layout, String name, CommittedLane entries, AuditFindings findings) {
     this.layout = layout;
     this.name = name;
     this.entries = entries;
@@ -35,9 +35,9 @@ final class LaneScan {
   /**
    * Gives the sink every section that has only sound copies, until the frontier reaches the end.
    */
-  void run(long end, Sink sink) throws IOException {
-    while (entries.hasNext() && frontier < end) {
-      Optional<Entry> entry = entries.next();
+  void run(long endMicros, Sink sink) throws IOException {
+    while (entries.hasNext() && frontier < endMicros) {
+      Optional<LaneEntry> entry = entries.next();
       if (entry.isEmpty() && entries.skipAbsent()) {
         continue;
       }
@@ -50,8 +50,8 @@ final class LaneScan {
     entries.finish();
   }
 
-  private void scan(Entry entry, Sink sink) throws IOException {
-    for (Sections sections = entry.sections(); sections.next(); ) {
+  private void scan(LaneEntry entry, Sink sink) throws IOException {
+    for (PartitionSections sections = entry.sections(); sections.next(); ) {
       List<Event> copies = new ArrayList<>();
       for (EventCursor events = sections.events(); events.next(); ) {
         copies.add(check(events, sections.partition()));
@@ -63,8 +63,10 @@ final class LaneScan {
     if (entry.frontier() < frontier) {
       damage("takes the frontier back from %d to %d".formatted(frontier, entry.frontier()));
     }
-    if (entry.reach() < reach) {
-      damage("claims a reach of %d, though an event starts at %d".formatted(entry.reach(), reach));
+    if (entry.reachMicros() < reachMicros) {
+      damage(
+          "claims a reach of %d, though an event starts at %d"
+              .formatted(entry.reachMicros(), reachMicros));
     }
     frontier = Math.max(frontier, entry.frontier());
   }
@@ -73,7 +75,7 @@ final class LaneScan {
     long width = event.latest() - event.earliest();
     if (!event.hasStamp()
         || width < 0
-        || width > layout.settings().maxUncertainty()
+        || width > layout.settings().maxUncertaintyMicros()
         || event.earliest() <= Micros.BEGINNING
         || event.earliest() >= Micros.NEVER) {
       throw new MalformedException("An event has no valid stamp");
@@ -92,7 +94,7 @@ final class LaneScan {
           "has event %s of key %s at %d, behind the frontier %d"
               .formatted(copy.id(), copy.key(), event.earliest(), frontier));
     }
-    reach = Math.max(reach, event.earliest());
+    reachMicros = Math.max(reachMicros, event.earliest());
     return copy;
   }
 

@@ -10,10 +10,10 @@ final class MissingFinals {
   private static final long USUAL_LAG_MICROS = 15 * Micros.SECOND;
 
   private final int partition;
-  private final Findings findings;
-  private final long dueBefore;
-  private long first;
-  private long last;
+  private final AuditFindings findings;
+  private final long dueBeforeMicros;
+  private long firstMicros;
+  private long lastMicros;
   private long windows;
 
   /** {@code frontier} is the lowest that any lane's log ends with. */
@@ -22,22 +22,25 @@ final class MissingFinals {
       int partition,
       long frontier,
       List<StoredFinals> owners,
-      Findings findings) {
+      AuditFindings findings) {
     this.partition = partition;
     this.findings = findings;
     // An owner stores its first index entry as soon as the cluster runs, even if it is idle.
-    boolean anyStored = owners.stream().anyMatch(owner -> owner.until() > Micros.BEGINNING);
-    long lag = settings.maxUncertainty() + settings.within() + settings.paced(USUAL_LAG_MICROS);
-    dueBefore = settings.windowOf(anyStored ? frontier - lag : frontier);
+    boolean anyStored = owners.stream().anyMatch(owner -> owner.untilMicros() > Micros.BEGINNING);
+    long lag =
+        settings.maxUncertaintyMicros()
+            + settings.withinMicros()
+            + settings.paced(USUAL_LAG_MICROS);
+    dueBeforeMicros = settings.windowOf(anyStored ? frontier - lag : frontier);
   }
 
   /** Takes, in order, each window that has results and that no node could show. */
   void add(long window) {
-    if (window >= dueBefore) {
+    if (window >= dueBeforeMicros) {
       findings.note("The newest results were not compared: no node had stored their finals yet.");
     } else {
-      first = windows++ == 0 ? window : first;
-      last = window;
+      firstMicros = windows++ == 0 ? window : firstMicros;
+      lastMicros = window;
     }
   }
 
@@ -46,7 +49,7 @@ final class MissingFinals {
       findings.damage(
           "partition " + partition,
           "no data folder has its finals for %d windows with results, from %d to %d. Name more folders, or let its owners catch up"
-              .formatted(windows, first, last));
+              .formatted(windows, firstMicros, lastMicros));
     }
   }
 }

@@ -18,9 +18,9 @@ final class StoredFinals implements Closeable {
   private final String node;
   private final long keepMicros;
   private final ArchiveReader archive;
-  private final Findings findings;
+  private final AuditFindings findings;
 
-  StoredFinals(String node, long keepMicros, ArchiveReader archive, Findings findings) {
+  StoredFinals(String node, long keepMicros, ArchiveReader archive, AuditFindings findings) {
     this.keepMicros = keepMicros;
     this.node = node;
     this.archive = archive;
@@ -31,15 +31,15 @@ final class StoredFinals implements Closeable {
     return node;
   }
 
-  long until() {
-    return archive.until();
+  long untilMicros() {
+    return archive.untilMicros();
   }
 
-  /** The first window from {@code time} on that has results or events, or {@code NEVER}. */
-  long nextWindow(long time) {
+  /** The first window from {@code timeMicros} on that has results or events, or {@code NEVER}. */
+  long nextWindow(long timeMicros) {
     try {
-      long window = archive.nextWindow(time);
-      return window < archive.until() ? window : Micros.NEVER;
+      long window = archive.nextWindow(timeMicros);
+      return window < archive.untilMicros() ? window : Micros.NEVER;
     } catch (IOException e) {
       damaged(e);
       return Micros.NEVER;
@@ -68,7 +68,7 @@ final class StoredFinals implements Closeable {
 
   /** Whether the node says that it has removed the window, and its {@code keep} allows that. */
   boolean hasRemoved(long window, long nowMicros) {
-    return window < archive.from() && keepMicros > 0 && window < nowMicros - keepMicros;
+    return window < archive.fromMicros() && keepMicros > 0 && window < nowMicros - keepMicros;
   }
 
   /** Checks every checksum, those of the events that are stored with the finals too. */
@@ -81,7 +81,8 @@ final class StoredFinals implements Closeable {
   }
 
   private void damaged(Exception why) {
-    boolean recent = why instanceof DamagedException at && at.window() >= archive.syncedBefore();
+    boolean recent =
+        why instanceof DamagedException at && at.window() >= archive.syncedBeforeMicros();
     findings.damage(
         node,
         "stored finals are damaged. "

@@ -1,7 +1,6 @@
 package io.tidemark.cli.demo;
 
-import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.cli.use.Text;
+import io.tidemark.cli.use.TextFormats;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ResultStream;
 import io.tidemark.client.TidemarkClient;
@@ -10,6 +9,7 @@ import io.tidemark.query.Interest;
 import io.tidemark.query.Position;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
+import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -19,48 +19,48 @@ import java.util.List;
 
 /** The demo, from a ready cluster to its audit. */
 final class Demo {
-  private static final Duration LONGEST_CATCH_UP = Duration.ofMinutes(2);
+  private static final Duration MAX_CATCH_UP = Duration.ofMinutes(2);
 
   private final LocalCluster local;
-  private final Keyboard keyboard;
+  private final DemoInput keyboard;
   private final PrintWriter out;
-  private final Mischief mischief;
+  private final DemoFaults faults;
 
-  Demo(LocalCluster local, Keyboard keyboard, PrintWriter out) {
+  Demo(LocalCluster local, DemoInput keyboard, PrintWriter out) {
     this.local = local;
     this.keyboard = keyboard;
     this.out = out;
-    this.mischief = new Mischief(local);
+    this.faults = new DemoFaults(local);
   }
 
   /** Returns whether the audit matches. {@code seconds} is 0 for as long as the user likes. */
   boolean run(int rate, int seconds) throws IOException, InterruptedException {
-    var takings = new Takings();
-    Load load;
-    Load.Ledger ledger;
+    var finalsSum = new FinalsSum();
+    DemoLoad load;
+    DemoLoad.ReceiptTotals receiptTotals;
     long last;
     try (var client = TidemarkClient.connect(new ClientConfig(local.addresses()))) {
       Settings settings = client.layout().settings();
       long now = System.currentTimeMillis() * Micros.MILLI;
-      Position start = Position.at(settings.windowOf(now - settings.horizon()));
-      introduce(rate, settings.windowOf(now) + 2 * settings.window());
-      client.subscribe(Interest.ALL_FINALS, start, takings);
-      load = new Load(client, rate);
+      Position start = Position.at(settings.windowOf(now - settings.horizonMicros()));
+      introduce(rate, settings.windowOf(now) + 2 * settings.windowMicros());
+      client.subscribe(Interest.ALL_FINALS, start, finalsSum);
+      load = new DemoLoad(client, rate);
       try (ResultStream view = watch(client, start)) {
         load.start();
-        keyboard.listen(seconds, line -> out.println(">>> " + mischief.obey(line)), out::println);
+        keyboard.listen(seconds, line -> out.println(">>> " + faults.obey(line)), out::println);
       }
       out.println("\nStopping the load, and waiting for the last finals.");
-      mischief.heal();
-      ledger = load.stop();
-      last = Math.max(ledger.lastWindow(), System.currentTimeMillis() * Micros.MILLI);
-      if (!takings.awaitFinal(last, LONGEST_CATCH_UP)) {
+      faults.heal();
+      receiptTotals = load.stop();
+      last = Math.max(receiptTotals.lastWindow(), System.currentTimeMillis() * Micros.MILLI);
+      if (!finalsSum.awaitFinal(last, MAX_CATCH_UP)) {
         throw new SetupException("The last windows did not become final.");
       }
     }
     local.stop();
     out.println("Auditing the nodes' disks.\n");
-    return Verdict.announce(ledger, load::hasMade, takings, last, local, out);
+    return Reconciliation.announce(receiptTotals, load::hasMade, finalsSum, last, local, out);
   }
 
   /**
@@ -68,9 +68,9 @@ final class Demo {
    */
   private ResultStream watch(TidemarkClient client, Position start) {
     return client.subscribe(
-        new Interest(Stage.FINAL, KeyFilter.only(List.of(Load.BUSIEST)), true),
+        new Interest(Stage.FINAL, KeyFilter.only(List.of(DemoLoad.BUSIEST)), true),
         start,
-        new LiveView(keyboard::show, local.cluster(), Mischief.MENU));
+        new LiveView(keyboard::show, local.cluster(), DemoFaults.MENU));
   }
 
   private void introduce(int rate, long window) {
@@ -90,11 +90,11 @@ final class Demo {
         These are the one-second totals and likely pairs of the busiest merchant, %5$s.
         """,
         local.cluster().size(),
-        Text.count(rate),
+        TextFormats.count(rate),
         local.address(0),
         window,
-        Load.BUSIEST,
+        DemoLoad.BUSIEST,
         local.dir(),
-        Mischief.MENU);
+        DemoFaults.MENU);
   }
 }

@@ -1,8 +1,8 @@
 package io.tidemark.cli.demo;
 
-import io.tidemark.cli.local.Folders;
-import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.cli.local.LocalSpec;
+import io.tidemark.server.local.Folders;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.SetupException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
       "%nExits with 0 if the audit matches to the cent, and 1 if not."
     })
 public final class DemoCommand implements Callable<Integer> {
-  private static final int MOST_NODES = 48;
+  private static final int MAX_NODES = 48;
   private static final int HIGHEST_RATE = 200_000;
   private static final int LAST_WORDS_MINUTES = 3;
 
@@ -51,13 +51,13 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (nodes < 1 || nodes > MOST_NODES || rate < 1 || rate > HIGHEST_RATE || seconds < 0) {
+    if (nodes < 1 || nodes > MAX_NODES || rate < 1 || rate > HIGHEST_RATE || seconds < 0) {
       throw new CommandLine.ParameterException(
           command.commandLine(),
           "Give 1 to %s --nodes, a --rate of 1 to %s, and 0 or more --seconds. For more, use bench."
-              .formatted(MOST_NODES, HIGHEST_RATE));
+              .formatted(MAX_NODES, HIGHEST_RATE));
     }
-    var keyboard = new Keyboard(System.in);
+    var keyboard = new DemoInput(System.in);
     var exit = new CompletableFuture<Integer>();
     // Ctrl-C is the same as q: the process stays for the audit, and exits with its verdict.
     Thread onInterrupt =
@@ -77,7 +77,8 @@ public final class DemoCommand implements Callable<Integer> {
     }
   }
 
-  private boolean runInTemporaryFolder(Keyboard keyboard) throws IOException, InterruptedException {
+  private boolean runInTemporaryFolder(DemoInput keyboard)
+      throws IOException, InterruptedException {
     PrintWriter err = command.commandLine().getErr();
     Path dir = Files.createTempDirectory("tidemark-demo-");
     var spec = new LocalSpec(dir).nodes(nodes).wan(wan);

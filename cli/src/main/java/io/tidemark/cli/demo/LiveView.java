@@ -1,6 +1,6 @@
 package io.tidemark.cli.demo;
 
-import io.tidemark.cli.use.Text;
+import io.tidemark.cli.use.TextFormats;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Subscription;
@@ -20,7 +20,7 @@ final class LiveView implements Subscription.Listener {
   private final Consumer<String> screen;
   private final Cluster cluster;
   private final String reminder;
-  private long lastProvisional = Micros.BEGINNING;
+  private long lastProvisionalMicros = Micros.BEGINNING;
   private int rows;
 
   LiveView(Consumer<String> screen, Cluster cluster, String reminder) {
@@ -32,17 +32,17 @@ final class LiveView implements Subscription.Listener {
   /** Once for each window, about halfway through it. */
   @Override
   public void onProvisional(ResultBlock block, int owner) {
-    if (block.window() > lastProvisional
-        && now() > block.window() + cluster.settings().window() / 2) {
-      lastProvisional = block.window();
+    if (block.window() > lastProvisionalMicros
+        && nowMicros() > block.window() + cluster.settings().windowMicros() / 2) {
+      lastProvisionalMicros = block.window();
       block.toList().forEach(result -> show(result, "provisional", ""));
     }
   }
 
   @Override
   public void onFinal(ResultBlock block, int owner) {
-    long delay = now() - block.window() - cluster.settings().window();
-    String note = Text.millis(delay) + " after its end";
+    long delay = nowMicros() - block.window() - cluster.settings().windowMicros();
+    String note = TextFormats.millis(delay) + " after its end";
     block.toList().forEach(result -> show(result, "FINAL", note));
   }
 
@@ -63,16 +63,16 @@ final class LiveView implements Subscription.Listener {
     }
     screen.accept(
         ROW.formatted(
-            Text.timeOfDay(result.window()),
+            TextFormats.timeOfDay(result.window()),
             status,
-            Text.count(result.totals().count()),
-            Text.money(result.totals().sum()),
-            Text.count(result.totals().signals()),
-            Text.count(result.pairs().likely()),
+            TextFormats.count(result.totals().count()),
+            TextFormats.money(result.totals().sum()),
+            TextFormats.count(result.totals().signals()),
+            TextFormats.count(result.pairs().likely()),
             note));
   }
 
-  private static long now() {
+  private static long nowMicros() {
     return System.currentTimeMillis() * Micros.MILLI;
   }
 }

@@ -28,20 +28,20 @@ public final class MembersClient {
   }
 
   /** The cluster's rules forbid the change. */
-  static final class Objection extends SetupException {
-    Objection(String detail) {
+  static final class ChangeRejected extends SetupException {
+    ChangeRejected(String detail) {
       super(detail);
     }
   }
 
   static final ObjectMapper JSON = new ObjectMapper();
 
-  private static final Duration CONNECT_PATIENCE = Duration.ofSeconds(2);
-  private static final Duration READ_PATIENCE = Duration.ofSeconds(5);
-  private static final Duration CHANGE_PATIENCE = Duration.ofSeconds(30);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(30);
 
   /** So many nodes are asked, at most, in the hope of one that is not cut off from the rest. */
-  private static final int MOST_OPINIONS = 4;
+  private static final int MAX_NODES_ASKED = 4;
 
   private final List<String> urls;
   private final String token;
@@ -56,18 +56,19 @@ public final class MembersClient {
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY)
-            .connectTimeout(CONNECT_PATIENCE);
+            .connectTimeout(CONNECT_TIMEOUT);
     http = (tls == null ? builder : builder.sslContext(tls)).build();
   }
 
   /** The members, if possible as seen by a node that hears most of them. */
-  public Members list() {
-    Members best = null;
-    for (int opinions = 0; opinions < MOST_OPINIONS; opinions++, moveOn()) {
-      Members seen;
+  public MembersResponse list() {
+    MembersResponse best = null;
+    for (int opinions = 0; opinions < MAX_NODES_ASKED; opinions++, moveOn()) {
+      MembersResponse seen;
       try {
         seen =
-            new Members(anyNode(url -> request(url, "/v1/members").timeout(READ_PATIENCE), true));
+            new MembersResponse(
+                anyNode(url -> request(url, "/v1/members").timeout(READ_TIMEOUT), true));
       } catch (Unavailable e) {
         throw new SetupException("No node could answer. Is the cluster running? " + e.getMessage());
       }
@@ -82,7 +83,7 @@ public final class MembersClient {
 
   /** The cluster's frontier, as the node that is asked knows it; 0 if it knows none. */
   long frontierMicros() {
-    return anyNode(url -> request(url, "/v1/status").timeout(READ_PATIENCE), true)
+    return anyNode(url -> request(url, "/v1/status").timeout(READ_TIMEOUT), true)
         .path("frontier")
         .asLong();
   }
@@ -99,7 +100,7 @@ public final class MembersClient {
             .map(
                 url ->
                     http.sendAsync(
-                            posting(url, path, body).timeout(READ_PATIENCE).build(),
+                            posting(url, path, body).timeout(READ_TIMEOUT).build(),
                             HttpResponse.BodyHandlers.ofString())
                         .exceptionally(failure -> null))
             .toList();
@@ -126,7 +127,7 @@ public final class MembersClient {
       } catch (IOException e) {
         firstTrouble = firstTrouble != null ? firstTrouble : url + ": " + e;
       } catch (InterruptedException e) {
-        throw Waiting.interrupted();
+        throw RetryLoop.interrupted();
       }
     }
     throw new Unavailable(firstTrouble);
@@ -138,7 +139,7 @@ public final class MembersClient {
 
   private HttpRequest.Builder posting(String url, String path, JsonNode body) {
     return request(url, path)
-        .timeout(CHANGE_PATIENCE)
+        .timeout(CHANGE_TIMEOUT)
         .header("Content-Type", "application/json")
         .POST(HttpRequest.BodyPublishers.ofString(body.toString()));
   }
@@ -163,7 +164,7 @@ public final class MembersClient {
       throw new SetupException(
           "This cluster wants a valid token. Give --token, or set TIDEMARK_TOKEN.");
     } else if (response.statusCode() == 409) {
-      throw new Objection(body.path("detail").asText());
+      throw new ChangeRejected(body.path("detail").asText());
     } else if (response.statusCode() != 200) {
       throw new SetupException(body.path("detail").asText());
     }

@@ -3,7 +3,7 @@ package io.tidemark.cli.members;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
-import io.tidemark.server.runtime.Address;
+import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.NodeAddresses;
 import io.tidemark.server.runtime.SetupException;
 import java.util.regex.Matcher;
@@ -24,11 +24,11 @@ public record NewNode(String name, String region, NodeAddresses addresses) {
               + "' does not describe a node. Write NAME@REGION=HOST, as in tokyo-1@tokyo=10.5.0.8.");
     }
     String host = parts.group(3);
-    Address client = Address.parse(host.matches(".*:\\d+/?") ? host : host + ":" + USUAL_PORT);
+    HostPort client = HostPort.parse(host.matches(".*:\\d+/?") ? host : host + ":" + USUAL_PORT);
     return new NewNode(
         parts.group(1),
         parts.group(2),
-        new NodeAddresses(new Address(client.host(), client.port() + 1), client));
+        new NodeAddresses(new HostPort(client.host(), client.port() + 1), client));
   }
 
   /** What {@link #parse} reads. */

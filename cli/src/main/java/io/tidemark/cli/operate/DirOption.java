@@ -1,6 +1,6 @@
 package io.tidemark.cli.operate;
 
-import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.server.local.LocalCluster;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 

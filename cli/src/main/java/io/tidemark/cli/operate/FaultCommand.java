@@ -1,7 +1,7 @@
 package io.tidemark.cli.operate;
 
-import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.cli.local.LocalFaults;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalFaults;
 import io.tidemark.server.runtime.SetupException;
 import java.util.List;
 import java.util.Optional;

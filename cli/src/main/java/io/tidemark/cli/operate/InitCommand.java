@@ -1,19 +1,19 @@
 package io.tidemark.cli.operate;
 
 import io.tidemark.cli.use.ClockCommand;
-import io.tidemark.clock.Witnesses;
+import io.tidemark.clock.ClockWitnesses;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.ClusterSize;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
-import io.tidemark.server.runtime.Address;
 import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.NodeEntry;
-import io.tidemark.server.runtime.Security;
+import io.tidemark.server.runtime.SecurityConfig;
 import io.tidemark.server.runtime.SetupException;
-import io.tidemark.server.security.Authority;
+import io.tidemark.server.security.CertificateAuthority;
 import io.tidemark.server.security.Credentials;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -104,7 +104,7 @@ public final class InitCommand implements Callable<Integer> {
     var cluster = new Cluster(members, Regions.STANDARD, Settings.of(settings));
     long bound = Micros.parse(clockBound);
     Files.createDirectories(dir);
-    Security security = insecure ? null : new Credentials(dir).create(cluster, nodes);
+    SecurityConfig security = insecure ? null : new Credentials(dir).create(cluster, nodes);
     new ClusterFile(UUID.randomUUID().toString(), cluster, nodes, false, false, bound, security)
         .write(path);
     System.err.println("Wrote " + path + ".");
@@ -115,7 +115,7 @@ public final class InitCommand implements Callable<Integer> {
       System.err.println(
           "Each client needs tls/ca.pem and one of tokens/. Keep tls/ca.key offline.");
     }
-    List<String> small = Witnesses.regionsThatBorrow(new Layout(cluster));
+    List<String> small = ClockWitnesses.regionsThatBorrow(new Layout(cluster));
     if (!small.isEmpty()) {
       System.err.println(
           "Each node narrows its clock with those of some peers, its witnesses. Here they "
@@ -146,18 +146,19 @@ public final class InitCommand implements Callable<Integer> {
 
   /** Nodes that share a host take the next two ports each. */
   private NodeEntry entry(String host, String name, List<NodeEntry> earlier) {
-    String bare = Address.parse(host + ":" + port).host();
+    String bare = HostPort.parse(host + ":" + port).host();
     int first =
         port + 2 * (int) earlier.stream().filter(node -> node.client().host().equals(bare)).count();
     return new NodeEntry(
-        new Address(bare, first + 1), new Address(bare, first), null, data.resolve(name), null);
+        new HostPort(bare, first + 1), new HostPort(bare, first), null, data.resolve(name), null);
   }
 
   private void renew(ClusterFile file) throws IOException {
     if (file.security() == null) {
       throw new SetupException("This cluster has no certificates to renew.");
     }
-    Authority.load(file.security()).issue(renew, file.node(file.numberOf(renew)).client().host());
+    CertificateAuthority.load(file.security())
+        .issue(renew, file.node(file.numberOf(renew)).client().host());
     System.err.printf(
         "Wrote %s and %s.%n", file.security().certificate(renew), file.security().key(renew));
   }

@@ -1,6 +1,6 @@
 package io.tidemark.cli.operate;
 
-import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.server.local.LocalCluster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;

@@ -2,11 +2,11 @@ package io.tidemark.cli.operate;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.cli.local.LocalSpec;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClockSpec;
-import io.tidemark.server.runtime.Right;
-import io.tidemark.server.runtime.Security;
+import io.tidemark.server.runtime.Permission;
+import io.tidemark.server.runtime.SecurityConfig;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.security.Credentials;
 import io.tidemark.time.Micros;
@@ -81,7 +81,7 @@ public final class UpCommand implements Callable<Integer> {
     long started = System.nanoTime();
     LocalCluster local = LocalCluster.start(spec());
     try {
-      local.awaitReady(new Progress(err, local.nodes().size(), started));
+      local.awaitReady(new ProgressBar(err, local.nodes().size(), started));
     } catch (SetupException e) {
       local.stop();
       throw e;
@@ -148,13 +148,13 @@ public final class UpCommand implements Callable<Integer> {
     if (size > LISTED) {
       err.printf("  and %d more in %s%n", size - LISTED, dir.path.resolve("nodes.json"));
     }
-    Security security = local.file().security();
+    SecurityConfig security = local.file().security();
     String credentials =
         security == null
             ? ""
             : "--cacert %s --oauth2-bearer $(cat %s) "
                 .formatted(
-                    security.authority(), new Credentials(local.dir()).tokenFile(Right.READ));
+                    security.authority(), new Credentials(local.dir()).tokenFile(Permission.READ));
     err.printf("Try:  curl %s%s/v1/status%n", credentials, local.addresses().get(0));
     err.println(detach ? "Stop: ./tidemark down --dir " + dir.path : "Stop: Ctrl-C");
   }

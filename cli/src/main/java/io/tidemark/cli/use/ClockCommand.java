@@ -17,7 +17,8 @@ public final class ClockCommand {
   static String describe(long jumpMicros) {
     return "%s s %s"
         .formatted(
-            Text.count(Math.abs(jumpMicros) / Micros.SECOND), jumpMicros > 0 ? "ahead" : "back");
+            TextFormats.count(Math.abs(jumpMicros) / Micros.SECOND),
+            jumpMicros > 0 ? "ahead" : "back");
   }
 
   /** What {@code init} and {@code status} say of regions whose nodes have witnesses in others. */
@@ -38,7 +39,7 @@ public final class ClockCommand {
         "%nExamples:",
         "  tidemark clock accept --dir /tmp/six",
         "  tidemark clock accept --url https://10.0.0.7:7400 --ca tls/ca.pem",
-        "%nExits with 0 if a jump was accepted or there was none; " + Exit.USUAL
+        "%nExits with 0 if a jump was accepted or there was none; " + ExitCodes.USUAL
       })
   static final class Accept implements Callable<Integer> {
     @Mixin private ClusterOptions options;
@@ -59,11 +60,11 @@ public final class ClockCommand {
           options.out().println("They refuse events until the clocks have passed the frontier.");
         }
       }
-      return Exit.OK;
+      return ExitCodes.OK;
     }
 
     /** A node that is cut off sees no jump, so the others are asked too. */
-    private static JsonNode acceptOnOneNode(Access access) throws IOException {
+    private static JsonNode acceptOnOneNode(ClusterAccess access) throws IOException {
       JsonNode answer = null;
       SetupException failure = null;
       for (String url : access.urls()) {

@@ -1,6 +1,6 @@
 package io.tidemark.cli.use;
 
-import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.security.Credentials;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -41,11 +41,11 @@ final class ClusterOptions {
   @Option(names = "--json", description = "Prints JSON, one object to a line.")
   boolean json;
 
-  Access access() {
+  ClusterAccess access() {
     SSLContext tls = authority == null ? null : Credentials.trusting(authority);
     if (dir != null) {
       LocalCluster local = LocalCluster.open(dir);
-      return new Access(
+      return new ClusterAccess(
           local.addresses(),
           token != null ? token : local.token(),
           tls != null ? tls : local.sslContext());
@@ -53,7 +53,7 @@ final class ClusterOptions {
     if (urls == null) {
       throw misspelt("Say which cluster: --dir D for a local one, or --url http://HOST:PORT.");
     }
-    return new Access(urls.stream().map(this::normal).toList(), token, tls);
+    return new ClusterAccess(urls.stream().map(this::normal).toList(), token, tls);
   }
 
   /** Empty if the cluster was named by its address. */

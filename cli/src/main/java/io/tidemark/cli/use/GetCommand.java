@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
       "  tidemark get --dir /tmp/six m42 --event a1",
       "  tidemark get --url http://127.0.0.1:7400 --json",
       "%nExits with 0 if the answer is final; 3 if it is provisional or there is no such event; "
-          + Exit.USUAL
+          + ExitCodes.USUAL
     })
 public final class GetCommand implements Callable<Integer> {
   private static final int NOT_FOUND = 404;
@@ -41,7 +41,7 @@ public final class GetCommand implements Callable<Integer> {
   @Option(
       names = "--sent",
       paramLabel = "TIME",
-      converter = Text.TimeConverter.class,
+      converter = TextFormats.TimeConverter.class,
       description = "When the event was sent, if that is over two horizons ago.")
   private Long sent;
 
@@ -51,7 +51,7 @@ public final class GetCommand implements Callable<Integer> {
       throw options.misspelt("--event needs the event's KEY too.");
     }
     NodeHttp node = options.connect();
-    return (event == null ? showResults(node) : showEvent(node)) ? Exit.OK : Exit.NO;
+    return (event == null ? showResults(node) : showEvent(node)) ? ExitCodes.OK : ExitCodes.NO;
   }
 
   private boolean showResults(NodeHttp node) throws IOException {
@@ -94,7 +94,7 @@ public final class GetCommand implements Callable<Integer> {
     List<String> lines = new ArrayList<>();
     lines.add("kind     " + event.get("kind").asText());
     if (event.has("amount")) {
-      lines.add("amount   " + Text.money(event.get("amount").asLong()));
+      lines.add("amount   " + TextFormats.money(event.get("amount").asLong()));
     }
     if (event.has("device")) {
       lines.add("device   " + event.get("device").asText());
@@ -102,9 +102,9 @@ public final class GetCommand implements Callable<Integer> {
     lines.add(
         "stamp    %s to %s"
             .formatted(
-                Text.instant(event.get("earliest").asLong()),
-                Text.instant(event.get("latest").asLong())));
-    lines.add("window   " + Text.instant(event.get("window").asLong()));
+                TextFormats.instant(event.get("earliest").asLong()),
+                TextFormats.instant(event.get("latest").asLong())));
+    lines.add("window   " + TextFormats.instant(event.get("window").asLong()));
     JsonNode pairs = event.get("pairs");
     if (pairs != null) {
       lines.add(

@@ -1,16 +1,16 @@
 package io.tidemark.cli.use;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidemark.cli.local.Enrolment;
-import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.cli.members.Addition;
-import io.tidemark.cli.members.LocalAddition;
+import io.tidemark.cli.members.AddLocalMembers;
+import io.tidemark.cli.members.AddMembers;
 import io.tidemark.cli.members.MembersClient;
 import io.tidemark.cli.members.NewNode;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.NodeRegistration;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.ClusterFile;
-import io.tidemark.server.runtime.Security;
+import io.tidemark.server.runtime.SecurityConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -72,14 +72,14 @@ final class MembersAddCommand implements Callable<Integer> {
     ObjectNode outcome =
         described.isEmpty() ? addLocal(folder.orElseThrow()) : addDescribed(folder);
     MembersCommand.print(options, "add", outcome.get("nodes").findValuesAsText("name"), outcome);
-    return Exit.OK;
+    return ExitCodes.OK;
   }
 
   private ObjectNode addLocal(LocalCluster local) throws IOException {
-    var addition = new LocalAddition(local, MembersCommand.connect(options), options.err());
+    var addition = new AddLocalMembers(local, MembersCommand.connect(options), options.err());
     int wanted = count == null ? 1 : count;
     return dryRun
-        ? addition.rehearse(wanted, region)
+        ? addition.dryRun(wanted, region)
         : addition.add(wanted, region, place -> ClockSpec.standard(place + 1).get(place), Set.of());
   }
 
@@ -88,17 +88,17 @@ final class MembersAddCommand implements Callable<Integer> {
     MembersClient client = MembersCommand.connect(options);
     // Fails at once if no node answers.
     client.list();
-    var addition = new Addition(client, options.err());
-    ObjectNode rehearsed = addition.rehearse(nodes);
+    var addition = new AddMembers(client, options.err());
+    ObjectNode rehearsed = addition.dryRun(nodes);
     if (dryRun) {
       return rehearsed;
     }
-    Optional<Security> security =
+    Optional<SecurityConfig> security =
         folder.isPresent()
             ? Optional.ofNullable(folder.get().file().security())
             : options
                 .authority()
-                .map(file -> new Security(file.toAbsolutePath().getParent(), List.of()));
+                .map(file -> new SecurityConfig(file.toAbsolutePath().getParent(), List.of()));
     if (security.isPresent()) {
       certify(security.get(), nodes);
     }
@@ -111,7 +111,7 @@ final class MembersAddCommand implements Callable<Integer> {
               nodes.stream()
                   .map(
                       node ->
-                          new LocalCluster.Newcomer(
+                          new LocalCluster.AddedNode(
                               node.memberOf(cluster), node.addresses(), ClockSpec.EXACT))
                   .toList(),
               Set.of());
@@ -132,9 +132,9 @@ final class MembersAddCommand implements Callable<Integer> {
     return outcome;
   }
 
-  private void certify(Security security, List<NewNode> nodes) throws IOException {
+  private void certify(SecurityConfig security, List<NewNode> nodes) throws IOException {
     for (NewNode node : nodes) {
-      if (Enrolment.certify(security, node.name(), node.addresses().client().host())) {
+      if (NodeRegistration.certify(security, node.name(), node.addresses().client().host())) {
         options
             .err()
             .printf(
@@ -153,7 +153,7 @@ final class MembersAddCommand implements Callable<Integer> {
   private static void enterInFile(Path path, List<NewNode> nodes) throws IOException {
     ClusterFile file = ClusterFile.read(path);
     for (NewNode node : nodes) {
-      file = Enrolment.enter(file, node.memberOf(file.cluster()), node.addresses(), null);
+      file = NodeRegistration.enter(file, node.memberOf(file.cluster()), node.addresses(), null);
     }
     file.write(path);
   }

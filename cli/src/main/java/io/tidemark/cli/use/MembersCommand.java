@@ -17,7 +17,7 @@ import picocli.CommandLine.Command;
     })
 public final class MembersCommand {
   static MembersClient connect(ClusterOptions options) {
-    Access access = options.access();
+    ClusterAccess access = options.access();
     return new MembersClient(access.urls(), access.token(), access.tls());
   }
 

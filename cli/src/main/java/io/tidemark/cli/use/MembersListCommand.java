@@ -1,7 +1,7 @@
 package io.tidemark.cli.use;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidemark.cli.members.Members;
+import io.tidemark.cli.members.MembersResponse;
 import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
     footer = {"%nExample:", "  tidemark members list --dir /tmp/six"})
 final class MembersListCommand implements Runnable {
   private static final String ROW = "%-16s %-12s %-8s %-10s %5s %10s  %s%n";
-  private static final int MOST_LINES = 20;
+  private static final int MAX_LINES = 20;
 
   @Mixin private ClusterOptions options;
 
@@ -24,7 +24,7 @@ final class MembersListCommand implements Runnable {
 
   @Override
   public void run() {
-    Members members = MembersCommand.connect(options).list();
+    MembersResponse members = MembersCommand.connect(options).list();
     PrintWriter out = options.out();
     if (options.json) {
       out.println(members.json());
@@ -46,11 +46,14 @@ final class MembersListCommand implements Runnable {
     out.flush();
   }
 
-  private void printFindings(Members members) {
+  private void printFindings(MembersResponse members) {
     JsonNode json = members.json();
     section("Removed:", members.removed(), null);
     section("Finals are stalled:", members.stalls(), null);
-    section("Missing copies:", Members.texts(json.get("missing_copies")), "No copy is missing.");
+    section(
+        "Missing copies:",
+        MembersResponse.texts(json.get("missing_copies")),
+        "No copy is missing.");
     section("Work under way:", members.work(), null);
     section(
         "One failure would now stall finals:",
@@ -64,7 +67,7 @@ final class MembersListCommand implements Runnable {
   private void section(String title, List<String> lines, String otherwise) {
     PrintWriter out = options.out();
     if (!lines.isEmpty()) {
-      int shown = all ? lines.size() : Math.min(lines.size(), MOST_LINES);
+      int shown = all ? lines.size() : Math.min(lines.size(), MAX_LINES);
       out.printf("%n%s%n", title);
       lines.subList(0, shown).forEach(line -> out.println("  " + line));
       if (shown < lines.size()) {

@@ -1,11 +1,11 @@
 package io.tidemark.cli.use;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.cli.members.LostDisks;
-import io.tidemark.cli.members.Members;
 import io.tidemark.cli.members.MembersClient;
-import io.tidemark.cli.members.Removal;
+import io.tidemark.cli.members.MembersResponse;
+import io.tidemark.cli.members.RemoveGoneMembers;
+import io.tidemark.cli.members.RemoveMembers;
+import io.tidemark.server.local.LocalCluster;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -52,14 +52,14 @@ final class MembersRemoveCommand implements Runnable {
     client.list();
     ObjectNode outcome;
     if (gone) {
-      var lostDisks = new LostDisks(client, names, acceptLoss, options.err());
-      outcome = dryRun ? lostDisks.rehearse() : lostDisks.declare();
+      var lostDisks = new RemoveGoneMembers(client, names, acceptLoss, options.err());
+      outcome = dryRun ? lostDisks.dryRun() : lostDisks.declare();
     } else {
-      var removal = new Removal(client, names, options.err());
-      outcome = dryRun ? removal.rehearse() : removal.remove();
+      var removal = new RemoveMembers(client, names, options.err());
+      outcome = dryRun ? removal.dryRun() : removal.remove();
     }
     List<String> removed = new ArrayList<>(names);
-    removed.removeAll(Members.texts(outcome.path("stay_members")));
+    removed.removeAll(MembersResponse.texts(outcome.path("stay_members")));
     if (!dryRun) {
       options.dir().map(LocalCluster::open).ifPresent(local -> local.forget(removed));
     }

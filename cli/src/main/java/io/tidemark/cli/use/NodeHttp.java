@@ -31,10 +31,10 @@ final class NodeHttp {
   private static final int CONNECT_MILLIS = 3_000;
   private static final int SILENCE_MILLIS = 8_000;
 
-  private final Access access;
+  private final ClusterAccess access;
   private int current;
 
-  NodeHttp(Access access) {
+  NodeHttp(ClusterAccess access) {
     this.access = access;
   }
 
@@ -82,7 +82,7 @@ final class NodeHttp {
 
   /** Reads from that node alone. */
   NodeHttp only(String url) {
-    return new NodeHttp(new Access(List.of(url), access.token(), access.tls()));
+    return new NodeHttp(new ClusterAccess(List.of(url), access.token(), access.tls()));
   }
 
   void moveOn() {

@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
       "%nExamples:",
       "  tidemark pairs --dir /tmp/six m42 --window 1799070000000000 --grade likely",
       "  tidemark pairs --dir /tmp/six m42 --authorization a1 --json",
-      "%nExits with 0 if the list is final; 3 if it is provisional; " + Exit.USUAL
+      "%nExits with 0 if the list is final; 3 if it is provisional; " + ExitCodes.USUAL
     })
 public final class PairsCommand implements Callable<Integer> {
   private static final String ROW = "%-24s %-24s %s%n";
@@ -49,7 +49,7 @@ public final class PairsCommand implements Callable<Integer> {
                 NodeHttp.encode(key),
                 NodeHttp.encode(grade),
                 NodeHttp.encode(authorization));
-    var progress = new Ticker(options.err());
+    var progress = new ProgressLogger(options.err());
     long listed = 0;
     boolean isFinal = true;
     String next = "&" + window.waitParameter();
@@ -69,10 +69,10 @@ public final class PairsCommand implements Callable<Integer> {
         .err()
         .printf(
             "%s pairs, %s%s.%n",
-            Text.count(listed),
+            TextFormats.count(listed),
             isFinal ? "final" : "provisional",
             next == null ? "" : "; there are more");
-    return isFinal ? Exit.OK : Exit.NO;
+    return isFinal ? ExitCodes.OK : ExitCodes.NO;
   }
 
   private void print(JsonNode pairs, boolean first) {

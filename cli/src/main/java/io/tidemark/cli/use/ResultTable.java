@@ -46,15 +46,15 @@ final class ResultTable {
   private void printRow(JsonNode result, JsonNode totals, JsonNode pairs) {
     out.printf(
         ROW,
-        Text.instant(result.get("window").asLong()),
+        TextFormats.instant(result.get("window").asLong()),
         result.get("key").asText(),
         totals.get("status").asText(),
-        Text.count(totals.get("count").asLong()),
-        Text.money(totals.get("sum").asLong()),
-        Text.count(totals.get("signals").asLong()),
+        TextFormats.count(totals.get("count").asLong()),
+        TextFormats.money(totals.get("sum").asLong()),
+        TextFormats.count(totals.get("signals").asLong()),
         pairs.get("status").asText(),
-        Text.count(pairs.get("certain").asLong()),
-        Text.count(pairs.get("likely").asLong()),
-        Text.count(pairs.get("possible").asLong()));
+        TextFormats.count(pairs.get("certain").asLong()),
+        TextFormats.count(pairs.get("likely").asLong()),
+        TextFormats.count(pairs.get("possible").asLong()));
   }
 }

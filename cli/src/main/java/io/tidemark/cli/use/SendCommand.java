@@ -37,10 +37,10 @@ import picocli.CommandLine.Parameters;
       "%nExamples:",
       "  tidemark send --dir /tmp/six examples/events.csv",
       "  echo '{\"id\":\"s1\",\"key\":\"m42\",\"kind\":\"signal\"}' | tidemark send --dir /tmp/six",
-      "%nExits with 0 if all were saved; 3 if not; " + Exit.USUAL
+      "%nExits with 0 if all were saved; 3 if not; " + ExitCodes.USUAL
     })
 public final class SendCommand implements Callable<Integer> {
-  private static final int MOST_UNREPORTED = 100_000;
+  private static final int MAX_UNREPORTED = 100_000;
 
   @Mixin private ClusterOptions options;
 
@@ -53,7 +53,7 @@ public final class SendCommand implements Callable<Integer> {
       description = "Leaves out this column or member. Repeat it for several.")
   private Set<String> ignored = Set.of();
 
-  private final Semaphore room = new Semaphore(MOST_UNREPORTED);
+  private final Semaphore room = new Semaphore(MAX_UNREPORTED);
 
   @Override
   public Integer call() throws IOException {
@@ -72,10 +72,10 @@ public final class SendCommand implements Callable<Integer> {
       try {
         new EventLines(client.layout().settings(), ignored, send).read(in);
       } finally {
-        room.acquireUninterruptibly(MOST_UNREPORTED);
+        room.acquireUninterruptibly(MAX_UNREPORTED);
         allSaved = report.finish();
       }
-      return allSaved ? Exit.OK : Exit.NO;
+      return allSaved ? ExitCodes.OK : ExitCodes.NO;
     } catch (TidemarkException e) {
       throw new SetupException(e.getMessage(), e);
     } catch (JsonProcessingException e) {

@@ -12,11 +12,11 @@ import java.util.TreeMap;
 
 /** Tells what became of each line that {@code send} read, in the order of the input. */
 final class SendReport {
-  private static final int MOST_EXPLAINED = 20;
+  private static final int MAX_EXPLAINED = 20;
 
   private final ClusterOptions options;
   private final Settings settings;
-  private final Ticker progress;
+  private final ProgressLogger progress;
   private final Map<String, Long> notSaved = new TreeMap<>();
   private long lines;
   private long saved;
@@ -26,7 +26,7 @@ final class SendReport {
   SendReport(ClusterOptions options, Settings settings) {
     this.options = options;
     this.settings = settings;
-    this.progress = new Ticker(options.err());
+    this.progress = new ProgressLogger(options.err());
   }
 
   void add(EventLines.Line line, Receipt receipt) throws IOException {
@@ -34,7 +34,7 @@ final class SendReport {
     if (receipt instanceof Receipt.Saved done) {
       saved++;
       lastKey = line.event().key();
-      lastWindow = done.stamp().window(settings.window());
+      lastWindow = done.stamp().window(settings.windowMicros());
     } else if (receipt instanceof Receipt.Refused refused) {
       explain(line, refused.refusal().code(), refused.detail());
     } else {
@@ -53,8 +53,8 @@ final class SendReport {
   /** Returns whether every event was saved. */
   boolean finish() {
     PrintWriter out = options.json ? options.err() : options.out();
-    out.printf("Saved %s of %s events.%n", Text.count(saved), Text.count(lines));
-    notSaved.forEach((code, count) -> out.printf("  %9s  %s%n", Text.count(count), code));
+    out.printf("Saved %s of %s events.%n", TextFormats.count(saved), TextFormats.count(lines));
+    notSaved.forEach((code, count) -> out.printf("  %9s  %s%n", TextFormats.count(count), code));
     if (lastKey != null && !options.json) {
       out.printf(
           "Read the last one's window: ./tidemark get %s --window %s '%s'%n",
@@ -65,9 +65,9 @@ final class SendReport {
 
   private void explain(EventLines.Line line, String code, String detail) {
     notSaved.merge(code, 1L, Long::sum);
-    if (!options.json && lines - saved <= MOST_EXPLAINED) {
+    if (!options.json && lines - saved <= MAX_EXPLAINED) {
       options.err().printf("Line %s: %s: %s%n", line.number(), code, detail);
-    } else if (!options.json && lines - saved == MOST_EXPLAINED + 1) {
+    } else if (!options.json && lines - saved == MAX_EXPLAINED + 1) {
       options.err().println("There are more. With --json, every receipt is printed.");
     }
   }

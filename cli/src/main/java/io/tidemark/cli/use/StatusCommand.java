@@ -21,12 +21,12 @@ import picocli.CommandLine.Option;
       "%nExamples:",
       "  tidemark status --dir /tmp/six",
       "  tidemark status --url https://10.0.0.7:7400 --ca tls/ca.pem --json",
-      "%nExits with 0 if every node is ready; 3 if not; " + Exit.USUAL
+      "%nExits with 0 if every node is ready; 3 if not; " + ExitCodes.USUAL
     })
 public final class StatusCommand implements Callable<Integer> {
   private static final String ROW = "%-16s %-16s %-28s %11s %10s  %s%n";
-  private static final int MOST_LISTED = 24;
-  private static final int MOST_ASKED_WHY = 6;
+  private static final int MAX_LISTED = 24;
+  private static final int MAX_ASKED_WHY = 6;
 
   @Mixin private ClusterOptions options;
 
@@ -47,21 +47,22 @@ public final class StatusCommand implements Callable<Integer> {
       printNodes(
           nodes
               .valueStream()
-              .filter(n -> all || nodes.size() <= MOST_LISTED || !isReady(n))
+              .filter(n -> all || nodes.size() <= MAX_LISTED || !isReady(n))
               .toList());
       printReasons(node, status, nodes);
     }
-    return ready == nodes.size() ? Exit.OK : Exit.NO;
+    return ready == nodes.size() ? ExitCodes.OK : ExitCodes.NO;
   }
 
   private static void printProgress(JsonNode status, PrintWriter out) {
     JsonNode frontier = status.get("frontier");
     out.printf(
         "Final up to  %s, as seen from %s%n",
-        frontier.isNull() ? "nothing yet" : Text.instant(frontier.asLong()),
+        frontier.isNull() ? "nothing yet" : TextFormats.instant(frontier.asLong()),
         status.get("node").asText());
     if (!frontier.isNull() && !status.get("now").isNull()) {
-      out.printf("Behind by    %s%n", Text.millis(status.get("now").asLong() - frontier.asLong()));
+      out.printf(
+          "Behind by    %s%n", TextFormats.millis(status.get("now").asLong() - frontier.asLong()));
     }
     long jump = status.path("clock_jump").asLong();
     if (jump != 0) {
@@ -90,8 +91,8 @@ public final class StatusCommand implements Callable<Integer> {
               node.get("name").asText(),
               stateOf(node),
               describeClock(node.path("clock")),
-              node.has("saved") ? Text.count(node.get("saved").asLong()) : "",
-              node.has("refused") ? Text.count(node.get("refused").asLong()) : "",
+              node.has("saved") ? TextFormats.count(node.get("saved").asLong()) : "",
+              node.has("refused") ? TextFormats.count(node.get("refused").asLong()) : "",
               node.get("http").asText());
     }
   }
@@ -104,7 +105,7 @@ public final class StatusCommand implements Callable<Integer> {
             .valueStream()
             .filter(node -> node.get("answered").asBoolean())
             .filter(node -> !isReady(node) || waitedFor.contains(node.get("name").asText()))
-            .limit(MOST_ASKED_WHY)
+            .limit(MAX_ASKED_WHY)
             .flatMap(
                 node ->
                     reasonsOf(cluster.only(node.get("http").asText()))
@@ -129,7 +130,7 @@ public final class StatusCommand implements Callable<Integer> {
                       "The hold '%s' keeps its frontier at %s. The token '%s' placed it."
                           .formatted(
                               hold.getKey(),
-                              Text.instant(hold.getValue().asLong()),
+                              TextFormats.instant(hold.getValue().asLong()),
                               status.path("holds_placed_by").path(hold.getKey()).asText())));
     } catch (IOException | SetupException e) {
       return Stream.of("It can't be reached from here, to ask why.");

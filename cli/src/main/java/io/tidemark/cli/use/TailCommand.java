@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
       "%nExamples:",
       "  tidemark tail --dir /tmp/six m42 m43 --provisional",
       "  tidemark tail --dir /tmp/six --from 2027-01-04T13:40:00Z --count 100 --json",
-      "%nExits with 0 after --count results; " + Exit.USUAL
+      "%nExits with 0 after --count results; " + ExitCodes.USUAL
     })
 public final class TailCommand implements Callable<Integer> {
   private static final long RETRY_MILLIS = 500;
@@ -35,7 +35,7 @@ public final class TailCommand implements Callable<Integer> {
   @Option(
       names = "--from",
       paramLabel = "TIME",
-      converter = Text.TimeConverter.class,
+      converter = TextFormats.TimeConverter.class,
       description = "Microseconds, or like 2027-01-04T13:40:00Z. Default: now.")
   private Long from;
 
@@ -57,7 +57,7 @@ public final class TailCommand implements Callable<Integer> {
       try (BufferedReader events = node.open(path, 0, Map.of("Last-Event-ID", lastId))) {
         connected = true;
         follow(events, table);
-        return Exit.OK;
+        return ExitCodes.OK;
       } catch (IOException | SetupException e) {
         if (connected) {
           options

@@ -11,7 +11,7 @@ final class WindowOptions {
   @Option(
       names = "--window",
       paramLabel = "TIME",
-      converter = Text.TimeConverter.class,
+      converter = TextFormats.TimeConverter.class,
       description =
           "A time in the window: microseconds, or like 2027-01-04T13:40:00Z."
               + " Default: the newest window with final totals.")
@@ -21,7 +21,7 @@ final class WindowOptions {
       names = "--wait",
       paramLabel = "DURATION",
       defaultValue = "5s",
-      converter = Text.DurationConverter.class,
+      converter = TextFormats.DurationConverter.class,
       description = "How long to wait for a final answer. Default: ${DEFAULT-VALUE}.")
   long waitMicros;
 

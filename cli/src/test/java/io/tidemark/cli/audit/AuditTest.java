@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.cli.Main;
-import io.tidemark.cli.local.Folders;
-import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.cli.local.LocalSpec;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.node.Node;
-import io.tidemark.simulator.world.World;
+import io.tidemark.server.local.Folders;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
@@ -46,7 +46,7 @@ class AuditTest {
 
   @TempDir static Path original;
   private static final List<Path> ORIGINAL_FOLDERS = new ArrayList<>();
-  private static Report whileRunning;
+  private static AuditReport whileRunning;
   private static long window;
 
   @TempDir Path copy;
@@ -111,7 +111,9 @@ class AuditTest {
     Path results = copy.resolve("results.ndjson");
     JsonNode report = command(0, "--dir", copy, "--records", records, "--results", results);
     assertThat(Files.readAllLines(records)).hasSize(report.get("copies").asInt());
-    assertThat(Files.readAllLines(results)).isNotEmpty().isEqualTo(Reference.results(records));
+    assertThat(Files.readAllLines(results))
+        .isNotEmpty()
+        .isEqualTo(ReferenceProgram.results(records));
   }
 
   @Test
@@ -150,14 +152,14 @@ class AuditTest {
 
   @Test
   void catchesADroppedEvent() throws Exception {
-    forgeEverywhere(Forger.replacing(TARGET.id(), event -> List.of()));
+    forgeEverywhere(FileTamperer.replacing(TARGET.id(), event -> List.of()));
     assertEveryNodeIsOffBy(TARGET.amount());
   }
 
   @Test
   void catchesADoubledEvent() throws Exception {
     forgeEverywhere(
-        Forger.replacing(
+        FileTamperer.replacing(
             TARGET.id(),
             event ->
                 List.of(
@@ -177,7 +179,7 @@ class AuditTest {
   @ValueSource(strings = {"device", "id", "stamp"})
   void catchesAFieldThatNoTotalShowsAlteredOnEveryHolder(String field) throws Exception {
     forgeEverywhere(
-        Forger.replacing(
+        FileTamperer.replacing(
             TARGET.id(),
             event ->
                 List.of(
@@ -217,14 +219,14 @@ class AuditTest {
   void refusesAFolderOfAnotherClusterWithTheSameSettings() throws Exception {
     World other = new World(0, DataFolders.find(List.of(copy)).layout().cluster());
     other.boot(host -> Node.open(host)::receive);
-    Forger.export(other.machine(2).disk(), copy.resolve("foreign"));
+    FileTamperer.export(other.machine(2).disk(), copy.resolve("foreign"));
     command(2, "--data", folders.get(0), folders.get(1), copy.resolve("foreign"));
   }
 
   @Test
   void catchesOwnersThatAgreeOnAllButTheDigest() throws Exception {
-    int altered = Forger.alterDigests(folders.get(2));
-    Report report = audit().run();
+    int altered = FileTamperer.alterDigests(folders.get(2));
+    AuditReport report = audit().run();
     assertThat(report.ok()).isFalse();
     assertThat(report.differences()).isGreaterThanOrEqualTo(altered);
     assertThat(report.findings()).allMatch(finding -> finding.detail().contains("its digest"));
@@ -232,13 +234,13 @@ class AuditTest {
 
   @Test
   void namesTheOneHolderWhoseEntryWasAlteredUnderAGoodChecksum() throws Exception {
-    Forger.rewrite(folders.get(1), oneCentMore());
+    FileTamperer.rewrite(folders.get(1), oneCentMore());
     assertOnlyDamage("us-west-0", "differs from another holder's");
   }
 
   @Test
   void catchesAMissingEntry() throws Exception {
-    Forger.rewrite(
+    FileTamperer.rewrite(
         folders.get(1),
         (term, entry, to) -> {
           if (!entry.sections().next()) {
@@ -305,7 +307,7 @@ class AuditTest {
   @Test
   void catchesAnEventBehindTheFrontier() throws Exception {
     forgeEverywhere(
-        Forger.replacing(
+        FileTamperer.replacing(
             TARGET.id(),
             event ->
                 List.of(
@@ -318,7 +320,7 @@ class AuditTest {
   @Test
   void aLostDiskAndAnUncommittedTailAreNoDamage() throws Exception {
     // A deposed leader's tail: longer than the others' logs, but of an older term.
-    Forger.rewrite(
+    FileTamperer.rewrite(
         folders.get(0),
         (term, entry, to) -> {
           for (int i = 0; i < 3; i++) {
@@ -356,8 +358,8 @@ class AuditTest {
     return new ObjectMapper().readTree(out.toString());
   }
 
-  private static Forger.Change oneCentMore() {
-    return Forger.replacing(
+  private static FileTamperer.Change oneCentMore() {
+    return FileTamperer.replacing(
         TARGET.id(),
         event ->
             List.of(
@@ -365,9 +367,9 @@ class AuditTest {
                     .withStamp(event.stamp())));
   }
 
-  private void forgeEverywhere(Forger.Change change) throws IOException {
+  private void forgeEverywhere(FileTamperer.Change change) throws IOException {
     for (Path folder : folders) {
-      Forger.rewrite(folder, change);
+      FileTamperer.rewrite(folder, change);
     }
   }
 
@@ -382,7 +384,7 @@ class AuditTest {
   }
 
   private void assertOnlyDamage(String node, String words) throws IOException {
-    Report report = audit().run();
+    AuditReport report = audit().run();
     assertThat(report.ok()).isFalse();
     assertThat(report.findings())
         .allMatch(finding -> finding.kind() == Finding.Kind.DAMAGE && finding.node().equals(node))

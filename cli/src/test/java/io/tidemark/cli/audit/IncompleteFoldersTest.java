@@ -9,9 +9,9 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.node.Node;
 import io.tidemark.server.runtime.SetupException;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.SimulatedDisk;
-import io.tidemark.simulator.world.World;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,8 +54,11 @@ class IncompleteFoldersTest {
 
   @Test
   void finalsThatEveryOwnerRemovedWithoutKeepAreMissing() throws IOException {
-    for (Machine machine : world.machines()) {
-      machine.host().loop().execute(() -> nodes[machine.node()].owner().removeBefore(world.now()));
+    for (SimulatedMachine machine : world.machines()) {
+      machine
+          .host()
+          .loop()
+          .execute(() -> nodes[machine.node()].owner().removeBefore(world.nowMicros()));
     }
     world.runFor(20 * Micros.SECOND);
     assertThat(audit().findings())
@@ -66,22 +69,22 @@ class IncompleteFoldersTest {
 
   @Test
   void logsThatEachNodeSetAsideInTurnAndFetchedAgainAreNoDamage() throws IOException {
-    for (Machine machine : world.machines()) {
+    for (SimulatedMachine machine : world.machines()) {
       machine.kill();
       machine.disk().corrupt(LOG, 5);
       machine.start();
       world.runFor(10 * Micros.SECOND);
       assertThat(machine.disk().paths()).contains(LOG + ".damaged");
     }
-    Report report = audit();
+    AuditReport report = audit();
     assertThat(report.findings()).isEmpty();
     assertThat(report.finalsCompared()).isPositive().isEqualTo(3 * report.results());
   }
 
   @Test
   void logsThatNoHolderCanReadAreDamageEvenWithoutFinalsToContradict() throws IOException {
-    world.machines().forEach(Machine::kill);
-    for (Machine machine : world.machines()) {
+    world.machines().forEach(SimulatedMachine::kill);
+    for (SimulatedMachine machine : world.machines()) {
       SimulatedDisk disk = machine.disk();
       LongStream.range(0, disk.size(LOG)).forEach(at -> disk.corrupt(LOG, at));
       disk.lose("finals/");
@@ -93,8 +96,8 @@ class IncompleteFoldersTest {
 
   @Test
   void committedEntriesThatAreOnlyInWhatWasSetAsideAreDamage() throws IOException {
-    world.machines().forEach(Machine::kill);
-    for (Machine machine : world.machines()) {
+    world.machines().forEach(SimulatedMachine::kill);
+    for (SimulatedMachine machine : world.machines()) {
       SimulatedDisk disk = machine.disk();
       LongStream.range(5_000, 6_000).forEach(at -> disk.corrupt(LOG, at));
       disk.lose("finals/");
@@ -105,9 +108,9 @@ class IncompleteFoldersTest {
         .anyMatch(finding -> finding.detail().contains("which no readable log has"));
   }
 
-  private Report audit() throws IOException {
-    for (Machine machine : world.machines()) {
-      Forger.export(machine.disk(), folder.resolve("node-" + machine.node()));
+  private AuditReport audit() throws IOException {
+    for (SimulatedMachine machine : world.machines()) {
+      FileTamperer.export(machine.disk(), folder.resolve("node-" + machine.node()));
     }
     return new Audit(DataFolders.find(List.of(folder))).run();
   }

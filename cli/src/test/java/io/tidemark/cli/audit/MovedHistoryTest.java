@@ -4,16 +4,16 @@ import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.cluster.Change;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.node.Node;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.World;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,16 +59,16 @@ class MovedHistoryTest {
           return node::receive;
         });
     WORLD.runFor(3 * SECOND);
-    propose(new Change.Join(List.of(new Change.Joiner("added", 0, Map.of()))));
+    propose(new MemberChange.Join(List.of(new MemberChange.Joiner("added", 0, Map.of()))));
     await(() -> WORLD.machines().size() > ADDED);
     WORLD.machine(ADDED).start();
     await(() -> WORLD.layout().state(ADDED) == MemberState.ACTIVE && allAreWhole());
-    propose(new Change.Leave(List.of(REMOVED)));
+    propose(new MemberChange.Leave(List.of(REMOVED)));
     await(() -> WORLD.layout().state(REMOVED) == MemberState.REMOVED);
     WORLD.machine(REMOVED).kill();
     for (int node : WORLD.layout().members()) {
       WORLD.runFor(SECOND);
-      Machine machine = WORLD.machine(node);
+      SimulatedMachine machine = WORLD.machine(node);
       machine.crash();
       machine.disk().wipe();
       machine.start();
@@ -81,7 +81,7 @@ class MovedHistoryTest {
   @Test
   void everySavedEventIsFoundWithoutTheRemovedNodesFolder() throws IOException {
     export();
-    Report report = audit();
+    AuditReport report = audit();
     assertThat(report.findings()).isEmpty();
     assertThat(report.notes()).noneMatch(note -> note.contains("no data folder"));
     assertThat(report.copies()).isBetween((long) saved, (long) sent).isGreaterThan(100);
@@ -109,7 +109,7 @@ class MovedHistoryTest {
       Files.delete(copiedFiles(holder).get(0));
     }
 
-    Report report = audit();
+    AuditReport report = audit();
     assertThat(report.ok()).isFalse();
     assertThat(report.findings())
         .anyMatch(finding -> finding.detail().matches(".*no data folder has entr(y|ies) 1 .*"));
@@ -126,7 +126,7 @@ class MovedHistoryTest {
     assertThat(audit().findings()).singleElement().asString().contains("damaged in history/0/");
   }
 
-  private static void propose(Change change) {
+  private static void propose(MemberChange change) {
     WORLD.machine(0).host().loop().execute(() -> NODES.get(0).propose(change, outcome -> {}));
   }
 
@@ -157,7 +157,7 @@ class MovedHistoryTest {
 
   private void export() throws IOException {
     for (int node : WORLD.layout().members()) {
-      Forger.export(WORLD.machine(node).disk(), folder.resolve("node-" + node));
+      FileTamperer.export(WORLD.machine(node).disk(), folder.resolve("node-" + node));
     }
   }
 
@@ -168,7 +168,7 @@ class MovedHistoryTest {
     }
   }
 
-  private Report audit() throws IOException {
+  private AuditReport audit() throws IOException {
     return new Audit(DataFolders.find(List.of(folder))).run();
   }
 }

@@ -7,8 +7,8 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.node.Node;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.World;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,8 +50,8 @@ class TrimmedLogsTest {
   }
 
   private static void export(World world, Path to) throws IOException {
-    for (Machine machine : world.machines()) {
-      Forger.export(machine.disk(), to.resolve("node-" + machine.node()));
+    for (SimulatedMachine machine : world.machines()) {
+      FileTamperer.export(machine.disk(), to.resolve("node-" + machine.node()));
     }
   }
 
@@ -62,7 +62,7 @@ class TrimmedLogsTest {
 
   @Test
   void whatRemainsMatches() throws IOException {
-    Report report = audit();
+    AuditReport report = audit();
     assertThat(report.findings()).isEmpty();
     assertThat(report.copies()).isBetween(1L, sentInOneMinute / 2L);
     assertThat(report.finalsCompared()).isGreaterThan(3 * 10);
@@ -106,7 +106,7 @@ class TrimmedLogsTest {
   @Test
   void logsThatKeepRemovesDuringTheAuditAreNoDamage() throws IOException {
     DataFolders folders = DataFolders.find(List.of(folder));
-    Findings findings = new Findings();
+    AuditFindings findings = new AuditFindings();
     CommittedLane lane = new CommittedLane(folders, 0, Micros.BEGINNING, findings);
     long frontier = lane.frontier();
 
@@ -114,17 +114,18 @@ class TrimmedLogsTest {
     new LaneScan(folders.layout(), "lane", lane, findings).run(Micros.NEVER, (at, copies) -> {});
 
     assertThat(findings.report(0, 0, 0, 0).findings()).isEmpty();
-    assertThat(lane.removedReach()).as("so nothing is compared").isGreaterThan(frontier);
+    assertThat(lane.removedReachMicros()).as("so nothing is compared").isGreaterThan(frontier);
   }
 
   @Test
   void finalsThatKeepRemovesDuringTheAuditAreNoDamage() throws IOException {
     DataFolders folders = DataFolders.find(List.of(folder));
-    Findings findings = new Findings();
-    Comparison comparison = new Comparison(folders, folders.layout().partitionOf("m1"), findings);
+    AuditFindings findings = new AuditFindings();
+    PartitionComparison comparison =
+        new PartitionComparison(folders, folders.layout().partitionOf("m1"), findings);
 
     become(afterThreeMinutes);
-    comparison.begin(Span.ALL, Micros.NEVER);
+    comparison.begin(WindowSpan.ALL, Micros.NEVER);
 
     assertThat(comparison.finish(true)).isZero();
     assertThat(findings.report(0, 0, 0, 0).findings()).isEmpty();
@@ -157,7 +158,7 @@ class TrimmedLogsTest {
     node.submit(events.array(), 0, events.size(), receipts -> {});
   }
 
-  private Report audit() throws IOException {
+  private AuditReport audit() throws IOException {
     return new Audit(DataFolders.find(List.of(folder))).run();
   }
 }

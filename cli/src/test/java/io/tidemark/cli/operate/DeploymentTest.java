@@ -1,15 +1,15 @@
 package io.tidemark.cli.operate;
 
-import static io.tidemark.cli.operate.Calls.succeed;
+import static io.tidemark.cli.operate.OperatorCalls.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cli.Main;
-import io.tidemark.cli.local.Ports;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.server.local.Ports;
 import io.tidemark.server.runtime.ClusterFile;
-import io.tidemark.server.runtime.Right;
+import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,7 +45,7 @@ class DeploymentTest {
     node(config, "virginia-0");
     node(config, "us-west-0");
     Process doomed = node(config, "london-0");
-    Calls admin = as(Right.ADMINISTER);
+    OperatorCalls admin = as(Permission.ADMINISTER);
     String virginia = file.clientUrl(0);
     for (int node = 0; node < 3; node++) {
       admin.awaitReady(file.clientUrl(node));
@@ -82,28 +82,31 @@ class DeploymentTest {
   private void assertRights(String node, String result) throws Exception {
     String hold = "{\"from\": " + Long.MAX_VALUE / 16 + "}";
     for (String token : Arrays.asList(null, "a-guess")) {
-      var stranger = new Calls(Credentials.trusting(file.security().authority()), token);
+      var stranger = new OperatorCalls(Credentials.trusting(file.security().authority()), token);
       assertThat(stranger.call("POST", node + "/v1/events", "[]").statusCode()).isEqualTo(401);
       assertThat(stranger.call("PUT", node + "/v1/holds/h", hold).statusCode()).isEqualTo(401);
       assertThat(stranger.call("GET", node + result, "").statusCode()).isEqualTo(401);
     }
-    assertThat(as(Right.READ).call("GET", node + result, "").statusCode()).isEqualTo(200);
-    assertThat(as(Right.READ).call("POST", node + "/v1/events", "[]").statusCode()).isEqualTo(403);
-    assertThat(as(Right.SEND).call("POST", node + "/v1/events", "[]").statusCode()).isEqualTo(200);
-    assertThat(as(Right.SEND).call("GET", node + result, "").statusCode()).isEqualTo(403);
+    assertThat(as(Permission.READ).call("GET", node + result, "").statusCode()).isEqualTo(200);
+    assertThat(as(Permission.READ).call("POST", node + "/v1/events", "[]").statusCode())
+        .isEqualTo(403);
+    assertThat(as(Permission.SEND).call("POST", node + "/v1/events", "[]").statusCode())
+        .isEqualTo(200);
+    assertThat(as(Permission.SEND).call("GET", node + result, "").statusCode()).isEqualTo(403);
     assertThat(
-            as(Right.ADMINISTER)
+            as(Permission.ADMINISTER)
                 .call("POST", node + "/v1/faults/clock", "{\"freeze\": true}")
                 .statusCode())
         .isEqualTo(404);
-    assertThatThrownBy(() -> new Calls(null, null).get(node.replace("https", "http") + result))
+    assertThatThrownBy(
+            () -> new OperatorCalls(null, null).get(node.replace("https", "http") + result))
         .isInstanceOf(IOException.class);
   }
 
   private void assertTheBinaryProtocolWorks(String node) throws Exception {
     ClientConfig reaching = new ClientConfig(List.of(node)).trust(file.security().authority());
     try (var client =
-        TidemarkClient.connect(reaching.token(new Credentials(dir).token(Right.READ)))) {
+        TidemarkClient.connect(reaching.token(new Credentials(dir).token(Permission.READ)))) {
       assertThat(client.layout().cluster().size()).isEqualTo(3);
     }
     assertThatThrownBy(() -> TidemarkClient.connect(reaching.token("a-guess")))
@@ -124,9 +127,9 @@ class DeploymentTest {
     file = ClusterFile.read(config);
   }
 
-  private Calls as(Right right) {
-    return new Calls(
-        Credentials.trusting(file.security().authority()), new Credentials(dir).token(right));
+  private OperatorCalls as(Permission permission) {
+    return new OperatorCalls(
+        Credentials.trusting(file.security().authority()), new Credentials(dir).token(permission));
   }
 
   private Process node(Path clusterFile, String name) throws IOException {

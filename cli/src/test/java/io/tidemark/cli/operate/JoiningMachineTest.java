@@ -1,14 +1,14 @@
 package io.tidemark.cli.operate;
 
-import static io.tidemark.cli.operate.Calls.succeed;
+import static io.tidemark.cli.operate.OperatorCalls.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.cli.local.Folders;
-import io.tidemark.cli.local.Ports;
 import io.tidemark.cluster.Member;
+import io.tidemark.server.local.Folders;
+import io.tidemark.server.local.Ports;
 import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.runtime.RemovalMark;
-import io.tidemark.server.runtime.Right;
 import io.tidemark.server.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,8 +38,9 @@ class JoiningMachineTest {
     int port = Ports.findFree(8);
     succeed("init", "--dir", dir, "--clock-bound", "20ms", "--port", port);
     ClusterFile file = ClusterFile.read(dir.resolve(ClusterFile.NAME));
-    String token = new Credentials(dir).token(Right.ADMINISTER);
-    Calls admin = new Calls(Credentials.trusting(file.security().authority()), token);
+    String token = new Credentials(dir).token(Permission.ADMINISTER);
+    OperatorCalls admin =
+        new OperatorCalls(Credentials.trusting(file.security().authority()), token);
     for (Member member : file.cluster().members()) {
       node(member.name());
     }
@@ -50,12 +51,13 @@ class JoiningMachineTest {
     String address = "127.0.0.1:" + (port + 6);
     String described = "new@tokyo=" + address;
 
-    assertThat(members(file, new Credentials(dir).token(Right.READ), "add", described).err())
+    assertThat(members(file, new Credentials(dir).token(Permission.READ), "add", described).err())
         .contains("administer");
     var adding =
         CompletableFuture.supplyAsync(
             () -> members(file, token, "add", described), task -> new Thread(task).start());
-    Calls.until(() -> admin.get(file.clientUrl(0) + "/v1/members").get("nodes").size() == 4);
+    OperatorCalls.until(
+        () -> admin.get(file.clientUrl(0) + "/v1/members").get("nodes").size() == 4);
     Process joined = node("new");
     assertThat(adding.get().exit()).as(adding.get().err()).isZero();
     admin.awaitFinalSum("https://" + address, result, 42);
@@ -72,8 +74,9 @@ class JoiningMachineTest {
     assertThat(processes.get(0).waitFor()).isZero();
   }
 
-  private static Calls.Outcome members(ClusterFile file, String token, String verb, String node) {
-    return Calls.tidemark(
+  private static OperatorCalls.Outcome members(
+      ClusterFile file, String token, String verb, String node) {
+    return OperatorCalls.tidemark(
         "members",
         verb,
         "--url",

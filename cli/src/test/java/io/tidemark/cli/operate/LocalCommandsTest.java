@@ -1,15 +1,15 @@
 package io.tidemark.cli.operate;
 
-import static io.tidemark.cli.operate.Calls.succeed;
-import static io.tidemark.cli.operate.Calls.tidemark;
-import static io.tidemark.cli.operate.Calls.until;
+import static io.tidemark.cli.operate.OperatorCalls.succeed;
+import static io.tidemark.cli.operate.OperatorCalls.tidemark;
+import static io.tidemark.cli.operate.OperatorCalls.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.cli.local.LocalSpec;
-import io.tidemark.cli.local.Ports;
-import io.tidemark.cli.operate.Calls.Outcome;
+import io.tidemark.cli.operate.OperatorCalls.Outcome;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
+import io.tidemark.server.local.Ports;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class LocalCommandsTest {
   @TempDir private Path dir;
-  private final Calls calls = new Calls(null, null);
+  private final OperatorCalls calls = new OperatorCalls(null, null);
 
   @AfterEach
   void stop() {
@@ -35,13 +35,13 @@ class LocalCommandsTest {
     succeed(
         "up", "--dir", dir, "--nodes", 3, "--per-process", 2, "--set", "within=20ms", "--detach");
     LocalCluster local = LocalCluster.open(dir);
-    JsonNode listed = Calls.JSON.readTree(dir.resolve("nodes.json").toFile()).get(2);
+    JsonNode listed = OperatorCalls.JSON.readTree(dir.resolve("nodes.json").toFile()).get(2);
     String london = listed.get("http").asText();
     assertThat(listed.get("name").asText()).isEqualTo("london-0");
     assertThat(local.pids()).hasSize(2).contains(listed.get("pid").asLong());
     String result = calls.save(london, "a", 42);
 
-    // A clock is broken and mended.
+    // A clock is broken and repaired.
     succeed("fault", "--dir", dir, "clock", "london-0", "--jump-ms", -3_600_000);
     until(() -> calls.send(london, "s", 0).path("code").asText().equals("clock-untrusted"));
     succeed("fault", "--dir", dir, "clock", "london-0", "--reset");

@@ -1,15 +1,15 @@
 package io.tidemark.cli.operate;
 
-import static io.tidemark.cli.operate.Calls.succeed;
-import static io.tidemark.cli.operate.Calls.tidemark;
-import static io.tidemark.cli.operate.Calls.until;
+import static io.tidemark.cli.operate.OperatorCalls.succeed;
+import static io.tidemark.cli.operate.OperatorCalls.tidemark;
+import static io.tidemark.cli.operate.OperatorCalls.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.cli.local.Folders;
-import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.cli.local.LocalSpec;
-import io.tidemark.cli.members.LostDisks;
 import io.tidemark.cli.members.MembersClient;
+import io.tidemark.cli.members.RemoveGoneMembers;
+import io.tidemark.server.local.Folders;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(300)
 class LostDisksTest {
   @TempDir private Path dir;
-  private final Calls calls = new Calls(null, null);
+  private final OperatorCalls calls = new OperatorCalls(null, null);
 
   @Test
   void aClusterThatLostTwoOfThreeDisksGoesOnOnceTheOperatorAgrees() throws Exception {
@@ -50,7 +50,7 @@ class LostDisksTest {
                   .toString()
                   .contains("virginia-0's lane has lost most of its disks"));
 
-      Calls.Outcome refused = gone("virginia-0", "us-west-0");
+      OperatorCalls.Outcome refused = gone("virginia-0", "us-west-0");
       assertThat(refused.exit()).isEqualTo(1);
       assertThat(refused.err())
           .contains("london-0, us-west-0, virginia-0 have lost a majority", "--accept-loss")
@@ -58,7 +58,7 @@ class LostDisksTest {
       assertThat(calls.send(cluster.address(2), "early", 1).path("status").asText())
           .isNotEqualTo("saved");
 
-      Calls.Outcome accepted = gone("virginia-0", "us-west-0", "--accept-loss");
+      OperatorCalls.Outcome accepted = gone("virginia-0", "us-west-0", "--accept-loss");
       assertThat(accepted.exit()).as(accepted.err()).isZero();
       assertThat(accepted.err())
           .contains("may have lost saved events", "virginia-0 runs again, and stays a member");
@@ -85,7 +85,7 @@ class LostDisksTest {
 
       succeed("fault", "--dir", dir, "cut", "london-0");
       until(() -> answering(cluster, 0) == 3);
-      Calls.Outcome refused = gone("london-0");
+      OperatorCalls.Outcome refused = gone("london-0");
       assertThat(refused.exit()).isEqualTo(1);
       assertThat(refused.err()).contains("london-0 answers and still has its data");
 
@@ -105,7 +105,7 @@ class LostDisksTest {
       IntStream.range(0, 2).forEach(cluster::startNode);
       until(() -> answering(cluster, 0) == 2);
 
-      Calls.Outcome outcome = gone("london-0");
+      OperatorCalls.Outcome outcome = gone("london-0");
 
       assertThat(outcome.exit()).as(outcome.err()).isZero();
       assertThat(outcome.err())
@@ -135,7 +135,7 @@ class LostDisksTest {
       var progress = new StringWriter();
       var client = new MembersClient(cluster.addresses(), null, null);
       var command =
-          new LostDisks(
+          new RemoveGoneMembers(
               client, List.of("london-0", "frankfurt-0"), true, new PrintWriter(progress));
       var outcome =
           CompletableFuture.supplyAsync(command::declare, task -> new Thread(task).start());
@@ -179,7 +179,7 @@ class LostDisksTest {
       }
       until(() -> answering(cluster, 0) == 6 - names.size());
 
-      Calls.Outcome first = gone(lost);
+      OperatorCalls.Outcome first = gone(lost);
       assertThat(first.exit()).as(first.err()).isEqualTo(names.size() - 1);
       if (names.size() > 1) {
         assertThat(first.err()).contains("--accept-loss");
@@ -201,7 +201,7 @@ class LostDisksTest {
         .count();
   }
 
-  private Calls.Outcome gone(String... words) {
+  private OperatorCalls.Outcome gone(String... words) {
     return tidemark(
         Stream.concat(Stream.of("members", "remove", "--gone", "--dir", dir), Stream.of(words))
             .toArray());

@@ -1,17 +1,17 @@
 package io.tidemark.cli.operate;
 
-import static io.tidemark.cli.operate.Calls.succeed;
-import static io.tidemark.cli.operate.Calls.tidemark;
-import static io.tidemark.cli.operate.Calls.until;
+import static io.tidemark.cli.operate.OperatorCalls.succeed;
+import static io.tidemark.cli.operate.OperatorCalls.tidemark;
+import static io.tidemark.cli.operate.OperatorCalls.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidemark.cli.local.Folders;
-import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.cli.local.LocalSpec;
 import io.tidemark.cli.members.MembersClient;
 import io.tidemark.server.launch.NodeProcess;
+import io.tidemark.server.local.Folders;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -113,7 +113,7 @@ class MembersTest {
     succeed("up", "--dir", dir, "--nodes", 3, "--detach");
     succeed("members", "add", "--dir", dir, "--count", 2);
     LocalCluster local = LocalCluster.open(dir);
-    Calls calls = new Calls(null, null);
+    OperatorCalls calls = new OperatorCalls(null, null);
     String founder = local.address(0);
     String result = calls.save(founder, "a", 7);
     calls.awaitFinalSum(founder, result, 7);
@@ -150,7 +150,7 @@ class MembersTest {
     String file = Files.readString(dir.resolve(ClusterFile.NAME));
     String url = LocalCluster.open(dir).address(0);
 
-    for (Calls.Outcome refused :
+    for (OperatorCalls.Outcome refused :
         List.of(
             tidemark("members", "add", "--dir", dir, "--count", 2),
             tidemark("members", "add", "--url", url, "new@virginia=127.0.0.1:9"))) {
@@ -191,6 +191,6 @@ class MembersTest {
   }
 
   private List<String> listed() throws IOException {
-    return Calls.JSON.readTree(dir.resolve("nodes.json").toFile()).findValuesAsText("name");
+    return OperatorCalls.JSON.readTree(dir.resolve("nodes.json").toFile()).findValuesAsText("name");
   }
 }

@@ -2,8 +2,6 @@ package io.tidemark.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.cli.local.LocalCluster;
-import io.tidemark.cli.local.LocalSpec;
 import io.tidemark.client.BatchListener;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
@@ -11,6 +9,8 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
 import io.tidemark.time.Micros;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -45,7 +45,7 @@ class ShutdownTest {
 
       var stopped = CompletableFuture.runAsync(() -> cluster.terminate(0));
       send(client, attempts, stopped::isDone);
-      Calls.until(() -> attempts.open.get() == 0);
+      OperatorCalls.until(() -> attempts.open.get() == 0);
 
       assertThat(attempts.inDoubt).hasValue(0);
       assertThat(attempts.unsaved).hasValue(0);

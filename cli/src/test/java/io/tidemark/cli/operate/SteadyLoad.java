@@ -3,7 +3,6 @@ package io.tidemark.cli.operate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidemark.cli.local.LocalCluster;
 import io.tidemark.client.BatchListener;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
@@ -12,6 +11,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
+import io.tidemark.server.local.LocalCluster;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
@@ -53,12 +53,12 @@ final class SteadyLoad implements AutoCloseable {
   /** Returns once that node has saved some more. */
   void awaitSavedAt(int node) throws Exception {
     long before = savedByNode.getOrDefault(node, 0L);
-    Calls.until(() -> savedByNode.getOrDefault(node, 0L) > before + 20);
+    OperatorCalls.until(() -> savedByNode.getOrDefault(node, 0L) > before + 20);
   }
 
   void assertEveryNodeCountsWhatWasSaved(LocalCluster local) throws Exception {
     assertThat(unsaved).isEmpty();
-    Calls calls = new Calls(local.sslContext(), local.token());
+    OperatorCalls calls = new OperatorCalls(local.sslContext(), local.token());
     for (String node : local.addresses()) {
       for (Map.Entry<Long, Map<String, Long>> window : sumsByWindow.entrySet()) {
         HttpResponse<String> response =
@@ -66,7 +66,7 @@ final class SteadyLoad implements AutoCloseable {
         assertThat(response.statusCode()).as("%s at %s", response.body(), node).isEqualTo(200);
         Map<String, Long> sums = new HashMap<>();
         for (String line : response.body().lines().toList()) {
-          JsonNode result = Calls.JSON.readTree(line);
+          JsonNode result = OperatorCalls.JSON.readTree(line);
           assertThat(result.at("/totals/status").asText()).isEqualTo("final");
           sums.put(result.get("key").asText(), result.at("/totals/sum").asLong());
         }

@@ -8,30 +8,30 @@ import io.tidemark.time.Micros;
  * so a node that was paused or starved does not blame the silence on others.
  */
 final class AwakeClock {
-  static final long TICK = 50 * Micros.MILLI;
+  static final long TICK_MICROS = 50 * Micros.MILLI;
 
   private final Loop loop;
-  private long tickedAt;
-  private long awake;
+  private long tickedAtMicros;
+  private long awakeMicros;
   private long lastStamp;
 
   AwakeClock(Loop loop) {
     this.loop = loop;
-    tickedAt = loop.now();
+    tickedAtMicros = loop.nowMicros();
   }
 
-  long now() {
-    return awake + Math.min(loop.now() - tickedAt, 2 * TICK);
+  long nowMicros() {
+    return awakeMicros + Math.min(loop.nowMicros() - tickedAtMicros, 2 * TICK_MICROS);
   }
 
   /** About now, and greater at each call. */
   long stamp() {
-    lastStamp = Math.max(lastStamp + 1, now());
+    lastStamp = Math.max(lastStamp + 1, nowMicros());
     return lastStamp;
   }
 
   void tick() {
-    awake = now();
-    tickedAt = loop.now();
+    awakeMicros = nowMicros();
+    tickedAtMicros = loop.nowMicros();
   }
 }

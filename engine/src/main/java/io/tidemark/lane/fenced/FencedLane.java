@@ -6,15 +6,15 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.ReplacedException;
-import io.tidemark.lane.Entry;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.MissingEntries;
-import io.tidemark.lane.fenced.Admission.Phase;
+import io.tidemark.lane.fenced.VoterRecovery.Phase;
 import io.tidemark.lane.store.LaneLog;
 import io.tidemark.lane.store.LaneStore;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.Reader;
+import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -39,10 +39,12 @@ final class FencedLane implements Lane {
   private static final long INVITED_FOR_MICROS = 2 * Micros.SECOND;
 
   /** A node that is no voter gets reports for this long after its own last message. */
-  private static final long GUEST_FOR_MICROS = Micros.SECOND;
+  private static final long REPORT_TO_NON_VOTER_MICROS = Micros.SECOND;
 
-  /** A follower reports that it is adrift up to this early, so that the report arrives in time. */
-  private static final long MOST_NOTICE_MICROS = 80 * Micros.MILLI;
+  /**
+   * A follower reports that it is leaderless up to this early, so that the report arrives in time.
+   */
+  private static final long MAX_NOTICE_MICROS = 80 * Micros.MILLI;
 
   private static final long SEARCH_AFTER_MICROS = Micros.SECOND;
 
@@ -62,25 +64,25 @@ final class FencedLane implements Lane {
       MembershipPolls polls,
       LaneDirectory directory) {
 
-    Hello.Copy blankCopy() {
+    LaneHello.Copy blankCopy() {
       if (directory.wasDamaged()) {
-        return Hello.Copy.FORGOTTEN;
+        return LaneHello.Copy.FORGOTTEN;
       }
-      return store.hasSetAsideData() ? Hello.Copy.UNREADABLE : Hello.Copy.BLANK;
+      return store.hasSetAsideData() ? LaneHello.Copy.UNREADABLE : LaneHello.Copy.BLANK;
     }
 
     /** What this node answers about a lane. Its log may know less than the directory does. */
-    Hello reply(
+    LaneHello reply(
         long nonce,
         int lane,
         LaneMembership inLog,
         boolean blank,
         long committed,
         boolean admitted) {
-      return new Hello(
+      return new LaneHello(
           nonce,
           inLog.merge(directory.get(lane)),
-          blank ? blankCopy() : Hello.Copy.PRESENT,
+          blank ? blankCopy() : LaneHello.Copy.PRESENT,
           committed,
           admitted);
     }
@@ -90,44 +92,46 @@ final class FencedLane implements Lane {
    * Until the successor has its term, no other is told, or the news could overtake the last
    * entries.
    */
-  private record HandOver(int successor, long quietUntil) {}
+  private record HandOver(int successor, long quietUntilMicros) {}
 
   final ForcedChange forcedChange;
   private final Shared shared;
   private final Host host;
   private final AwakeClock clock;
   private final int id;
-  private final Patience patience;
-  private final Replica replica;
+  private final ElectionTimeouts timeouts;
+  private final LaneReplica replica;
   private final LaneLog log;
-  private final Holders holders;
-  private final Admission admission;
-  private final Discovery discovery;
-  private final Steering steering;
-  private final Unconfirmed unconfirmed;
+  private final LaneHolders holders;
+  private final VoterRecovery recovery;
+  private final HolderDiscovery discovery;
+  private final HolderPlacement placement;
+  private final UncommittedAppends unconfirmed;
   private final List<Runnable> leadListeners = new ArrayList<>();
   private final List<Runnable> holdersListeners = new ArrayList<>();
-  private Role role = Role.Starting.STARTING;
+  private LaneRole role = LaneRole.Starting.STARTING;
   private HandOver handOver = new HandOver(-1, Micros.BEGINNING);
 
   /** This node may have led in any term up to this one, and never leads twice in a term. */
   private long spentTerm;
 
-  /** Until then this node starts no election, even if a quorum has reported that it is adrift. */
-  private long takeOverAt = Micros.BEGINNING;
+  /**
+   * Until then this node starts no election, even if a quorum has reported that it is leaderless.
+   */
+  private long takeOverAtMicros = Micros.BEGINNING;
 
-  private long invitedUntil = Micros.BEGINNING;
-  private long leaderSeenAt;
-  private long awaitedEntryDueAt = Micros.BEGINNING;
-  private Report announced;
-  private long announcedMembershipAt;
+  private long invitedUntilMicros = Micros.BEGINNING;
+  private long leaderSeenAtMicros;
+  private long awaitedEntryDueAtMicros = Micros.BEGINNING;
+  private HolderReport announced;
+  private long announcedMembershipAtMicros;
   private List<Integer> storeWasTold = List.of();
   private boolean settleDue;
   private boolean prompt;
   private boolean timeless = true;
   private boolean deferring;
   private boolean stopping;
-  private long warnAt;
+  private long warnAtMicros;
 
   /**
    * @param home this node's own lane, or empty if this is that lane
@@ -137,26 +141,26 @@ final class FencedLane implements Lane {
     this.id = id;
     host = shared.host();
     clock = shared.clock();
-    patience = new Patience(clock);
-    replica = new Replica(shared.store(), id, clock, this::settleSoon);
+    timeouts = new ElectionTimeouts(clock);
+    replica = new LaneReplica(shared.store(), id, clock, this::settleSoon);
     log = replica.log;
     Incarnation onOwnDisk = replica.membership().incarnationOf(host.self());
     catchUpWith(shared.directory().get(id));
-    holders = new Holders(host, clock, replica, id);
-    Admission.Guard guard =
-        home.<Admission.Guard>map(
+    holders = new LaneHolders(host, clock, replica, id);
+    VoterRecovery.Guard guard =
+        home.<VoterRecovery.Guard>map(
                 own ->
                     new ReplacementCheck(
-                        shared.polls(), own.holders, own.admission, onOwnDisk, this::settleSoon))
-            .orElse(Admission.Guard.NONE);
-    admission = new Admission(holders, replica, guard);
-    discovery = new Discovery(host, holders, shared.available());
-    steering = new Steering(host, holders, patience, shared.available());
+                        shared.polls(), own.holders, own.recovery, onOwnDisk, this::settleSoon))
+            .orElse(VoterRecovery.Guard.NONE);
+    recovery = new VoterRecovery(holders, replica, guard);
+    discovery = new HolderDiscovery(host, holders, shared.available());
+    placement = new HolderPlacement(host, holders, timeouts, shared.available());
     forcedChange = new ForcedChange(host, holders, replica, shared.polls());
-    unconfirmed = new Unconfirmed(clock);
+    unconfirmed = new UncommittedAppends(clock);
     deferring = shared.defers().test(id);
     replica.onCommit(() -> unconfirmed.confirm(log));
-    leaderSeenAt = clock.now();
+    leaderSeenAtMicros = clock.nowMicros();
     tellStore();
     host.loop().execute(this::discover);
     settleSoon();
@@ -189,7 +193,7 @@ final class FencedLane implements Lane {
     return holders.otherVoters().stream()
         .filter(
             peer ->
-                !peer.inTouch(patience.commit())
+                !peer.inTouch(timeouts.commitTimeoutMicros())
                     || peer.current() == null
                     || !peer.current().isCaughtUp())
         .mapToInt(peer -> peer.node)
@@ -198,7 +202,7 @@ final class FencedLane implements Lane {
 
   @Override
   public boolean leads() {
-    return role instanceof Leader;
+    return role instanceof LaneLeader;
   }
 
   @Override
@@ -213,12 +217,12 @@ final class FencedLane implements Lane {
 
   @Override
   public boolean caughtUp() {
-    return admission.phase() == Phase.CAUGHT_UP && holders.isVoter();
+    return recovery.phase() == Phase.CAUGHT_UP && holders.isVoter();
   }
 
   @Override
   public boolean stranded() {
-    return admission.phase() == Phase.STRANDED && holders.isVoter();
+    return recovery.phase() == Phase.STRANDED && holders.isVoter();
   }
 
   @Override
@@ -227,19 +231,19 @@ final class FencedLane implements Lane {
   }
 
   @Override
-  public long promised() {
-    return Math.max(log.frontierAt(log.last()), loss().resumeAt());
+  public long promisedMicros() {
+    return Math.max(log.frontierAt(log.last()), loss().resumeAtMicros());
   }
 
   @Override
-  public long reach() {
+  public long reachMicros() {
     return log.reachAt(log.last());
   }
 
   @Override
-  public void append(Entry entry, Consumer<Boolean> committed) {
-    unconfirmed.add(new Position(log.term(), log.last() + 1), committed);
-    ((Leader) role).append(entry);
+  public void append(LaneEntry entry, Consumer<Boolean> committed) {
+    unconfirmed.add(new LogPosition(log.term(), log.last() + 1), committed);
+    ((LaneLeader) role).append(entry);
   }
 
   @Override
@@ -259,15 +263,17 @@ final class FencedLane implements Lane {
 
   @Override
   public boolean lags() {
-    Peer leader = holders.owner(log.term());
+    LanePeer leader = holders.owner(log.term());
     return !ownsTerm()
-        && (replica.isBehind() || leader == null || !leader.inTouch(patience.contact()));
+        && (replica.isBehind()
+            || leader == null
+            || !leader.inTouch(timeouts.contactTimeoutMicros()));
   }
 
   @Override
   public boolean isCutOff() {
-    return role instanceof Leader leader
-        && !leader.hearsQuorum(REPORT_PERIOD_MICROS + AwakeClock.TICK);
+    return role instanceof LaneLeader leader
+        && !leader.hearsQuorum(REPORT_PERIOD_MICROS + AwakeClock.TICK_MICROS);
   }
 
   @Override
@@ -276,7 +282,7 @@ final class FencedLane implements Lane {
   }
 
   @Override
-  public void read(long after, int maxBytes, Consumer<List<Entry>> done) {
+  public void read(long after, int maxBytes, Consumer<List<LaneEntry>> done) {
     log.read(after, log.committed(), maxBytes, done);
   }
 
@@ -286,8 +292,8 @@ final class FencedLane implements Lane {
   }
 
   @Override
-  public Start seek(long time) {
-    return log.seek(time);
+  public Start seek(long timeMicros) {
+    return log.seek(timeMicros);
   }
 
   /** Whether the lane needs this node: it votes, or may yet turn out to, or is its home. */
@@ -299,7 +305,7 @@ final class FencedLane implements Lane {
     if (!holders.configuration().exists()) {
       return id == host.self() || host.layout().state(id) != MemberState.JOINING;
     }
-    return id == host.self() || !admission.hasDiscovered();
+    return id == host.self() || !recovery.hasDiscovered();
   }
 
   /** After a crash, the saved membership may name nodes that the saved layout does not yet have. */
@@ -313,8 +319,8 @@ final class FencedLane implements Lane {
         .anyMatch(
             peer ->
                 peer.current() != null
-                    && peer.current().is(Report.DISK_FULL)
-                    && peer.inTouch(patience.contact()));
+                    && peer.current().is(HolderReport.DISK_FULL)
+                    && peer.inTouch(timeouts.contactTimeoutMicros()));
   }
 
   /**
@@ -322,8 +328,8 @@ final class FencedLane implements Lane {
    */
   void connectionLost(int peer) {
     if (holders.ownerOf(log.term()) == peer) {
-      takeOverAt = clock.now();
-      waitForLeaderUntil(takeOverAt);
+      takeOverAtMicros = clock.nowMicros();
+      waitForLeaderUntil(takeOverAtMicros);
       settle();
     }
   }
@@ -331,7 +337,7 @@ final class FencedLane implements Lane {
   /** From now on this node leads only while no other can. */
   void prepareToStop() {
     stopping = true;
-    if (role instanceof Leader leader) {
+    if (role instanceof LaneLeader leader) {
       handOverIfDue(leader);
     }
     settle();
@@ -345,17 +351,19 @@ final class FencedLane implements Lane {
             || !ownsTerm() && log.termAt(log.committed()) == log.term());
   }
 
-  void receive(Address address, int hop, Reader in) {
+  void receive(LaneMessageHeader address, int hop, WireReader in) {
     switch (address.kind()) {
-      case REPORT, APPEND -> onSessionMessage(address, hop, Envelope.read(in), in);
-      case HELLO, INVITATION, HELLO_REPLY -> onHello(address, hop, Hello.read(in));
+      case REPORT, APPEND -> onSessionMessage(address, hop, SessionHeader.read(in), in);
+      case HELLO, INVITATION, HELLO_REPLY -> onHello(address, hop, LaneHello.read(in));
     }
   }
 
   void tick() {
     discover();
     tellStore();
-    if (!leads() && unconfirmed.longestWait() > patience.contact() + holders.longestRoundTrip()) {
+    if (!leads()
+        && unconfirmed.longestWaitMicros()
+            > timeouts.contactTimeoutMicros() + holders.longestRoundTripMicros()) {
       unconfirmed.abandon();
     }
     forcedChange.tick(shared.passedMicros().getAsLong()).ifPresent(this::force);
@@ -363,50 +371,52 @@ final class FencedLane implements Lane {
     if (!takesPart()) {
       return;
     }
-    long delay = holders.delay();
-    patience.tick(delay);
-    prompt = delay < patience.contact() / 2;
+    long delay = holders.delayMicros();
+    timeouts.tick(delay);
+    prompt = delay < timeouts.contactTimeoutMicros() / 2;
     timeless = timeless && shared.passedMicros().getAsLong() == Micros.BEGINNING;
-    if (role instanceof Leader leader) {
+    if (role instanceof LaneLeader leader) {
       tickAsLeader(leader);
     }
     settle();
-    for (Peer peer : holders.peers()) {
-      if (peer.sinceOwnReport() >= REPORT_PERIOD_MICROS && getsReports(peer)) {
+    for (LanePeer peer : holders.peers()) {
+      if (peer.sinceOwnReportMicros() >= REPORT_PERIOD_MICROS && getsReports(peer)) {
         send(peer, announced);
       }
     }
     warnIfStranded();
-    if (role instanceof Role.Follower follower) {
-      settleAt(follower.adriftAt());
-      settleAt(takeOverAt);
+    if (role instanceof LaneRole.Follower follower) {
+      settleAt(follower.leaderlessAtMicros());
+      settleAt(takeOverAtMicros);
     }
   }
 
   /** A takeover does not wait for the next tick. */
-  private void settleAt(long time) {
-    long left = time - clock.now();
-    if (left > 0 && left < AwakeClock.TICK) {
+  private void settleAt(long timeMicros) {
+    long left = timeMicros - clock.nowMicros();
+    if (left > 0 && left < AwakeClock.TICK_MICROS) {
       host.loop().schedule(left, this::settle);
     }
   }
 
-  private void tickAsLeader(Leader leader) {
-    leaderSeenAt = clock.now();
-    if (leader.isFailing(unconfirmed.longestWait()) || timeless && leader.couldBeRelieved()) {
+  private void tickAsLeader(LaneLeader leader) {
+    leaderSeenAtMicros = clock.nowMicros();
+    if (leader.isFailing(unconfirmed.longestWaitMicros()) || timeless && leader.couldHandOver()) {
       LOG.warn("Lane {} can't go on from here. This node stops leading it.", name());
       // Its log is the longest, so it would be chosen again.
-      role = new Role.Follower(clock.now(), clock.now() + patience.contact());
+      role =
+          new LaneRole.Follower(
+              clock.nowMicros(), clock.nowMicros() + timeouts.contactTimeoutMicros());
       // It may well be, and under overload it must then be more patient than this time.
-      patience.noteElection();
+      timeouts.noteElection();
       unconfirmed.abandon();
     } else if (!handOverIfDue(leader)) {
-      steering.steer(leader, isWindowEndNear());
+      placement.select(leader, isWindowEndNear());
       for (int node : leader.learners()) {
-        Peer learner = holders.peer(node);
-        if (!learner.inTouch(patience.homeLag())
-            && learner.sinceOwnHello() >= REPORT_PERIOD_MICROS) {
-          learner.sendHello(Address.Kind.INVITATION);
+        LanePeer learner = holders.peer(node);
+        if (!learner.inTouch(timeouts.homeLagMicros())
+            && learner.sinceOwnHelloMicros() >= REPORT_PERIOD_MICROS) {
+          learner.sendHello(LaneMessageHeader.Kind.INVITATION);
         }
       }
       leader.tick();
@@ -421,23 +431,23 @@ final class FencedLane implements Lane {
   private boolean isWindowEndNear() {
     Settings settings = host.layout().settings();
     long frontier = log.frontierAt(log.last());
-    long behind = shared.passedMicros().getAsLong() - settings.grace() - frontier;
+    long behind = shared.passedMicros().getAsLong() - settings.graceMicros() - frontier;
     long before = settings.paced(BEFORE_WINDOW_END_MICROS);
     long after = settings.paced(AFTER_WINDOW_END_MICROS);
-    if (Math.abs(behind) > before || settings.window() < before + 2 * after) {
+    if (Math.abs(behind) > before || settings.windowMicros() < before + 2 * after) {
       return false;
     }
     long offset = frontier - settings.windowOf(frontier);
-    return offset < after || offset > settings.window() - before;
+    return offset < after || offset > settings.windowMicros() - before;
   }
 
   /** The vote follows the last entries down the same way, so the successor can lead on arrival. */
-  private boolean handOverIfDue(Leader leader) {
+  private boolean handOverIfDue(LaneLeader leader) {
     int successor = leader.successor(stopping, isWindowEndNear());
     if (successor >= 0) {
-      long limit = holders.peer(successor).roundTrip() + patience.silence();
-      handOver = new HandOver(successor, clock.now() + limit);
-      invitedUntil = clock.now() + INVITED_FOR_MICROS;
+      long limit = holders.peer(successor).roundTripMicros() + timeouts.silenceTimeoutMicros();
+      handOver = new HandOver(successor, clock.nowMicros() + limit);
+      invitedUntilMicros = clock.nowMicros() + INVITED_FOR_MICROS;
       fence(Terms.next(log.term(), successor, id));
     }
     return successor >= 0;
@@ -448,21 +458,21 @@ final class FencedLane implements Lane {
       return;
     }
     if (!takesPart() && !isHeld()) {
-      if (!admission.hasDiscovered() || log.last() > log.removed()) {
+      if (!recovery.hasDiscovered() || log.last() > log.removed()) {
         discovery.keepTrack();
       }
       return;
     }
-    if (!admission.hasDiscovered()) {
+    if (!recovery.hasDiscovered()) {
       discovery.foundIfNew(shared.blankCopy());
       discovery.askUnanswered(REPORT_PERIOD_MICROS);
     }
-    if (clock.now() - leaderSeenAt > SEARCH_AFTER_MICROS) {
+    if (clock.nowMicros() - leaderSeenAtMicros > SEARCH_AFTER_MICROS) {
       discovery.search();
     }
   }
 
-  private void force(Configuration forced) {
+  private void force(LaneConfiguration forced) {
     if (forced.holders().get(0) == host.self()) {
       // It is the best survivor, or there is none.
       replica.markWhole();
@@ -471,47 +481,48 @@ final class FencedLane implements Lane {
   }
 
   boolean isAdmitted() {
-    return admission.admitted();
+    return recovery.admitted();
   }
 
   Incarnation ownIncarnation() {
     return holders.own();
   }
 
-  private Hello reply(long nonce) {
+  private LaneHello reply(long nonce) {
     return shared.reply(
         nonce,
         id,
         replica.saved().membership(),
         replica.saved().blank(),
         log.committed(),
-        admission.admitted());
+        recovery.admitted());
   }
 
   Optional<byte[]> incarnationNotice(int node) {
     LaneMembership saved = replica.saved().membership();
     return saved.incarnationOf(node).number() == 0
         ? Optional.empty()
-        : Optional.of(reply(0).toBytes(holders.address(node, Address.Kind.HELLO_REPLY)));
+        : Optional.of(reply(0).toBytes(holders.address(node, LaneMessageHeader.Kind.HELLO_REPLY)));
   }
 
-  private void onHello(Address address, int hop, Hello hello) {
+  private void onHello(LaneMessageHeader address, int hop, LaneHello hello) {
     if (!learn(hello.membership())) {
       return;
     }
-    if (address.kind() != Address.Kind.HELLO_REPLY) {
+    if (address.kind() != LaneMessageHeader.Kind.HELLO_REPLY) {
       reply(hello.nonce()).replyTo(address, hop, host);
     } else if (holders.answers(hello)) {
       holders.peer(address.sender()).noteHelloReply(hello);
     }
-    if (address.kind() == Address.Kind.INVITATION) {
-      invitedUntil = clock.now() + INVITED_FOR_MICROS;
+    if (address.kind() == LaneMessageHeader.Kind.INVITATION) {
+      invitedUntilMicros = clock.nowMicros() + INVITED_FOR_MICROS;
     }
     discover();
     settle();
   }
 
-  private void onSessionMessage(Address address, int hop, Envelope envelope, Reader in) {
+  private void onSessionMessage(
+      LaneMessageHeader address, int hop, SessionHeader envelope, WireReader in) {
     int sender = address.sender();
     boolean nothingNew =
         envelope.membership() == LaneMembership.NONE
@@ -520,21 +531,21 @@ final class FencedLane implements Lane {
       return;
     }
     boolean replaced = !envelope.sender().equals(replica.membership().incarnationOf(sender));
-    if (!replaced && address.kind() == Address.Kind.APPEND) {
-      invitedUntil = clock.now() + INVITED_FOR_MICROS;
+    if (!replaced && address.kind() == LaneMessageHeader.Kind.APPEND) {
+      invitedUntilMicros = clock.nowMicros() + INVITED_FOR_MICROS;
     }
     if (replaced || !takesPart()) {
       // The sender is out of date. This tells it that it was replaced, or who holds the lane now.
       reply(0).replyTo(address, hop, host);
       return;
     }
-    Peer peer = holders.peer(sender);
+    LanePeer peer = holders.peer(sender);
     if (!peer.open(hop, envelope)) {
       settle();
-    } else if (address.kind() == Address.Kind.REPORT) {
-      onReport(peer, Report.read(in));
+    } else if (address.kind() == LaneMessageHeader.Kind.REPORT) {
+      onReport(peer, HolderReport.read(in));
     } else {
-      onAppend(peer, Append.read(in));
+      onAppend(peer, AppendEntries.read(in));
     }
   }
 
@@ -547,18 +558,18 @@ final class FencedLane implements Lane {
     Incarnation newest = own.merge(theirs.incarnationOf(host.self()));
     if (own.number() > 0 && !newest.equals(own)) {
       // A fence may be the work of an earlier process, so it is no reason to halt.
-      if (admission.admitted() && !newest.isFenced()) {
+      if (recovery.admitted() && !newest.isFenced()) {
         haltAsReplaced(newest);
         return false;
       }
-      role = Role.Starting.STARTING;
+      role = LaneRole.Starting.STARTING;
       if (newest.isGone()) {
-        admission.claimAbove(newest);
+        recovery.claimAbove(newest);
       } else {
-        admission.discoverAgain();
+        recovery.discoverAgain();
       }
     }
-    Configuration before = holders.configuration();
+    LaneConfiguration before = holders.configuration();
     LaneMembership merged = replica.membership().merge(theirs);
     replica.dropWhatWasLost(merged.configuration(), host.self());
     holders.adopt(merged);
@@ -568,12 +579,12 @@ final class FencedLane implements Lane {
     return true;
   }
 
-  private void onForeignConfiguration(Configuration before, Configuration now) {
+  private void onForeignConfiguration(LaneConfiguration before, LaneConfiguration now) {
     if (before.exists() && !before.voters().containsAll(now.voters())) {
       forcedChange.noteNewVoters();
     }
     if (now.generation() > before.generation()) {
-      admission.forgetFormerVoters();
+      recovery.forgetFormerVoters();
       forcedChange.lapse();
     }
     if (now.isForced() && !before.isForced()) {
@@ -582,7 +593,7 @@ final class FencedLane implements Lane {
     } else if (now.term() > log.term()) {
       fence(now.term());
     } else if (leads()) {
-      role = new Role.Follower(clock.now(), clock.now());
+      role = new LaneRole.Follower(clock.nowMicros(), clock.nowMicros());
     }
     tellStore();
   }
@@ -595,18 +606,18 @@ final class FencedLane implements Lane {
     host.halt(reason, new ReplacedException(reason));
   }
 
-  private void onReport(Peer from, Report report) {
+  private void onReport(LanePeer from, HolderReport report) {
     boolean greeting = from.current() == null;
     if (!from.take(report)) {
       return;
     }
-    patience.heardReport(from.node, from.node == holders.ownerOf(log.term()));
+    timeouts.heardReport(from.node, from.node == holders.ownerOf(log.term()));
     if (from.node == handOver.successor() && report.term() >= log.term()) {
       handOver = new HandOver(from.node, Micros.BEGINNING);
     }
     if (report.term() > log.term()) {
       fence(report.term());
-    } else if (role instanceof Leader leader) {
+    } else if (role instanceof LaneLeader leader) {
       leader.onReport(from, report);
     }
     settle();
@@ -615,22 +626,23 @@ final class FencedLane implements Lane {
     }
   }
 
-  private void onAppend(Peer from, Append append) {
-    if (!admission.admitted() || append.term() < log.term()) {
+  private void onAppend(LanePeer from, AppendEntries append) {
+    if (!recovery.admitted() || append.term() < log.term()) {
       return;
     }
     if (append.term() > log.term()) {
       fence(append.term());
     }
-    leaderSeenAt = clock.now();
+    leaderSeenAtMicros = clock.nowMicros();
     long frontier = log.frontierAt(log.last());
     replica.accept(append);
     noteFrontier(frontier, log.frontierAt(log.last()));
-    patience.heardLeader(from.node);
-    takeOverAt = patience.leaderDeadline(awaitedEntryDueAt);
-    waitForLeaderUntil(takeOverAt - Math.min(MOST_NOTICE_MICROS, holders.oneWayToFollower(from)));
+    timeouts.heardLeader(from.node);
+    takeOverAtMicros = timeouts.leaderDeadlineMicros(awaitedEntryDueAtMicros);
+    waitForLeaderUntil(
+        takeOverAtMicros - Math.min(MAX_NOTICE_MICROS, holders.oneWayToFollowerMicros(from)));
     replica.commitWithLeader();
-    admission.review();
+    recovery.review();
     if (replica.hasGap()) {
       send(from, report());
     }
@@ -639,22 +651,24 @@ final class FencedLane implements Lane {
   /**
    * A frontier that moves keeps pace with real time, and the leader appends as it ends a window.
    */
-  private void noteFrontier(long before, long now) {
+  private void noteFrontier(long beforeMicros, long nowMicros) {
     Settings settings = host.layout().settings();
-    if (now > before && now < Micros.NEVER) {
-      awaitedEntryDueAt =
-          clock.now() + (FrontierSteps.nextAwaited(host.layout(), now) - now) / settings.pace();
+    if (nowMicros > beforeMicros && nowMicros < Micros.NEVER) {
+      awaitedEntryDueAtMicros =
+          clock.nowMicros()
+              + (FrontierSteps.nextAwaitedMicros(host.layout(), nowMicros) - nowMicros)
+                  / settings.pace();
     }
   }
 
   private void fence(long term) {
-    if (announced != null && announced.is(Report.ADRIFT)) {
-      patience.noteElection();
+    if (announced != null && announced.is(HolderReport.LEADERLESS)) {
+      timeouts.noteElection();
     }
     replica.fence(term);
-    takeOverAt = Micros.BEGINNING;
+    takeOverAtMicros = Micros.BEGINNING;
     if (leads()) {
-      role = new Role.Follower(clock.now(), clock.now());
+      role = new LaneRole.Follower(clock.nowMicros(), clock.nowMicros());
     }
     awaitLeader();
   }
@@ -664,13 +678,14 @@ final class FencedLane implements Lane {
    * the next leader must copy before it can commit any.
    */
   private void awaitLeader() {
-    long election = holders.longestRoundTrip() + replica.syncTime() + 2 * holders.delay();
-    waitForLeaderUntil(clock.now() + patience.silence() + election);
+    long election =
+        holders.longestRoundTripMicros() + replica.syncTimeMicros() + 2 * holders.delayMicros();
+    waitForLeaderUntil(clock.nowMicros() + timeouts.silenceTimeoutMicros() + election);
   }
 
-  private void waitForLeaderUntil(long time) {
-    if (role instanceof Role.Follower follower) {
-      role = follower.waitingUntil(time);
+  private void waitForLeaderUntil(long timeMicros) {
+    if (role instanceof LaneRole.Follower follower) {
+      role = follower.waitingUntil(timeMicros);
     }
   }
 
@@ -692,13 +707,13 @@ final class FencedLane implements Lane {
     if (!takesPart() || isAheadOfLayout()) {
       return;
     }
-    admission.review();
-    if (role == Role.Starting.STARTING && admission.admitted()) {
+    recovery.review();
+    if (role == LaneRole.Starting.STARTING && recovery.admitted()) {
       spentTerm = log.term();
-      role = new Role.Follower(clock.now(), clock.now());
+      role = new LaneRole.Follower(clock.nowMicros(), clock.nowMicros());
       awaitLeader();
     }
-    if (role instanceof Leader leader) {
+    if (role instanceof LaneLeader leader) {
       leader.commit();
     } else if (replica.saved().term() < log.term()) {
       awaitLeader();
@@ -709,18 +724,19 @@ final class FencedLane implements Lane {
     announce(report());
   }
 
-  private void seekLeader(Report own) {
+  private void seekLeader(HolderReport own) {
     if (ownsTerm() && log.term() > spentTerm && holders.elect(own)) {
       spentTerm = log.term();
       unconfirmed.abandon();
-      Leader leader = new Leader(host, replica, holders, clock, patience);
+      LaneLeader leader = new LaneLeader(host, replica, holders, clock, timeouts);
       role = leader;
       host.counters().add(Counter.LANE_TAKEOVERS, 1);
       LOG.debug("This node leads lane {} in term {}.", name(), Terms.text(spentTerm));
       leader.sealIfClosed();
       leadListeners.forEach(Runnable::run);
-    } else if (own.is(Report.ADRIFT) && holders.isVoter() && mayTakeOver()) {
-      int successor = holders.successor(own, patience.contact() + holders.delay());
+    } else if (own.is(HolderReport.LEADERLESS) && holders.isVoter() && mayTakeOver()) {
+      int successor =
+          holders.successor(own, timeouts.contactTimeoutMicros() + holders.delayMicros());
       if (successor >= 0) {
         announce(own);
         fence(Terms.next(log.term(), successor, id));
@@ -728,9 +744,10 @@ final class FencedLane implements Lane {
     }
   }
 
-  private void announce(Report own) {
-    if (own.isNewsAfter(announced) || announcedMembershipAt != replica.membershipSavedAt()) {
-      for (Peer peer : holders.peers()) {
+  private void announce(HolderReport own) {
+    if (own.isNewsAfter(announced)
+        || announcedMembershipAtMicros != replica.membershipSavedAtMicros()) {
+      for (LanePeer peer : holders.peers()) {
         if (getsReports(peer)) {
           send(peer, own);
         }
@@ -739,24 +756,28 @@ final class FencedLane implements Lane {
       send(holders.owner(log.term()), own);
     }
     announced = own;
-    announcedMembershipAt = replica.membershipSavedAt();
+    announcedMembershipAtMicros = replica.membershipSavedAtMicros();
   }
 
-  private void send(Peer peer, Report own) {
-    if (holders.maySpeak()
-        && (peer.node == handOver.successor() || clock.now() >= handOver.quietUntil())) {
+  private void send(LanePeer peer, HolderReport own) {
+    if (holders.maySendReports()
+        && (peer.node == handOver.successor()
+            || clock.nowMicros() >= handOver.quietUntilMicros())) {
       peer.send(own);
     }
   }
 
-  private boolean getsReports(Peer peer) {
+  private boolean getsReports(LanePeer peer) {
     return holders.configuration().hasVoter(peer.node)
-        || peer.sinceHeard() < GUEST_FOR_MICROS
+        || peer.sinceHeardMicros() < REPORT_TO_NON_VOTER_MICROS
             && (holders.isVoter() || leads() || peer == holders.owner(log.term()));
   }
 
   private boolean takesPart() {
-    return holders.isVoter() || leads() || clock.now() < invitedUntil || mustClaimUninvited();
+    return holders.isVoter()
+        || leads()
+        || clock.nowMicros() < invitedUntilMicros
+        || mustClaimUninvited();
   }
 
   /**
@@ -765,44 +786,45 @@ final class FencedLane implements Lane {
    * still votes, and those would wait.
    */
   private boolean mustClaimUninvited() {
-    return id == host.self() && !admission.admitted() && holders.configuration().exists();
+    return id == host.self() && !recovery.admitted() && holders.configuration().exists();
   }
 
-  private Report report() {
-    Replica.State saved = replica.saved();
+  private HolderReport report() {
+    LaneReplica.State saved = replica.saved();
     boolean fenced = saved.term() == log.term();
-    boolean abstains = role instanceof Role.Follower one && clock.now() < one.abstainUntil();
-    boolean votes = admission.votes() && role != Role.Starting.STARTING;
+    boolean abstains =
+        role instanceof LaneRole.Follower one && clock.nowMicros() < one.abstainUntilMicros();
+    boolean votes = recovery.votes() && role != LaneRole.Starting.STARTING;
     int flags =
-        (votes && !abstains ? Report.VOTES : 0)
-            | (votes && fenced && isAdrift() ? Report.ADRIFT : 0)
-            | (fenced && replica.hasGap() ? Report.GAP : 0)
-            | (prompt ? Report.PROMPT : 0)
-            | (timeless ? Report.TIMELESS : 0)
-            | (deferring ? Report.DEFERS : 0)
-            | (stopping ? Report.STOPPING : 0)
-            | (saved.blank() ? Report.BLANK : 0)
-            | (shared.store().diskFull() ? Report.DISK_FULL : 0);
-    return new Report(
+        (votes && !abstains ? HolderReport.VOTES : 0)
+            | (votes && fenced && isLeaderless() ? HolderReport.LEADERLESS : 0)
+            | (fenced && replica.hasGap() ? HolderReport.GAP : 0)
+            | (prompt ? HolderReport.RESPONSIVE : 0)
+            | (timeless ? HolderReport.NO_TRUSTED_TIME : 0)
+            | (deferring ? HolderReport.DEFERS : 0)
+            | (stopping ? HolderReport.STOPPING : 0)
+            | (saved.blank() ? HolderReport.BLANK : 0)
+            | (shared.store().diskFull() ? HolderReport.DISK_FULL : 0);
+    return new HolderReport(
         saved.term(),
         flags,
         replica.end(),
-        admission.floor(),
+        recovery.floor(),
         saved.matched(),
         replica.state().matched(),
         saved.installed());
   }
 
-  private boolean isAdrift() {
-    return role instanceof Role.Follower follower
-        && (isHopeless() || clock.now() >= follower.adriftAt());
+  private boolean isLeaderless() {
+    return role instanceof LaneRole.Follower follower
+        && (isTermAbandoned() || clock.nowMicros() >= follower.leaderlessAtMicros());
   }
 
   private boolean mayTakeOver() {
-    return isHopeless() || clock.now() >= takeOverAt;
+    return isTermAbandoned() || clock.nowMicros() >= takeOverAtMicros;
   }
 
-  private boolean isHopeless() {
+  private boolean isTermAbandoned() {
     return ownsTerm() ? log.term() <= spentTerm : holders.ownerGaveUp(log.term());
   }
 
@@ -825,9 +847,9 @@ final class FencedLane implements Lane {
 
   private void warnIfStranded() {
     if (!stranded()) {
-      warnAt = clock.now() + 2 * Micros.SECOND;
-    } else if (clock.now() >= warnAt) {
-      warnAt = clock.now() + WARN_PERIOD_MICROS;
+      warnAtMicros = clock.nowMicros() + 2 * Micros.SECOND;
+    } else if (clock.nowMicros() >= warnAtMicros) {
+      warnAtMicros = clock.nowMicros() + WARN_PERIOD_MICROS;
       LOG.error(
           "Lane {} has lost most of its disks and stays stopped, so finals wait. Bring one of those disks back, or see 'tidemark members remove --help'.",
           name());

@@ -5,14 +5,14 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
-import io.tidemark.host.Topic;
+import io.tidemark.host.MessageTopic;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
 import io.tidemark.lane.store.LaneStore;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,7 +67,7 @@ public final class FencedLanes implements Lanes {
             host, store, clock, passedMicros, available, defers, polls, directory);
     home = open(host.self());
     followLayout();
-    host.loop().every(AwakeClock.TICK, this::tick);
+    host.loop().every(AwakeClock.TICK_MICROS, this::tick);
   }
 
   @Override
@@ -90,16 +90,16 @@ public final class FencedLanes implements Lanes {
   }
 
   @Override
-  public void receive(Topic topic, int from, Reader message) {
+  public void receive(MessageTopic topic, int from, WireReader message) {
     if (store.isStalled()) {
       // Whatever it took would pile up in memory. Being deaf, it stops leading, and counts as away.
       return;
     }
-    if (topic == Topic.LANE_REPAIR) {
+    if (topic == MessageTopic.LANE_REPAIR) {
       store.receive(from, message);
       return;
     }
-    Address address = Address.read(message);
+    LaneMessageHeader address = LaneMessageHeader.read(message);
     Layout layout = host.layout();
     if (address.namesNodeBeyond(layout.cluster().size())
         || !layout.isMember(address.sender())
@@ -111,8 +111,8 @@ public final class FencedLanes implements Lanes {
     }
     if (address.receiver() != host.self()) {
       passOn(from, address, message);
-    } else if (address.kind() == Address.Kind.HELLO_REPLY) {
-      Hello reply = peekHello(message);
+    } else if (address.kind() == LaneMessageHeader.Kind.HELLO_REPLY) {
+      LaneHello reply = peekHello(message);
       // The lane comes first: it halts a process that has been replaced before a poll can end.
       if (byNumber.containsKey(address.lane())) {
         byNumber.get(address.lane()).receive(address, from, message);
@@ -122,7 +122,8 @@ public final class FencedLanes implements Lanes {
       open(address.lane()).receive(address, from, message);
     } else {
       shared
-          .reply(Hello.read(message).nonce(), address.lane(), LaneMembership.NONE, true, 0, false)
+          .reply(
+              LaneHello.read(message).nonce(), address.lane(), LaneMembership.NONE, true, 0, false)
           .replyTo(address, from, host);
     }
   }
@@ -159,9 +160,9 @@ public final class FencedLanes implements Lanes {
   }
 
   @Override
-  public List<String> obstaclesToForcing() {
+  public List<String> blockersToForcing() {
     return byNumber.values().stream()
-        .flatMap(lane -> lane.forcedChange.obstacle().stream())
+        .flatMap(lane -> lane.forcedChange.blocker().stream())
         .toList();
   }
 
@@ -171,8 +172,8 @@ public final class FencedLanes implements Lanes {
   }
 
   @Override
-  public void removeBefore(long time) {
-    store.removeBefore(time);
+  public void removeBefore(long timeMicros) {
+    store.removeBefore(timeMicros);
   }
 
   @Override
@@ -209,27 +210,27 @@ public final class FencedLanes implements Lanes {
   public void handOver(Runnable done) {
     stopping = true;
     List.copyOf(byNumber.values()).forEach(FencedLane::prepareToStop);
-    awaitHandOver(host.loop().now() + HAND_OVER_LIMIT_MICROS, done);
+    awaitHandOver(host.loop().nowMicros() + HAND_OVER_LIMIT_MICROS, done);
   }
 
-  private void awaitHandOver(long deadline, Runnable done) {
-    if (host.loop().now() >= deadline
+  private void awaitHandOver(long deadlineMicros, Runnable done) {
+    if (host.loop().nowMicros() >= deadlineMicros
         || host.layout().cluster().size() == 1
         || byNumber.values().stream().allMatch(FencedLane::isHandedOver)) {
       done.run();
     } else {
-      host.loop().schedule(HAND_OVER_POLL_MICROS, () -> awaitHandOver(deadline, done));
+      host.loop().schedule(HAND_OVER_POLL_MICROS, () -> awaitHandOver(deadlineMicros, done));
     }
   }
 
   /** For a lane that is not open here: only its voters and learners are sent more than hellos. */
-  private boolean concernsThisNode(Address address, Reader message) {
-    return address.kind() != Address.Kind.HELLO
+  private boolean concernsThisNode(LaneMessageHeader address, WireReader message) {
+    return address.kind() != LaneMessageHeader.Kind.HELLO
         || peekHello(message).membership().configuration().hasVoter(host.self());
   }
 
-  private static Hello peekHello(Reader message) {
-    return Hello.read(new Reader(message.array(), message.position(), message.remaining()));
+  private static LaneHello peekHello(WireReader message) {
+    return LaneHello.read(new WireReader(message.array(), message.position(), message.remaining()));
   }
 
   /** The lane of a node that was removed while it was joining. It has nothing that anyone needs. */
@@ -266,16 +267,16 @@ public final class FencedLanes implements Lanes {
     }
   }
 
-  /** For two holders that can't reach each other: see {@link Detours}. */
-  private void passOn(int from, Address address, Reader rest) {
+  /** For two holders that can't reach each other: see {@link HolderRoutes}. */
+  private void passOn(int from, LaneMessageHeader address, WireReader rest) {
     if (from != address.sender()) {
       throw new MalformedException("Node " + from + " passed on a message to the wrong node.");
     }
     int length = rest.remaining();
-    Writer out = address.message(length + 32).raw(rest.array(), rest.position(), length);
-    int payloadBytes = address.kind() == Address.Kind.APPEND ? length : 0;
+    WireWriter out = address.message(length + 32).raw(rest.array(), rest.position(), length);
+    int payloadBytes = address.kind() == LaneMessageHeader.Kind.APPEND ? length : 0;
     host.network().send(address.receiver(), out.toBytes(), payloadBytes);
-    host.counters().add(Counter.LANE_MESSAGES_PASSED_ON, 1);
+    host.counters().add(Counter.LANE_MESSAGES_FORWARDED, 1);
   }
 
   private void tick() {

@@ -40,13 +40,13 @@ final class ForcedChange {
   private record Acceptance(Set<Integer> named, Set<Integer> covered, Poll poll) {}
 
   private final Host host;
-  private final Holders holders;
-  private final Replica replica;
+  private final LaneHolders holders;
+  private final LaneReplica replica;
   private final MembershipPolls polls;
   private Optional<Acceptance> acceptance = Optional.empty();
   private long votersChangedAtMicros = Micros.BEGINNING;
 
-  ForcedChange(Host host, Holders holders, Replica replica, MembershipPolls polls) {
+  ForcedChange(Host host, LaneHolders holders, LaneReplica replica, MembershipPolls polls) {
     this.host = host;
     this.holders = holders;
     this.replica = replica;
@@ -67,7 +67,7 @@ final class ForcedChange {
       accept(Set.copyOf(nodes));
     }
     boolean knowsWhoRuns =
-        holders.isVoter() && host.loop().now() - votersChangedAtMicros >= RUNNING_MICROS;
+        holders.isVoter() && host.loop().nowMicros() - votersChangedAtMicros >= RUNNING_MICROS;
     for (int node : knowsWhoRuns ? configuration().voters() : List.<Integer>of()) {
       if (nodes.contains(node) && !isRunning(node)) {
         LaneMembership membership = replica.membership();
@@ -81,7 +81,7 @@ final class ForcedChange {
    * its silence here says nothing, and the operator's word must not silence its new process.
    */
   void noteNewVoters() {
-    votersChangedAtMicros = host.loop().now();
+    votersChangedAtMicros = host.loop().nowMicros();
   }
 
   void lapse() {
@@ -94,7 +94,7 @@ final class ForcedChange {
    *
    * @param passedMicros a time that has surely passed, or {@code BEGINNING}
    */
-  Optional<Configuration> tick(long passedMicros) {
+  Optional<LaneConfiguration> tick(long passedMicros) {
     if (acceptance.isEmpty()) {
       return Optional.empty();
     }
@@ -114,7 +114,8 @@ final class ForcedChange {
     }
     // No lost disk promised a frontier ahead of true time. By now, even a wide clock has passed
     // all.
-    long marginMicros = Math.max(RUNNING_MICROS, 2 * host.layout().settings().maxUncertainty());
+    long marginMicros =
+        Math.max(RUNNING_MICROS, 2 * host.layout().settings().maxUncertaintyMicros());
     if (poll.ageMicros() < RUNNING_MICROS + marginMicros) {
       return Optional.empty();
     }
@@ -140,7 +141,7 @@ final class ForcedChange {
   }
 
   /** What an accepted loss still waits for, in words for an operator. */
-  Optional<String> obstacle() {
+  Optional<String> blocker() {
     return acceptance
         .filter(accepted -> accepted.poll().ageMicros() > 2 * RUNNING_MICROS)
         .flatMap(
@@ -184,7 +185,7 @@ final class ForcedChange {
    * @param blank the nodes that have lost what they acknowledged
    */
   private boolean needsForce(IntPredicate gone, IntPredicate blank) {
-    Configuration configuration = configuration();
+    LaneConfiguration configuration = configuration();
     IntPredicate lost = gone.or(blank);
     if (!configuration.isQuorum(gone.negate())) {
       return true;
@@ -261,13 +262,13 @@ final class ForcedChange {
     return node == holders.self ? replica.log.committed() : poll.answer(node).committed();
   }
 
-  private Loss acceptLoss(long kept, long resumeAt) {
+  private Loss acceptLoss(long kept, long resumeAtMicros) {
     LOG.warn(
         "Lane {} goes on without most of its disks. Its entries after number {} may be lost. Its frontier resumes at {}.",
         name(holders.lane),
         kept,
-        resumeAt);
-    return new Loss(configuration().loss().count() + 1, kept, resumeAt);
+        resumeAtMicros);
+    return new Loss(configuration().loss().count() + 1, kept, resumeAtMicros);
   }
 
   private List<Integer> unheard(Acceptance accepted) {
@@ -284,10 +285,10 @@ final class ForcedChange {
   private boolean hasCopy(Poll poll, int node) {
     return node == holders.self
         ? !replica.state().blank()
-        : poll.hasAnswer(node) && poll.answer(node).copy() == Hello.Copy.PRESENT;
+        : poll.hasAnswer(node) && poll.answer(node).copy() == LaneHello.Copy.PRESENT;
   }
 
-  private Configuration configuration() {
+  private LaneConfiguration configuration() {
     return holders.configuration().orFounding(host.layout().holders(holders.lane));
   }
 
@@ -296,7 +297,7 @@ final class ForcedChange {
   }
 
   private boolean isRunning(int node) {
-    return node == holders.self || holders.peer(node).sinceHeard() < RUNNING_MICROS;
+    return node == holders.self || holders.peer(node).sinceHeardMicros() < RUNNING_MICROS;
   }
 
   private String name(int node) {

@@ -1,7 +1,7 @@
 package io.tidemark.lane.fenced;
 
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.random.RandomGenerator;
 
 /**
@@ -19,11 +19,11 @@ record Incarnation(int number, int nonce) {
   /** The nonce by which a newer process silences this incarnation without taking part itself. */
   private static final int FENCED = -2;
 
-  static Incarnation read(Reader in) {
+  static Incarnation read(WireReader in) {
     return new Incarnation(in.below(Integer.MAX_VALUE - 1), in.int32());
   }
 
-  Writer writeTo(Writer out) {
+  WireWriter writeTo(WireWriter out) {
     return out.varint(number).int32(nonce);
   }
 

@@ -8,8 +8,8 @@ import io.tidemark.host.Disk;
 import io.tidemark.host.Host;
 import io.tidemark.host.Worker;
 import io.tidemark.lane.fenced.MembershipPolls.Poll;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -87,7 +87,8 @@ final class LaneDirectory {
     wasDamaged = saved.isEmpty() && host.disk().exists(PATH);
     known = saved.orElseGet(TreeMap::new);
     nextLane = host.self();
-    host.loop().every(MembershipPolls.PERIOD_MICROS + AwakeClock.TICK, this::askAboutNextLanes);
+    host.loop()
+        .every(MembershipPolls.PERIOD_MICROS + AwakeClock.TICK_MICROS, this::askAboutNextLanes);
   }
 
   LaneMembership get(int lane) {
@@ -148,7 +149,7 @@ final class LaneDirectory {
     }
     IntPredicate told =
         node -> poll.hasAnswer(node) && counts(lane, node, poll.answer(node).membership());
-    Configuration configuration = now.configuration().orFounding(host.layout().holders(lane));
+    LaneConfiguration configuration = now.configuration().orFounding(host.layout().holders(lane));
     if (configuration.isQuorum(told) || openLanes.hasCaughtUp(lane)) {
       pollsByLane.remove(lane).close();
       learnt.set(lane);
@@ -186,7 +187,7 @@ final class LaneDirectory {
     if (unsaved && !saving && unlearnt().findAny().isEmpty()) {
       unsaved = false;
       saving = true;
-      Writer content = new Writer().varint(known.size());
+      WireWriter content = new WireWriter().varint(known.size());
       known.forEach((lane, membership) -> membership.writeTo(content.varint(lane)));
       Disk disk = host.disk();
       worker.submit(
@@ -201,7 +202,7 @@ final class LaneDirectory {
     }
   }
 
-  private static SortedMap<Integer, LaneMembership> read(Reader in) {
+  private static SortedMap<Integer, LaneMembership> read(WireReader in) {
     SortedMap<Integer, LaneMembership> memberships = new TreeMap<>();
     for (int left = in.count(); left > 0; left--) {
       memberships.put(in.natural(), LaneMembership.read(in));

@@ -1,7 +1,7 @@
 package io.tidemark.lane.fenced;
 
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -11,11 +11,12 @@ import java.util.TreeMap;
  * ever taken part, which the literature calls a crash vector. Holders save it and pass it on as one
  * value. It only grows, so copies can be merged in any order. It is never changed in place.
  */
-record LaneMembership(Configuration configuration, SortedMap<Integer, Incarnation> incarnations) {
-  static final LaneMembership NONE = new LaneMembership(Configuration.NONE, new TreeMap<>());
+record LaneMembership(
+    LaneConfiguration configuration, SortedMap<Integer, Incarnation> incarnations) {
+  static final LaneMembership NONE = new LaneMembership(LaneConfiguration.NONE, new TreeMap<>());
 
-  static LaneMembership read(Reader in) {
-    Configuration configuration = Configuration.read(in);
+  static LaneMembership read(WireReader in) {
+    LaneConfiguration configuration = LaneConfiguration.read(in);
     SortedMap<Integer, Incarnation> incarnations = new TreeMap<>();
     for (int left = in.count(); left > 0; left--) {
       incarnations.put(in.natural(), Incarnation.read(in));
@@ -23,7 +24,7 @@ record LaneMembership(Configuration configuration, SortedMap<Integer, Incarnatio
     return new LaneMembership(configuration, incarnations);
   }
 
-  Writer writeTo(Writer out) {
+  WireWriter writeTo(WireWriter out) {
     configuration.writeTo(out);
     out.varint(incarnations.size());
     incarnations.forEach((node, incarnation) -> incarnation.writeTo(out.varint(node)));
@@ -45,7 +46,7 @@ record LaneMembership(Configuration configuration, SortedMap<Integer, Incarnatio
   }
 
   /** This and the next two return the same object if they learn nothing. */
-  LaneMembership with(Configuration other) {
+  LaneMembership with(LaneConfiguration other) {
     return other.isNewerThan(configuration) ? new LaneMembership(other, incarnations) : this;
   }
 

@@ -29,7 +29,7 @@ final class MembershipPolls {
     return poll;
   }
 
-  void take(Address address, Hello reply) {
+  void take(LaneMessageHeader address, LaneHello reply) {
     Poll poll = openByNonce.get(reply.nonce());
     if (poll != null
         && poll.lane == address.lane()
@@ -46,9 +46,9 @@ final class MembershipPolls {
     private final int lane;
     private final Runnable onAnswer;
     private final long nonce = host.random().nextLong() | 1;
-    private final long openedAtMicros = clock.now();
+    private final long openedAtMicros = clock.nowMicros();
     private final Map<Integer, Asked> asked = new HashMap<>();
-    private final Map<Integer, Hello> answers = new HashMap<>();
+    private final Map<Integer, LaneHello> answers = new HashMap<>();
     private LaneMembership merged = LaneMembership.NONE;
 
     private Poll(int lane, Runnable onAnswer) {
@@ -69,13 +69,14 @@ final class MembershipPolls {
       Asked before = asked.getOrDefault(node, new Asked(0, Micros.BEGINNING));
       if (node == host.self()
           || !host.layout().isMember(node)
-          || clock.now() - before.atMicros() < PERIOD_MICROS) {
+          || clock.nowMicros() - before.atMicros() < PERIOD_MICROS) {
         return;
       }
-      asked.put(node, new Asked(before.times() + 1, clock.now()));
+      asked.put(node, new Asked(before.times() + 1, clock.nowMicros()));
       byte[] question =
-          Hello.request(nonce, news)
-              .toBytes(new Address(lane, host.self(), node, Address.Kind.HELLO));
+          LaneHello.request(nonce, news)
+              .toBytes(
+                  new LaneMessageHeader(lane, host.self(), node, LaneMessageHeader.Kind.HELLO));
       host.network().send(node, question, 0);
       if (before.times() > 0) {
         int[] members = host.layout().members();
@@ -91,7 +92,7 @@ final class MembershipPolls {
     }
 
     /** That node's latest answer, or null. */
-    Hello answer(int node) {
+    LaneHello answer(int node) {
       return answers.get(node);
     }
 
@@ -101,7 +102,7 @@ final class MembershipPolls {
     }
 
     long ageMicros() {
-      return clock.now() - openedAtMicros;
+      return clock.nowMicros() - openedAtMicros;
     }
 
     void close() {

@@ -8,10 +8,10 @@ import java.util.function.IntPredicate;
  * process is admitted there before it is whole, so they know. If this one has been replaced, their
  * answer halts it, and the check never passes.
  */
-final class ReplacementCheck implements Admission.Guard {
+final class ReplacementCheck implements VoterRecovery.Guard {
   private final MembershipPolls polls;
-  private final Holders home;
-  private final Admission atHome;
+  private final LaneHolders home;
+  private final VoterRecovery atHome;
   private final Incarnation onOwnDisk;
   private final Runnable onAnswer;
   private Poll poll;
@@ -24,8 +24,8 @@ final class ReplacementCheck implements Admission.Guard {
    */
   ReplacementCheck(
       MembershipPolls polls,
-      Holders home,
-      Admission atHome,
+      LaneHolders home,
+      VoterRecovery atHome,
       Incarnation onOwnDisk,
       Runnable onAnswer) {
     this.polls = polls;
@@ -66,7 +66,7 @@ final class ReplacementCheck implements Admission.Guard {
     IntPredicate knows = node -> poll.hasAnswer(node) && poll.answer(node).admitted();
     IntPredicate answered = atHome.admitted() ? poll::hasAnswer : this::hasSavedClaim;
     if (atHome.admitted() && home.configuration().isQuorum(knows.or(node -> node == home.self))
-        || home.maySpeak() && home.hasHeardAll(answered)) {
+        || home.maySendReports() && home.hasHeardAll(answered)) {
       closePoll();
       return true;
     }

@@ -1,7 +1,7 @@
 package io.tidemark.lane.fenced;
 
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 
 /**
  * Each term belongs to one node, which alone may lead in it, so votes can't be split. A term is a
@@ -27,11 +27,11 @@ final class Terms {
     return term / OWNERS + "." + term % OWNERS;
   }
 
-  static Writer write(Writer out, long term) {
+  static WireWriter write(WireWriter out, long term) {
     return out.varint(term / OWNERS).varint(term % OWNERS);
   }
 
-  static long read(Reader in) {
+  static long read(WireReader in) {
     return (long) in.natural() * OWNERS + in.below(OWNERS);
   }
 }

@@ -2,7 +2,7 @@ package io.tidemark.lane.store;
 
 import io.tidemark.host.Disk;
 import io.tidemark.host.Worker;
-import io.tidemark.lane.Entry;
+import io.tidemark.lane.LaneEntry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,13 +19,13 @@ final class ColdReader {
   private static final int INDEXES_KEPT = 2;
 
   /** Sound entries in order, and the header of the damaged one that ended them, or null. */
-  record Found(List<Entry> entries, Header damaged) {}
+  record Found(List<LaneEntry> entries, RecordHeader damaged) {}
 
   /** A read that has not yet been done, and about how much it will give at most. */
   record Plan(long mostBytes, Worker.Job<Found> job) {}
 
   private final Disk disk;
-  private final Map<Long, List<Header>> indexes = new LinkedHashMap<>();
+  private final Map<Long, List<RecordHeader>> indexes = new LinkedHashMap<>();
 
   private IdleSegment lastIdle;
 
@@ -34,38 +34,40 @@ final class ColdReader {
   }
 
   /** The headers from {@code after + 1} on, as far as they are listed. It does not block. */
-  static List<Header> listed(
-      LaneIndex lane, long after, long upTo, int maxBytes, Predicate<Header> wanted) {
-    List<Header> headers = new ArrayList<>();
+  static List<RecordHeader> listed(
+      LaneIndex lane, long after, long upTo, int maxBytes, Predicate<RecordHeader> wanted) {
+    List<RecordHeader> headers = new ArrayList<>();
     long bytes = 0;
     for (long number = after + 1; number <= upTo && bytes <= maxBytes; number++) {
-      Header header = lane.floor(number);
+      RecordHeader header = lane.floor(number);
       if (header.number() != number || !wanted.test(header)) {
         break;
       }
       headers.add(header);
-      bytes += header.length();
+      bytes += header.lengthBytes();
     }
     return headers;
   }
 
   /** Returns, without blocking, a job that reads from {@code after + 1} on within one segment. */
-  Plan plan(LaneIndex lane, long after, long upTo, int maxBytes, Predicate<Header> onDisk) {
-    Header run = lane.floor(after + 1);
-    List<Header> listed =
+  Plan plan(LaneIndex lane, long after, long upTo, int maxBytes, Predicate<RecordHeader> onDisk) {
+    RecordHeader run = lane.floor(after + 1);
+    List<RecordHeader> listed =
         listed(lane, after, upTo, maxBytes, h -> h.segment() == run.segment() && onDisk.test(h));
     if (!listed.isEmpty()) {
-      return new Plan(listed.stream().mapToLong(Header::length).sum(), () -> read(listed));
+      return new Plan(
+          listed.stream().mapToLong(RecordHeader::lengthBytes).sum(), () -> read(listed));
     }
     long end = Math.min(upTo, lane.endOfRun(run));
     return new Plan(maxBytes, () -> read(lookUp(run, after, end, maxBytes)));
   }
 
   /** Finds unlisted entries in their segment's summary. */
-  private List<Header> lookUp(Header run, long after, long upTo, int maxBytes) throws IOException {
-    TreeMap<Long, Header> byNumber = new TreeMap<>();
-    for (Header header : index(run.segment())) {
-      if (header.type() == Header.Type.ENTRY
+  private List<RecordHeader> lookUp(RecordHeader run, long after, long upTo, int maxBytes)
+      throws IOException {
+    TreeMap<Long, RecordHeader> byNumber = new TreeMap<>();
+    for (RecordHeader header : index(run.segment())) {
+      if (header.type() == RecordHeader.Type.ENTRY
           && header.lane() == run.lane()
           && header.term() == run.term()
           && header.number() > after
@@ -73,23 +75,23 @@ final class ColdReader {
         byNumber.put(header.number(), header);
       }
     }
-    List<Header> headers = new ArrayList<>();
+    List<RecordHeader> headers = new ArrayList<>();
     long bytes = 0;
     for (long number = after + 1; byNumber.containsKey(number) && bytes <= maxBytes; number++) {
       headers.add(byNumber.get(number));
-      bytes += byNumber.get(number).length();
+      bytes += byNumber.get(number).lengthBytes();
     }
     return headers;
   }
 
   /** The headers must all be of one segment. */
-  Found read(List<Header> headers) throws IOException {
+  Found read(List<RecordHeader> headers) throws IOException {
     if (headers.isEmpty()) {
       return new Found(List.of(), null);
     }
     long number = headers.get(0).segment();
     if (!isIdle(number)) {
-      try (Segment segment = new Segment(disk, number)) {
+      try (JournalSegment segment = new JournalSegment(disk, number)) {
         Found found = read(headers, segment::read);
         // Beside a running node, the segment may have been packed meanwhile.
         if (found.damaged() == null || !isIdle(number)) {
@@ -103,17 +105,17 @@ final class ColdReader {
 
   private interface Bodies {
     /** Null if it is damaged. */
-    byte[] of(Header header) throws IOException;
+    byte[] of(RecordHeader header) throws IOException;
   }
 
-  private static Found read(List<Header> headers, Bodies bodies) throws IOException {
-    List<Entry> entries = new ArrayList<>();
-    for (Header header : headers) {
+  private static Found read(List<RecordHeader> headers, Bodies bodies) throws IOException {
+    List<LaneEntry> entries = new ArrayList<>();
+    for (RecordHeader header : headers) {
       byte[] body = bodies.of(header);
       if (body == null) {
         return new Found(entries, header);
       }
-      entries.add(new Entry(body));
+      entries.add(new LaneEntry(body));
     }
     return new Found(entries, null);
   }
@@ -130,13 +132,13 @@ final class ColdReader {
     return lastIdle;
   }
 
-  private List<Header> index(long number) throws IOException {
-    List<Header> index = indexes.remove(number);
+  private List<RecordHeader> index(long number) throws IOException {
+    List<RecordHeader> index = indexes.remove(number);
     if (index == null) {
-      index = Summary.index(disk, number);
+      index = SegmentSummary.index(disk, number);
     }
     if (index == null && !isIdle(number)) {
-      index = Summary.mendedIndex(disk, number);
+      index = SegmentSummary.repairedIndex(disk, number);
       if (index != null || !isIdle(number)) {
         return Objects.requireNonNullElse(index, List.of());
       }

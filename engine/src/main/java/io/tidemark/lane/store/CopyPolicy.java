@@ -1,7 +1,7 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.host.Host;
-import io.tidemark.host.Size;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -14,7 +14,7 @@ final class CopyPolicy {
   private LongSupplier oldestReplayed = () -> Micros.BEGINNING;
   private IntPredicate isAway = node -> false;
   private IntPredicate isGone = node -> false;
-  private long expiredBefore = Micros.BEGINNING;
+  private long expiredBeforeMicros = Micros.BEGINNING;
 
   CopyPolicy(Host host) {
     this.host = host;
@@ -34,22 +34,22 @@ final class CopyPolicy {
     return IntStream.of(host.layout().members()).filter(isGone.negate()).toArray();
   }
 
-  void expire(long time) {
-    expiredBefore = Math.max(expiredBefore, time);
+  void expire(long timeMicros) {
+    expiredBeforeMicros = Math.max(expiredBeforeMicros, timeMicros);
   }
 
   /** Whether {@code keep} would remove that entry on this node. */
-  boolean hasExpired(Boundary entry) {
-    return entry.isBefore(expiredBefore);
+  boolean hasExpired(EntryBoundary entry) {
+    return entry.isBefore(expiredBeforeMicros);
   }
 
-  Duty duty(int lane, int[] holders) {
+  CopyReason reason(int lane, int[] holders) {
     if (isAbandoned(lane)) {
-      return Duty.FORMER_HOLDER;
+      return CopyReason.FORMER_HOLDER;
     }
     return contains(properHolders(lane), host.self())
-        ? Duty.PROPER_HOLDER
-        : contains(holders, host.self()) ? Duty.STAND_IN : Duty.FORMER_HOLDER;
+        ? CopyReason.PROPER_HOLDER
+        : contains(holders, host.self()) ? CopyReason.STAND_IN : CopyReason.FORMER_HOLDER;
   }
 
   /** Whether the lane's node was removed while it was joining, and so before it saved any event. */
@@ -66,18 +66,18 @@ final class CopyPolicy {
    * Whether an owner that starts now may need that entry. It starts before the windows that are
    * stored, which in a stall are far behind a lane that goes on.
    */
-  boolean isRecent(Boundary entry, Boundary newest) {
+  boolean isRecent(EntryBoundary entry, EntryBoundary newest) {
     return !entry.isBefore(recentFrom(newest));
   }
 
   /** Until this node knows where owners start, it goes by the lane's own newest entry. */
-  private long recentFrom(Boundary newest) {
-    long own = newest.frontier() < Micros.NEVER ? newest.frontier() : newest.reach();
+  private long recentFrom(EntryBoundary newest) {
+    long own = newest.frontier() < Micros.NEVER ? newest.frontier() : newest.reachMicros();
     long start =
         knowsWhereOwnersStart()
             ? oldestReplayed.getAsLong()
             : own - host.layout().settings().recomputeMicros();
-    long margin = host.tuning().get(Size.RECENT_HISTORY_MARGIN_SECONDS) * Micros.SECOND;
+    long margin = host.tuning().get(SizeLimit.RECENT_HISTORY_MARGIN_SECONDS) * Micros.SECOND;
     return start - margin;
   }
 

@@ -1,6 +1,6 @@
 package io.tidemark.lane.store;
 
-import io.tidemark.lane.Entry;
+import io.tidemark.lane.LaneEntry;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -10,33 +10,33 @@ import java.util.Map;
 final class EntryCache {
   private static final int OVERHEAD_BYTES = 160;
 
-  private record Cached(Header header, long order) {}
+  private record Cached(RecordHeader header, long order) {}
 
-  private final long capacity;
-  private final Map<Header, Entry> entries = new HashMap<>();
+  private final long capacityBytes;
+  private final Map<RecordHeader, LaneEntry> entries = new HashMap<>();
   private final Deque<Cached> oldestFirst = new ArrayDeque<>();
   private long bytes;
 
-  EntryCache(long capacity) {
-    this.capacity = capacity;
+  EntryCache(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
   }
 
   /** {@code order} is how many records must be synced for this one to be. */
-  void put(Header header, Entry entry, long order) {
+  void put(RecordHeader header, LaneEntry entry, long order) {
     entries.put(header, entry);
     oldestFirst.add(new Cached(header, order));
-    bytes += header.length() + OVERHEAD_BYTES;
+    bytes += header.lengthBytes() + OVERHEAD_BYTES;
   }
 
-  Entry get(Header header) {
+  LaneEntry get(RecordHeader header) {
     return entries.get(header);
   }
 
   void trim(long synced) {
-    while (bytes > capacity && oldestFirst.peek().order() <= synced) {
-      Header header = oldestFirst.poll().header();
+    while (bytes > capacityBytes && oldestFirst.peek().order() <= synced) {
+      RecordHeader header = oldestFirst.poll().header();
       entries.remove(header);
-      bytes -= header.length() + OVERHEAD_BYTES;
+      bytes -= header.lengthBytes() + OVERHEAD_BYTES;
     }
   }
 }

@@ -20,7 +20,7 @@ final class FolderFormat {
   static final int VERSION = 3;
 
   private static final String PREFIX = "format-";
-  private static final String PATH = Folder.NAME + "/" + PREFIX + VERSION;
+  private static final String PATH = JournalFolder.NAME + "/" + PREFIX + VERSION;
 
   private FolderFormat() {}
 
@@ -31,7 +31,7 @@ final class FolderFormat {
    * @throws UnusableFolderException for any other folder
    */
   static void require(Disk disk, Optional<Integer> saved) throws IOException {
-    List<String> names = disk.list(Folder.NAME);
+    List<String> names = disk.list(JournalFolder.NAME);
     Set<String> versions = new TreeSet<>();
     saved.ifPresent(version -> versions.add(version.toString()));
     names.stream()
@@ -57,17 +57,18 @@ final class FolderFormat {
    * @throws UnusableFolderException if there are logs, and no record in them can be read
    */
   static void requireReadableLogs(Disk disk) throws IOException {
-    Replay replay = new Replay(disk);
+    JournalReplay replay = new JournalReplay(disk);
     if (!replay.lanes().isEmpty()) {
       return;
     }
     boolean hasLogs = replay.tailScan().damaged();
-    for (long number : Folder.numbers(disk.list(Folder.NAME), Folder.SEGMENT)) {
-      try (Segment segment = new Segment(disk, number)) {
-        if (Segment.findHeader(segment.file(), number, 0, header -> true)) {
+    for (long number :
+        JournalFolder.numbers(disk.list(JournalFolder.NAME), JournalFolder.SEGMENT)) {
+      try (JournalSegment segment = new JournalSegment(disk, number)) {
+        if (JournalSegment.findHeader(segment.file(), number, 0, header -> true)) {
           return;
         }
-        hasLogs |= segment.file().size() > 0;
+        hasLogs |= segment.file().sizeBytes() > 0;
       }
     }
     if (hasLogs) {

@@ -1,9 +1,9 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.host.Disk;
-import io.tidemark.lane.Entry;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.lane.LaneEntry;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -25,8 +25,8 @@ import java.util.zip.CRC32C;
  *
  * An entry's checksum covers the file's name, and the entry's number, term and bytes.
  */
-record HistoryFile(int lane, Boundary first, Boundary last) {
-  static final int MOST_ENTRIES = 1 << 14;
+record HistoryFile(int lane, EntryBoundary first, EntryBoundary last) {
+  static final int MAX_ENTRIES = 1 << 14;
 
   private static final String FOLDER = "history";
   private static final int ROW_BYTES = 20;
@@ -52,10 +52,10 @@ record HistoryFile(int lane, Boundary first, Boundary last) {
     HistoryFile file =
         new HistoryFile(
             lane,
-            Boundary.of(after + 1, entries.get(0).entry()),
-            Boundary.of(after + entries.size(), entries.get(entries.size() - 1).entry()));
+            EntryBoundary.of(after + 1, entries.get(0).entry()),
+            EntryBoundary.of(after + entries.size(), entries.get(entries.size() - 1).entry()));
     int offset = entries.size() * ROW_BYTES;
-    Writer out = new Writer(offset + entries.stream().mapToInt(StoredEntry::length).sum());
+    WireWriter out = new WireWriter(offset + entries.stream().mapToInt(StoredEntry::length).sum());
     byte[] name = file.nameBytes();
     long number = after;
     for (StoredEntry entry : entries) {
@@ -79,8 +79,8 @@ record HistoryFile(int lane, Boundary first, Boundary last) {
     return list(disk).contains(this);
   }
 
-  Range range() {
-    return new Range(first.number() - 1, last.number());
+  EntryRange range() {
+    return new EntryRange(first.number() - 1, last.number());
   }
 
   String path() {
@@ -91,10 +91,10 @@ record HistoryFile(int lane, Boundary first, Boundary last) {
         lane,
         first.number(),
         first.frontier(),
-        first.reach(),
+        first.reachMicros(),
         last.number(),
         last.frontier(),
-        last.reach());
+        last.reachMicros());
   }
 
   /**
@@ -105,7 +105,7 @@ record HistoryFile(int lane, Boundary first, Boundary last) {
     List<StoredEntry> entries = new ArrayList<>();
     byte[] name = nameBytes();
     try (Disk.File file = disk.open(path())) {
-      long size = file.size();
+      long size = file.sizeBytes();
       long bytes = 0;
       for (long number = after + 1;
           number <= Math.min(upTo, last.number()) && bytes <= maxBytes;
@@ -139,21 +139,22 @@ record HistoryFile(int lane, Boundary first, Boundary last) {
     return pieces;
   }
 
-  private StoredEntry read(Disk.File file, long size, byte[] name, long number) throws IOException {
+  private StoredEntry read(Disk.File file, long sizeBytes, byte[] name, long number)
+      throws IOException {
     long rowAt = (number - first.number()) * ROW_BYTES;
-    if (rowAt + ROW_BYTES > size) {
+    if (rowAt + ROW_BYTES > sizeBytes) {
       return null;
     }
     byte[] row = new byte[ROW_BYTES];
     file.read(rowAt, row, 0, ROW_BYTES);
-    Reader in = new Reader(row);
+    WireReader in = new WireReader(row);
     long term = in.int64();
     int offset = in.int32();
     int length = in.int32();
-    if (offset < 0 || length < Entry.HEADER_BYTES || length > size - offset) {
+    if (offset < 0 || length < LaneEntry.HEADER_BYTES || length > sizeBytes - offset) {
       return null;
     }
-    StoredEntry entry = new StoredEntry(term, new Entry(new byte[length]));
+    StoredEntry entry = new StoredEntry(term, new LaneEntry(new byte[length]));
     file.read(offset, entry.entry().bytes(), 0, length);
     return in.int32() == checksum(name, number, entry) ? entry : null;
   }
@@ -165,7 +166,7 @@ record HistoryFile(int lane, Boundary first, Boundary last) {
   private static int checksum(byte[] name, long number, StoredEntry entry) {
     CRC32C crc = new CRC32C();
     crc.update(name);
-    crc.update(new Writer(16).int64(number).int64(entry.term()).toBytes());
+    crc.update(new WireWriter(16).int64(number).int64(entry.term()).toBytes());
     crc.update(entry.entry().bytes());
     return (int) crc.getValue();
   }
@@ -177,14 +178,14 @@ record HistoryFile(int lane, Boundary first, Boundary last) {
           .filter(Matcher::matches)
           .map(parts -> new HistoryFile(lane, boundary(parts, 1), boundary(parts, 4)))
           .filter(file -> file.range().after() >= 0)
-          .filter(file -> file.range().size() > 0 && file.range().size() <= MOST_ENTRIES);
+          .filter(file -> file.range().size() > 0 && file.range().size() <= MAX_ENTRIES);
     } catch (NumberFormatException e) {
       return Optional.empty();
     }
   }
 
-  private static Boundary boundary(Matcher parts, int group) {
-    return new Boundary(
+  private static EntryBoundary boundary(Matcher parts, int group) {
+    return new EntryBoundary(
         Long.parseLong(parts.group(group)),
         Long.parseLong(parts.group(group + 1)),
         Long.parseLong(parts.group(group + 2)));

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 final class HistoryFiles {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryFiles.class);
   private static final int SCRUB_STEP_BYTES = 1 << 20;
-  private static final long BRISK_PAUSE_MICROS = 20 * Micros.MILLI;
+  private static final long FAST_PAUSE_MICROS = 20 * Micros.MILLI;
   private static final long SLOW_PAUSE_MICROS = 2 * Micros.SECOND;
 
   private final Host host;
@@ -35,7 +35,7 @@ final class HistoryFiles {
   private final Worker writing;
   private final Set<HistoryFile> salvaging = new HashSet<>();
   private final Set<HistoryFile> deleting = new HashSet<>();
-  private long scrubPauseMicros = BRISK_PAUSE_MICROS;
+  private long scrubPauseMicros = FAST_PAUSE_MICROS;
 
   /** The map is the journal's own, and gains lanes as they come. */
   HistoryFiles(Host host, TreeMap<Integer, LaneCopy> copies, ReadBatcher reading) {

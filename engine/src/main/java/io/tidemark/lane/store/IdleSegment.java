@@ -2,11 +2,11 @@ package io.tidemark.lane.store;
 
 import io.tidemark.host.AtomicFiles;
 import io.tidemark.host.Disk;
-import io.tidemark.lane.Entry;
+import io.tidemark.lane.LaneEntry;
 import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
@@ -25,9 +25,9 @@ import java.util.zip.ZipException;
 
 /**
  * A closed segment without events, packed into one small file that takes the place of both the
- * segment and its {@link Summary}. Lanes append ten entries a second just to move their frontiers,
- * and those would otherwise fill the disk of an idle node. Every entry can still be read, byte for
- * byte. Its calls block.
+ * segment and its {@link SegmentSummary}. Lanes append ten entries a second just to move their
+ * frontiers, and those would otherwise fill the disk of an idle node. Every entry can still be
+ * read, byte for byte. Its calls block.
  *
  * <pre>
  * file: copy copy
@@ -35,19 +35,19 @@ import java.util.zip.ZipException;
  * </pre>
  *
  * The outline is the summary's. The times are those of every entry, lane by lane, each as the
- * difference from the entry before. The two copies are equal, so that each can mend the other.
+ * difference from the entry before. The two copies are equal, so that each can repair the other.
  */
 final class IdleSegment {
-  private static final int MOST_BYTES = 8 << 20;
+  private static final int MAX_BYTES = 8 << 20;
 
   /** So many fit even if each is in the outline. */
-  private static final int MOST_RECORDS = MOST_BYTES / 200;
+  private static final int MAX_RECORDS = MAX_BYTES / 200;
 
-  private static final int MOST_BYTES_OF_TIMES = 20;
+  private static final int MAX_BYTES_OF_TIMES = 20;
   private static final int PREFIX_BYTES = 8;
 
   private record Place(int lane, long term, long number) {
-    Place(Header header) {
+    Place(RecordHeader header) {
       this(header.lane(), header.term(), header.number());
     }
   }
@@ -55,13 +55,13 @@ final class IdleSegment {
   private final long number;
   private final byte[] copy;
   private final boolean whole;
-  private final List<Header> outline;
+  private final List<RecordHeader> outline;
   private final byte[] deflated;
-  private Map<Place, Entry> entries;
-  private List<Header> index;
+  private Map<Place, LaneEntry> entries;
+  private List<RecordHeader> index;
 
   private IdleSegment(
-      long number, byte[] copy, boolean whole, List<Header> outline, byte[] deflated) {
+      long number, byte[] copy, boolean whole, List<RecordHeader> outline, byte[] deflated) {
     this.number = number;
     this.copy = copy;
     this.whole = whole;
@@ -70,27 +70,27 @@ final class IdleSegment {
   }
 
   static String path(long number) {
-    return Folder.path(number, Folder.IDLE);
+    return JournalFolder.path(number, JournalFolder.IDLE);
   }
 
   /** Packs a closed segment if it has no events and no damage. Returns whether it did. */
-  static boolean pack(Disk disk, long number, List<Header> headers) throws IOException {
+  static boolean pack(Disk disk, long number, List<RecordHeader> headers) throws IOException {
     if (!isIdle(headers)) {
       return false;
     }
-    Writer times = new Writer();
+    WireWriter times = new WireWriter();
     long frontier = 0;
     long writtenAfter = 0;
-    try (Segment segment = new Segment(disk, number)) {
-      for (Header header : entriesByLane(headers)) {
+    try (JournalSegment segment = new JournalSegment(disk, number)) {
+      for (RecordHeader header : entriesByLane(headers)) {
         byte[] body = segment.read(header);
         if (body == null) {
           return false;
         }
-        Entry entry = new Entry(body);
-        times.zigzag(entry.frontier() - frontier).zigzag(entry.writtenAfter() - writtenAfter);
+        LaneEntry entry = new LaneEntry(body);
+        times.zigzag(entry.frontier() - frontier).zigzag(entry.writtenAfterMicros() - writtenAfter);
         frontier = entry.frontier();
-        writtenAfter = entry.writtenAfter();
+        writtenAfter = entry.writtenAfterMicros();
       }
     }
     ByteArrayOutputStream deflated = new ByteArrayOutputStream();
@@ -98,9 +98,12 @@ final class IdleSegment {
       out.write(times.array(), 0, times.size());
     }
     byte[] body =
-        new Writer().bytes(Summary.outlineBytes(headers)).raw(deflated.toByteArray()).toBytes();
+        new WireWriter()
+            .bytes(SegmentSummary.outlineBytes(headers))
+            .raw(deflated.toByteArray())
+            .toBytes();
     byte[] copy =
-        new Writer()
+        new WireWriter()
             .int32(Checksums.of(body, 0, body.length))
             .int32(body.length)
             .raw(body)
@@ -113,7 +116,7 @@ final class IdleSegment {
   static IdleSegment read(Disk disk, long number) throws IOException {
     byte[] bytes;
     try (Disk.File file = disk.open(path(number))) {
-      bytes = new byte[(int) Math.min(file.size(), MOST_BYTES)];
+      bytes = new byte[(int) Math.min(file.sizeBytes(), MAX_BYTES)];
       file.read(0, bytes, 0, bytes.length);
     }
     byte[] second = Arrays.copyOfRange(bytes, bytes.length / 2, bytes.length);
@@ -125,9 +128,10 @@ final class IdleSegment {
   /** Makes sure that the file has both copies, and deletes what it replaces. */
   void save(Disk disk) throws IOException {
     if (!whole) {
-      AtomicFiles.replace(disk, path(number), new Writer().raw(copy).raw(copy));
+      AtomicFiles.replace(disk, path(number), new WireWriter().raw(copy).raw(copy));
     }
-    for (String replaced : List.of(Folder.path(number, Folder.SUMMARY), Folder.segment(number))) {
+    for (String replaced :
+        List.of(JournalFolder.path(number, JournalFolder.SUMMARY), JournalFolder.segment(number))) {
       if (disk.exists(replaced)) {
         disk.delete(replaced);
       }
@@ -143,47 +147,49 @@ final class IdleSegment {
     return whole;
   }
 
-  List<Header> outline() {
+  List<RecordHeader> outline() {
     return outline;
   }
 
   /** The headers of all entries, lane by lane. Where they lay in the segment is not kept. */
-  List<Header> index() throws IOException {
+  List<RecordHeader> index() throws IOException {
     unpack();
     return index;
   }
 
   /** The entry's bytes, or null if the file does not have them. */
-  byte[] read(Header header) throws IOException {
+  byte[] read(RecordHeader header) throws IOException {
     unpack();
-    Entry entry = entries.get(new Place(header));
+    LaneEntry entry = entries.get(new Place(header));
     return entry != null && header.describes(entry.bytes()) ? entry.bytes() : null;
   }
 
-  private static boolean isIdle(List<Header> headers) {
+  private static boolean isIdle(List<RecordHeader> headers) {
     Map<Integer, Long> reaches = new HashMap<>();
-    return headers.size() <= MOST_RECORDS
+    return headers.size() <= MAX_RECORDS
         && headers.stream()
             .allMatch(
                 header ->
-                    header.type() != Header.Type.ENTRY
-                        ? header.length() == 0
-                        : header.length() == Entry.HEADER_BYTES
-                            && reaches.computeIfAbsent(header.lane(), lane -> header.reach())
-                                == header.reach());
+                    header.type() != RecordHeader.Type.ENTRY
+                        ? header.lengthBytes() == 0
+                        : header.lengthBytes() == LaneEntry.HEADER_BYTES
+                            && reaches.computeIfAbsent(header.lane(), lane -> header.reachMicros())
+                                == header.reachMicros());
   }
 
-  private static List<Header> entriesByLane(List<Header> headers) {
-    return byLane(headers).stream().filter(header -> header.type() == Header.Type.ENTRY).toList();
+  private static List<RecordHeader> entriesByLane(List<RecordHeader> headers) {
+    return byLane(headers).stream()
+        .filter(header -> header.type() == RecordHeader.Type.ENTRY)
+        .toList();
   }
 
-  private static List<Header> byLane(List<Header> headers) {
-    return headers.stream().sorted(Comparator.comparingInt(Header::lane)).toList();
+  private static List<RecordHeader> byLane(List<RecordHeader> headers) {
+    return headers.stream().sorted(Comparator.comparingInt(RecordHeader::lane)).toList();
   }
 
   private static IdleSegment parse(long number, byte[] bytes, boolean whole) {
     try {
-      Reader in = new Reader(bytes);
+      WireReader in = new WireReader(bytes);
       int checksum = in.int32();
       int length = in.int32();
       if (length < 0
@@ -192,8 +198,9 @@ final class IdleSegment {
         return null;
       }
       byte[] copy = Arrays.copyOf(bytes, PREFIX_BYTES + length);
-      Reader body = new Reader(copy, PREFIX_BYTES, length);
-      List<Header> outline = Summary.parseOutline(new Reader(body.bytes()), number);
+      WireReader body = new WireReader(copy, PREFIX_BYTES, length);
+      List<RecordHeader> outline =
+          SegmentSummary.parseOutline(new WireReader(body.bytes()), number);
       return outline == null
           ? null
           : new IdleSegment(
@@ -211,22 +218,28 @@ final class IdleSegment {
     index = new ArrayList<>();
     entries = new HashMap<>();
     try (InputStream inflated = new InflaterInputStream(new ByteArrayInputStream(deflated))) {
-      Reader times = new Reader(inflated.readNBytes(MOST_RECORDS * MOST_BYTES_OF_TIMES));
+      WireReader times = new WireReader(inflated.readNBytes(MAX_RECORDS * MAX_BYTES_OF_TIMES));
       long frontier = 0;
       long writtenAfter = 0;
-      Header before = null;
-      for (Header end : byLane(outline)) {
+      RecordHeader before = null;
+      for (RecordHeader end : byLane(outline)) {
         boolean continues =
             before != null
                 && before.lane() == end.lane()
-                && before.type() == Header.Type.ENTRY
+                && before.type() == RecordHeader.Type.ENTRY
                 && before.term() == end.term();
         for (long at = continues ? before.number() + 1 : end.number();
-            end.type() == Header.Type.ENTRY && at <= end.number() && index.size() < MOST_RECORDS;
+            end.type() == RecordHeader.Type.ENTRY
+                && at <= end.number()
+                && index.size() < MAX_RECORDS;
             at++) {
           frontier += times.zigzag();
           writtenAfter += times.zigzag();
-          add(end, at, new Entry(Entry.header(frontier, end.reach(), writtenAfter, 0).toBytes()));
+          add(
+              end,
+              at,
+              new LaneEntry(
+                  LaneEntry.header(frontier, end.reachMicros(), writtenAfter, 0).toBytes()));
         }
         before = end;
       }
@@ -235,18 +248,18 @@ final class IdleSegment {
     }
   }
 
-  private void add(Header run, long entryNumber, Entry entry) {
+  private void add(RecordHeader run, long entryNumber, LaneEntry entry) {
     byte[] body = entry.bytes();
-    Header header =
-        new Header(
+    RecordHeader header =
+        new RecordHeader(
             number,
             0,
-            Header.Type.ENTRY,
+            RecordHeader.Type.ENTRY,
             run.lane(),
             entryNumber,
             run.term(),
             entry.frontier(),
-            entry.reach(),
+            entry.reachMicros(),
             0,
             0,
             body.length,

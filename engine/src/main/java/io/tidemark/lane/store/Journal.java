@@ -3,13 +3,13 @@ package io.tidemark.lane.store;
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.CopyThrottle;
 import io.tidemark.host.Host;
-import io.tidemark.host.Size;
-import io.tidemark.lane.Entry;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.LaneStart;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.UnavailableEntries;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.Reader;
+import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's lanes in one append-only row of segment files, so that one write and one sync serve them
  * all. After a crash or damage it may be older than it was, but never wrong. Entries that a lane
- * has skipped are fetched by {@link Backfill}, and kept beside it in {@link HistoryFile}s.
+ * has skipped are fetched by {@link HistoryTransfer}, and kept beside it in {@link HistoryFile}s.
  */
 public final class Journal implements LaneStore {
   private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
@@ -35,17 +35,17 @@ public final class Journal implements LaneStore {
   private static final int FILES_PER_SEGMENT = 4;
 
   private static final long FULL_BELOW_BYTES = 256 << 20;
-  private static final long ROOMY_ABOVE_BYTES = 320 << 20;
+  private static final long RESUME_ABOVE_FREE_BYTES = 320 << 20;
   private static final long LOOK_AFTER_BYTES = 8 << 20;
-  private static final long TEND_PERIOD = 500 * Micros.MILLI;
+  private static final long MAINTENANCE_PERIOD_MICROS = 500 * Micros.MILLI;
   private static final long PROBE_AFTER_IDLE_MICROS = 2 * Micros.SECOND;
 
   private final Host host;
-  private final ReadBatcher upkeep;
-  private final Appender appender;
+  private final ReadBatcher maintenance;
+  private final JournalAppender appender;
   private final EntryCache cache;
   private final CopyPolicy policy;
-  private final Backfill backfill;
+  private final HistoryTransfer backfill;
   private final StallDetector stalls;
   private final TreeMap<Integer, LaneCopy> copies;
   private final Map<Integer, JournalLog> logs = new TreeMap<>();
@@ -55,7 +55,7 @@ public final class Journal implements LaneStore {
   private IntFunction<List<MissingEntries>> lostByLane = lane -> List.of();
   private long firstSegment;
   private long removalSavedBefore;
-  private long addedAtLastTend;
+  private long addedAtLastMaintenance;
   private long idleMicros;
   private long freedBefore;
   private long bytesAtLastLook;
@@ -75,59 +75,62 @@ public final class Journal implements LaneStore {
   /** With segments of another size. */
   public static Journal open(Host host, long segmentBytes) throws IOException {
     SavedCluster.of(host).claim(host.disk());
-    Replay replay = new Replay(host.disk());
-    Recovery.run(host, replay);
+    JournalReplay replay = new JournalReplay(host.disk());
+    JournalRecovery.run(host, replay);
     return new Journal(
         host,
         replay,
-        new Appender.Limits(segmentBytes, host.tuning().get(Size.JOURNAL_SEGMENT_RECORDS)));
+        new JournalAppender.Limits(
+            segmentBytes, host.tuning().get(SizeLimit.JOURNAL_SEGMENT_RECORDS)));
   }
 
-  private Journal(Host host, Replay replay, Appender.Limits limits) throws IOException {
+  private Journal(Host host, JournalReplay replay, JournalAppender.Limits limits)
+      throws IOException {
     this.host = host;
     List<HistoryFile> redundant = new ArrayList<>();
     copies = LaneCopy.load(host.disk(), replay.lanes(), redundant::add);
-    hasSetAsideData = SetAside.exists(host.disk());
+    hasSetAsideData = QuarantinedSegments.exists(host.disk());
     firstSegment = replay.first();
     removalSavedBefore = firstSegment;
     stalls = new StallDetector(host);
-    upkeep = new ReadBatcher(host.worker("journal-upkeep", host.loop()));
-    appender = new Appender(host, replay, limits, upkeep, this::afterBatch);
+    maintenance = new ReadBatcher(host.worker("journal-upkeep", host.loop()));
+    appender = new JournalAppender(host, replay, limits, maintenance, this::afterBatch);
     cache =
         new EntryCache(
-            Math.min(host.tuning().get(Size.JOURNAL_CACHE_BYTES), host.memoryBudget() / 8));
+            Math.min(host.tuning().get(SizeLimit.JOURNAL_CACHE_BYTES), host.memoryBudget() / 8));
     copyThrottle = new CopyThrottle(host);
     policy = new CopyPolicy(host);
-    HistoryFiles files = new HistoryFiles(host, copies, upkeep);
+    HistoryFiles files = new HistoryFiles(host, copies, maintenance);
     redundant.forEach(files::delete);
     long fileBytes = limits.bytes() / FILES_PER_SEGMENT;
     backfill =
-        new Backfill(
-            new Backfill.Shared(host, files, policy, copyThrottle, fileBytes, this::diskFull),
+        new HistoryTransfer(
+            new HistoryTransfer.Shared(
+                host, files, policy, copyThrottle, fileBytes, this::diskFull),
             logs);
-    Scrub scrub =
-        new Scrub(
-            host, upkeep, appender, backfill::wantAgain, () -> firstSegment, replay.missing());
+    JournalScrubber scrubber =
+        new JournalScrubber(
+            host, maintenance, appender, backfill::wantAgain, () -> firstSegment, replay.missing());
     shared =
         new JournalLog.Shared(
             host,
             files,
             appender,
             cache,
-            upkeep,
+            maintenance,
             new ColdReader(host.disk()),
             backfill::wantAgain,
-            scrub::checkSummary,
+            scrubber::checkSummary,
             stalls::isStalled,
-            SetAside.lastCommittedEntries(host.disk()),
+            QuarantinedSegments.lastCommittedEntries(host.disk()),
             lane -> lostByLane.apply(lane));
     for (int lane : List.copyOf(copies.keySet())) {
       dropWhatCannotBeRepaired(lane);
     }
     undoRemovalsByShorterKeep();
     noteFreeBytes(host.disk().freeBytes());
-    host.loop().every(TEND_PERIOD, this::tend);
-    scrub.beginPass();
+    host.loop().every(MAINTENANCE_PERIOD_MICROS, this::maintain);
+    scrubber.beginPass();
   }
 
   /** No clock has been checked yet, so the newest frontier stands for the present. */
@@ -215,7 +218,7 @@ public final class Journal implements LaneStore {
   }
 
   @Override
-  public void receive(int from, Reader message) {
+  public void receive(int from, WireReader message) {
     backfill.receive(from, message);
   }
 
@@ -231,7 +234,7 @@ public final class Journal implements LaneStore {
 
   @Override
   public boolean isBackedUp() {
-    return appender.unwrittenBytes() > host.tuning().get(Size.UNWRITTEN_BYTES);
+    return appender.unwrittenBytes() > host.tuning().get(SizeLimit.UNWRITTEN_BYTES);
   }
 
   @Override
@@ -240,11 +243,14 @@ public final class Journal implements LaneStore {
   }
 
   @Override
-  public void removeBefore(long time) {
-    policy.expire(time);
-    logs.values().forEach(log -> log.expire(time));
+  public void removeBefore(long timeMicros) {
+    policy.expire(timeMicros);
+    logs.values().forEach(log -> log.expire(timeMicros));
     long needed =
-        logs.values().stream().mapToLong(log -> log.neededFrom(time)).min().orElse(firstSegment);
+        logs.values().stream()
+            .mapToLong(log -> log.neededFrom(timeMicros))
+            .min()
+            .orElse(firstSegment);
     long first = Math.min(needed, appender.segment());
     if (first > firstSegment) {
       firstSegment = first;
@@ -257,13 +263,15 @@ public final class Journal implements LaneStore {
 
   private void deleteBefore(long first) {
     removalSavedBefore = Math.max(removalSavedBefore, first);
-    upkeep.attempt(
+    maintenance.attempt(
         () -> {
-          Folder.removeBefore(host.disk(), first);
+          JournalFolder.removeBefore(host.disk(), first);
           return null;
         },
         nothing -> lookAtFreeSpace(),
-        error -> host.loop().schedule(TEND_PERIOD, () -> deleteBefore(removalSavedBefore)));
+        error ->
+            host.loop()
+                .schedule(MAINTENANCE_PERIOD_MICROS, () -> deleteBefore(removalSavedBefore)));
   }
 
   /**
@@ -274,9 +282,9 @@ public final class Journal implements LaneStore {
   private void makeRoomToRecordRemoval() {
     long first = firstSegment;
     freedBefore = first;
-    upkeep.attempt(
+    maintenance.attempt(
         () -> {
-          Folder.deleteSummarizedBefore(host.disk(), first);
+          JournalFolder.deleteSummarizedBefore(host.disk(), first);
           return null;
         },
         nothing -> {},
@@ -294,8 +302,8 @@ public final class Journal implements LaneStore {
     }
     ColdReader cold = new ColdReader(host.disk());
     for (long number = log.committed() + 1; number <= log.last(); number++) {
-      Header header = index.floor(number);
-      List<Entry> entry =
+      RecordHeader header = index.floor(number);
+      List<LaneEntry> entry =
           header.number() == number ? cold.read(List.of(header)).entries() : List.of();
       if (!entry.isEmpty()) {
         cache.put(header, entry.get(0), 0);
@@ -316,20 +324,20 @@ public final class Journal implements LaneStore {
     }
   }
 
-  private void tend() {
+  private void maintain() {
     stalls.check(appender.busy());
     if (diskFull && isStalled() && firstSegment > Math.max(removalSavedBefore, freedBefore)) {
       makeRoomToRecordRemoval();
     }
     copies.values().forEach(copy -> copy.index.thinBefore(appender.segment() - 1));
-    if (appender.added() == addedAtLastTend) {
+    if (appender.added() == addedAtLastMaintenance) {
       logs.values().forEach(JournalLog::saveMark);
     }
     probeIfIdle();
     if (appender.synced() < appender.added() && !appender.busy()) {
       sync(() -> {});
     }
-    addedAtLastTend = appender.added();
+    addedAtLastMaintenance = appender.added();
     lookAtFreeSpace();
   }
 
@@ -338,8 +346,8 @@ public final class Journal implements LaneStore {
    * journal repeats a committed mark, unless its disk has no room to spare.
    */
   private void probeIfIdle() {
-    boolean idle = appender.added() == addedAtLastTend && !appender.busy();
-    idleMicros = idle ? idleMicros + TEND_PERIOD : 0;
+    boolean idle = appender.added() == addedAtLastMaintenance && !appender.busy();
+    idleMicros = idle ? idleMicros + MAINTENANCE_PERIOD_MICROS : 0;
     if (idleMicros >= PROBE_AFTER_IDLE_MICROS && !diskFull) {
       IntStream.of(lanes()).limit(1).forEach(lane -> logs.get(lane).writeMark());
     }
@@ -349,18 +357,18 @@ public final class Journal implements LaneStore {
     if (!looking) {
       looking = true;
       bytesAtLastLook = appender.syncedBytes();
-      upkeep.submit(host.disk()::freeBytes, this::noteFreeBytes);
+      maintenance.submit(host.disk()::freeBytes, this::noteFreeBytes);
     }
   }
 
-  private void noteFreeBytes(long free) {
+  private void noteFreeBytes(long freeBytes) {
     looking = false;
-    boolean full = free < (diskFull ? ROOMY_ABOVE_BYTES : FULL_BELOW_BYTES);
+    boolean full = freeBytes < (diskFull ? RESUME_ABOVE_FREE_BYTES : FULL_BELOW_BYTES);
     if (full && !diskFull) {
       LOG.warn(
           "The disk has {} MB free. Events are refused until it has {} MB; free some, or set keep.",
-          free >> 20,
-          ROOMY_ABOVE_BYTES >> 20);
+          freeBytes >> 20,
+          RESUME_ABOVE_FREE_BYTES >> 20);
     }
     diskFull = full;
   }

@@ -2,8 +2,8 @@ package io.tidemark.lane.store;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
-import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -23,17 +23,17 @@ final class JournalLog implements LaneLog {
   record Shared(
       Host host,
       HistoryFiles files,
-      Appender appender,
+      JournalAppender appender,
       EntryCache cache,
       ReadBatcher reading,
       ColdReader cold,
-      Consumer<Header> onDamage,
+      Consumer<RecordHeader> onDamage,
       LongConsumer onHeadersLost,
       BooleanSupplier stalled,
-      List<SetAside.CommittedEntry> setAside,
+      List<QuarantinedSegments.CommittedEntry> setAside,
       IntFunction<List<MissingEntries>> lost) {}
 
-  private static final int MOST_TERM_ENDS = 128;
+  private static final int MAX_TERM_ENDS = 128;
 
   private final int lane;
   private final LaneCopy copy;
@@ -82,13 +82,19 @@ final class JournalLog implements LaneLog {
 
   @Override
   public long reachAt(long number) {
-    return floor(number).reach();
+    return floor(number).reachMicros();
   }
 
   @Override
-  public void append(long term, Entry entry) {
-    Header header =
-        record(Header.Type.ENTRY, last() + 1, term, entry.frontier(), entry.reach(), entry.bytes());
+  public void append(long term, LaneEntry entry) {
+    RecordHeader header =
+        record(
+            RecordHeader.Type.ENTRY,
+            last() + 1,
+            term,
+            entry.frontier(),
+            entry.reachMicros(),
+            entry.bytes());
     shared.cache().put(header, entry, shared.appender().added());
   }
 
@@ -101,10 +107,10 @@ final class JournalLog implements LaneLog {
           .forEach(shared.files()::delete);
     }
     if (number < last()) {
-      Range gap = index.skipped().newestWithin(new Range(0, number));
+      EntryRange gap = index.skipped().newestWithin(new EntryRange(0, number));
       // The entry that a copy skipped to is in the gap too, but its header is known.
       boolean inGap = gap != null && gap.upTo() == number && index.floor(number).number() < number;
-      recordAt(Header.Type.TRUNCATE, inGap ? gap.after() : Math.max(number, removed()));
+      recordAt(RecordHeader.Type.TRUNCATE, inGap ? gap.after() : Math.max(number, removed()));
     }
   }
 
@@ -113,14 +119,15 @@ final class JournalLog implements LaneLog {
     List<TermEnd> ends = new ArrayList<>();
     for (long number = after; number < committed(); ) {
       long term = index.ceiling(Math.max(number + 1, removed())).term();
-      Header end = index.lastWhere(entry -> entry.term() <= term && entry.number() <= committed());
+      RecordHeader end =
+          index.lastWhere(entry -> entry.term() <= term && entry.number() <= committed());
       boolean isLast = end.term() == termAt(committed());
       number = isLast ? committed() : end.number();
-      ends.add(new TermEnd(number, end.term(), end.frontier(), end.reach()));
+      ends.add(new TermEnd(number, end.term(), end.frontier(), end.reachMicros()));
     }
     // The oldest tell the follower about its own entries, and the newest about other followers'.
-    if (ends.size() > MOST_TERM_ENDS) {
-      ends.subList(MOST_TERM_ENDS / 2, ends.size() - MOST_TERM_ENDS / 2).clear();
+    if (ends.size() > MAX_TERM_ENDS) {
+      ends.subList(MAX_TERM_ENDS / 2, ends.size() - MAX_TERM_ENDS / 2).clear();
     }
     return ends;
   }
@@ -128,21 +135,21 @@ final class JournalLog implements LaneLog {
   @Override
   public void skipTo(List<TermEnd> ends) {
     for (TermEnd end : ends) {
-      Header own =
+      RecordHeader own =
           index.lastWhere(entry -> entry.term() <= end.term() && entry.number() <= end.number());
       if (own.term() == end.term()) {
         committed(own.number());
       }
       if (end.number() > committed()) {
         // Also when there is nothing to drop: it tells a replay where the gap starts.
-        recordAt(Header.Type.TRUNCATE, committed());
+        recordAt(RecordHeader.Type.TRUNCATE, committed());
         record(
-            Header.Type.SKIP,
+            RecordHeader.Type.SKIP,
             end.number(),
             end.term(),
             end.frontier(),
-            end.reach(),
-            Appender.NO_BODY);
+            end.reachMicros(),
+            JournalAppender.NO_BODY);
       }
     }
   }
@@ -151,7 +158,7 @@ final class JournalLog implements LaneLog {
   public Optional<TermEnd> committedInSetAsideData() {
     return shared.setAside().stream()
         .filter(entry -> entry.lane() == lane)
-        .map(SetAside.CommittedEntry::end)
+        .map(QuarantinedSegments.CommittedEntry::end)
         .max(Comparator.comparingLong(TermEnd::term).thenComparingLong(TermEnd::number));
   }
 
@@ -162,10 +169,16 @@ final class JournalLog implements LaneLog {
 
   @Override
   public void saveState(byte[] state) {
-    SavedState.cut(
+    SavedLaneState.cut(
         state,
         (length, offset, firstHalf, secondHalf) ->
-            record(Header.Type.STATE, length, offset, firstHalf, secondHalf, Appender.NO_BODY));
+            record(
+                RecordHeader.Type.STATE,
+                length,
+                offset,
+                firstHalf,
+                secondHalf,
+                JournalAppender.NO_BODY));
   }
 
   @Override
@@ -185,7 +198,7 @@ final class JournalLog implements LaneLog {
 
   @Override
   public void vote(long term, int votedFor) {
-    record(Header.Type.VOTE, votedFor, term, 0, 0, Appender.NO_BODY);
+    record(RecordHeader.Type.VOTE, votedFor, term, 0, 0, JournalAppender.NO_BODY);
   }
 
   @Override
@@ -199,7 +212,7 @@ final class JournalLog implements LaneLog {
   }
 
   @Override
-  public void read(long after, long upTo, int maxBytes, Consumer<List<Entry>> done) {
+  public void read(long after, long upTo, int maxBytes, Consumer<List<LaneEntry>> done) {
     if (index.has(after + 1)) {
       readFromJournal(after, upTo, maxBytes, done);
     } else {
@@ -233,21 +246,23 @@ final class JournalLog implements LaneLog {
   }
 
   /** Some may have been removed while they were read. */
-  private List<StoredEntry> withTerms(long after, List<Entry> entries) {
+  private List<StoredEntry> withTerms(long after, List<LaneEntry> entries) {
     return IntStream.range(0, entries.size())
         .takeWhile(i -> index.has(after + 1 + i))
         .mapToObj(i -> new StoredEntry(termAt(after + 1 + i), entries.get(i)))
         .toList();
   }
 
-  private void readFromJournal(long after, long upTo, int maxBytes, Consumer<List<Entry>> done) {
+  private void readFromJournal(
+      long after, long upTo, int maxBytes, Consumer<List<LaneEntry>> done) {
     long end = Math.min(upTo, index.unbrokenUpTo(after));
     if (after >= end) {
       done.accept(List.of());
       return;
     }
     EntryCache cache = shared.cache();
-    List<Header> cached = ColdReader.listed(index, after, end, maxBytes, h -> cache.get(h) != null);
+    List<RecordHeader> cached =
+        ColdReader.listed(index, after, end, maxBytes, h -> cache.get(h) != null);
     if (cached.isEmpty() && !shared.stalled().getAsBoolean()) {
       readFromDisk(after, end, maxBytes, done);
     } else {
@@ -256,8 +271,8 @@ final class JournalLog implements LaneLog {
   }
 
   @Override
-  public Lane.Start seek(long time) {
-    return copy.seek(time, Ranges.of(lost()));
+  public Lane.Start seek(long timeMicros) {
+    return copy.seek(timeMicros, EntryRanges.of(lost()));
   }
 
   @Override
@@ -282,12 +297,12 @@ final class JournalLog implements LaneLog {
   }
 
   /** Puts sound bodies in the place of damaged ones, and calls back with whether it could. */
-  void rewrite(Map<Header, byte[]> bodies, Consumer<Boolean> done) {
+  void rewrite(Map<RecordHeader, byte[]> bodies, Consumer<Boolean> done) {
     shared
         .reading()
         .attempt(
             () -> {
-              Segment.rewriteAll(shared.host().disk(), bodies);
+              JournalSegment.rewriteAll(shared.host().disk(), bodies);
               return true;
             },
             done,
@@ -295,37 +310,45 @@ final class JournalLog implements LaneLog {
   }
 
   /** Applies {@code keep} to gaps and copied files, which need not wait for a whole segment. */
-  void expire(long time) {
+  void expire(long timeMicros) {
     // Nobody will tell a former holder what became of these, and they would pin their segment.
-    if (last() > committed() && Boundary.of(floor(last())).isBefore(time) && !isHeldHere()) {
+    if (last() > committed()
+        && EntryBoundary.of(floor(last())).isBefore(timeMicros)
+        && !isHeldHere()) {
       truncateAfter(committed());
     }
-    removeUpTo(copy.lastBoundaryBefore(time));
+    removeUpTo(copy.lastBoundaryBefore(timeMicros));
   }
 
   /**
-   * Makes a gap of the removed entries, unless all are before {@code time}. Their times are no
-   * longer known, so the gap starts with the lane, and {@code keep} then cuts it to size.
+   * Makes a gap of the removed entries, unless all are before {@code timeMicros}. Their times are
+   * no longer known, so the gap starts with the lane, and {@code keep} then cuts it to size.
    */
-  void undoRemovalUnlessBefore(long time) {
-    if (removed() > 0 && !copy.removed().isBefore(time)) {
-      record(Header.Type.REMOVE, 0, 0, Micros.BEGINNING, Micros.BEGINNING, Appender.NO_BODY);
+  void undoRemovalUnlessBefore(long timeMicros) {
+    if (removed() > 0 && !copy.removed().isBefore(timeMicros)) {
+      record(
+          RecordHeader.Type.REMOVE,
+          0,
+          0,
+          Micros.BEGINNING,
+          Micros.BEGINNING,
+          JournalAppender.NO_BODY);
     }
   }
 
   /** Gives up a committed entry, which may be in a gap, and all before it. */
-  void removeUpTo(Boundary entry) {
+  void removeUpTo(EntryBoundary entry) {
     if (entry.number() > removed()) {
       // In a gap, the term is that of the next term's end.
       long term =
           index.has(entry.number()) ? termAt(entry.number()) : index.ceiling(entry.number()).term();
       record(
-          Header.Type.REMOVE,
+          RecordHeader.Type.REMOVE,
           entry.number(),
           term,
           entry.frontier(),
-          entry.reach(),
-          Appender.NO_BODY);
+          entry.reachMicros(),
+          JournalAppender.NO_BODY);
     }
     copy.files().stream()
         .takeWhile(file -> file.last().number() <= removed())
@@ -341,28 +364,31 @@ final class JournalLog implements LaneLog {
   }
 
   void writeMark() {
-    recordAt(Header.Type.MARK, last());
+    recordAt(RecordHeader.Type.MARK, last());
   }
 
-  /** The oldest segment with an entry that must outlast {@code time}. */
-  long neededFrom(long time) {
+  /** The oldest segment with an entry that must outlast {@code timeMicros}. */
+  long neededFrom(long timeMicros) {
     long expired =
         index
-            .lastWhere(entry -> Boundary.of(entry).isBefore(time) && entry.number() <= committed())
+            .lastWhere(
+                entry ->
+                    EntryBoundary.of(entry).isBefore(timeMicros) && entry.number() <= committed())
             .number();
     return expired == last() ? Long.MAX_VALUE : index.segmentOf(expired + 1);
   }
 
   /** Records again whatever would be lost with the segments before this one. */
   void leaveSegmentsBefore(long segment) {
-    recordAt(Header.Type.REMOVE, index.lastWhere(entry -> entry.segment() < segment).number());
+    recordAt(
+        RecordHeader.Type.REMOVE, index.lastWhere(entry -> entry.segment() < segment).number());
     vote(term(), votedFor());
     if (state().length > 0) {
       saveState(state());
     }
   }
 
-  private void readFromDisk(long after, long upTo, int maxBytes, Consumer<List<Entry>> done) {
+  private void readFromDisk(long after, long upTo, int maxBytes, Consumer<List<LaneEntry>> done) {
     long segment = index.floor(after + 1).segment();
     ColdReader.Plan plan =
         shared.cold().plan(index, after, upTo, maxBytes, h -> shared.cache().get(h) == null);
@@ -382,7 +408,7 @@ final class JournalLog implements LaneLog {
             () -> done.accept(List.of()));
   }
 
-  private Header floor(long number) {
+  private RecordHeader floor(long number) {
     if (number < removed() || number > last()) {
       throw new IllegalArgumentException(
           "Lane %d has entries %d to %d, not %d.".formatted(lane, removed(), last(), number));
@@ -390,16 +416,21 @@ final class JournalLog implements LaneLog {
     return index.floor(number);
   }
 
-  private void recordAt(Header.Type type, long number) {
-    Header at = floor(number);
-    record(type, number, at.term(), at.frontier(), at.reach(), Appender.NO_BODY);
+  private void recordAt(RecordHeader.Type type, long number) {
+    RecordHeader at = floor(number);
+    record(type, number, at.term(), at.frontier(), at.reachMicros(), JournalAppender.NO_BODY);
   }
 
-  private Header record(
-      Header.Type type, long number, long term, long frontier, long reach, byte[] body) {
+  private RecordHeader record(
+      RecordHeader.Type type,
+      long number,
+      long term,
+      long frontier,
+      long reachMicros,
+      byte[] body) {
     savedMark = committed();
-    Header header =
-        shared.appender().add(type, lane, number, term, frontier, reach, savedMark, body);
+    RecordHeader header =
+        shared.appender().add(type, lane, number, term, frontier, reachMicros, savedMark, body);
     index.apply(header);
     return header;
   }

@@ -2,8 +2,8 @@ package io.tidemark.lane.store;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.host.Disk;
-import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.LaneEntry;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -51,12 +51,12 @@ public final class JournalReader {
     this.disk = disk;
     this.saved = saved;
     SyncedMark synced = SyncedMark.read(disk);
-    Replay replay = new Replay(disk);
+    JournalReplay replay = new JournalReplay(disk);
     lanes = LaneCopy.load(disk, replay.lanes(), redundant -> {});
     firstSegment = replay.first();
     lastSegment = replay.tail();
     for (LaneIndex lane : replay.lanes().values()) {
-      if (lane.last() - lane.unbrokenAfter() > replay.tail() * Summary.MOST_HEADERS) {
+      if (lane.last() - lane.unbrokenAfter() > replay.tail() * SegmentSummary.MAX_HEADERS) {
         throw new UnusableFolderException(
             "A lane claims entries up to %d, more than its %d segments can hold. Leave this folder out."
                 .formatted(lane.last(), replay.tail()));
@@ -64,17 +64,19 @@ public final class JournalReader {
     }
     cold = new ColdReader(disk);
     missing = replay.missing();
-    missing.forEach(number -> note(Folder.segment(number) + " is missing"));
-    Set<Long> summaries = Folder.numbers(disk.list(Folder.NAME), Folder.SUMMARY);
+    missing.forEach(number -> note(JournalFolder.segment(number) + " is missing"));
+    Set<Long> summaries =
+        JournalFolder.numbers(disk.list(JournalFolder.NAME), JournalFolder.SUMMARY);
     for (long number = replay.first(); number < replay.tail(); number++) {
       if (summaries.contains(number)
-          && (Summary.outline(disk, number) == null || Summary.index(disk, number) == null)) {
-        note(Folder.path(number, Folder.SUMMARY) + " is damaged");
+          && (SegmentSummary.outline(disk, number) == null
+              || SegmentSummary.index(disk, number) == null)) {
+        note(JournalFolder.path(number, JournalFolder.SUMMARY) + " is damaged");
       }
     }
     if (replay.tailScan().damaged() || synced.isBeyond(replay.tail(), replay.tailScan().end())) {
       note(
-          Folder.segment(replay.tail())
+          JournalFolder.segment(replay.tail())
               + " is damaged or missing from byte "
               + replay.tailScan().end());
     }
@@ -140,16 +142,16 @@ public final class JournalReader {
   }
 
   public long reachAt(int lane, long number) {
-    return index(lane).floor(number).reach();
+    return index(lane).floor(number).reachMicros();
   }
 
   /** As {@link Lane#seek}. */
-  public Lane.Start seek(int lane, long time) {
-    return copy(lane).seek(time, new Ranges());
+  public Lane.Start seek(int lane, long timeMicros) {
+    return copy(lane).seek(timeMicros, new EntryRanges());
   }
 
   /** Which of the lane's entries the folder has, committed or not, though perhaps damaged. */
-  public Ranges ranges(int lane) {
+  public EntryRanges ranges(int lane) {
     return copy(lane).entries().addAll(copy(lane).inFiles()).remove(0, removed(lane));
   }
 
@@ -168,7 +170,7 @@ public final class JournalReader {
    * it deletes one.
    */
   private boolean isRemoved(long segment) throws IOException {
-    return segment >= firstSegment && segment < Folder.first(disk.list(Folder.NAME));
+    return segment >= firstSegment && segment < JournalFolder.first(disk.list(JournalFolder.NAME));
   }
 
   private LaneIndex index(int lane) {
@@ -189,7 +191,7 @@ public final class JournalReader {
   public final class Cursor {
     private final int lane;
     private final LaneIndex index;
-    private final Ranges ranges;
+    private final EntryRanges ranges;
     private final Deque<StoredEntry> ahead = new ArrayDeque<>();
     private long number;
     private StoredEntry current;
@@ -216,7 +218,7 @@ public final class JournalReader {
       current = ahead.poll();
       removed = current == null && (file == null ? isRemoved(segment) : !file.exists(disk));
       if (current == null && !removed) {
-        String path = file == null ? Folder.segment(segment) : file.path();
+        String path = file == null ? JournalFolder.segment(segment) : file.path();
         note("entry %d of lane %s is damaged in %s".formatted(number, laneName(), path));
       }
       return true;
@@ -242,7 +244,7 @@ public final class JournalReader {
     }
 
     /** Null if it is damaged, or was removed. */
-    public Entry entry() {
+    public LaneEntry entry() {
       return current == null ? null : current.entry();
     }
 
@@ -251,11 +253,11 @@ public final class JournalReader {
     }
 
     private List<StoredEntry> readJournal() throws IOException {
-      Header run = index.floor(number);
+      RecordHeader run = index.floor(number);
       List<StoredEntry> entries = new ArrayList<>();
-      if (run.type() == Header.Type.ENTRY && !missing.contains(run.segment())) {
+      if (run.type() == RecordHeader.Type.ENTRY && !missing.contains(run.segment())) {
         long upTo = index.unbrokenUpTo(number - 1);
-        for (Entry entry :
+        for (LaneEntry entry :
             cold.plan(index, number - 1, upTo, READ_BYTES, any -> true).job().run().entries()) {
           entries.add(new StoredEntry(termAt(lane, number + entries.size()), entry));
         }

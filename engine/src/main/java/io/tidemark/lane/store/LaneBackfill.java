@@ -2,7 +2,7 @@ package io.tidemark.lane.store;
 
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
-import io.tidemark.host.Size;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.UnavailableEntries;
 import io.tidemark.time.Micros;
@@ -37,7 +37,7 @@ final class LaneBackfill {
   private static final long RELEASE_SURVEY_PERIOD_MICROS = 2 * Micros.SECOND;
   private static final long ANSWER_LIMIT_MICROS = Micros.SECOND;
   private static final long UNCOMMITTED_DAMAGE_LIMIT_MICROS = 5 * Micros.SECOND;
-  private static final int MOST_DAMAGED = 1 << 15;
+  private static final int MAX_DAMAGED = 1 << 15;
 
   /** Recent entries go into small files, since none of a file can be read before all has come. */
   private static final int RECENT_FILE_ENTRIES = 1 << 10;
@@ -50,7 +50,7 @@ final class LaneBackfill {
   /** A reader that was turned away asks again about once a second. */
   private static final long AWAITED_FOR_MICROS = 3 * ANSWER_LIMIT_MICROS;
 
-  private record Request(int node, Range range, CopyUrgency urgency, long deadline) {}
+  private record Request(int node, EntryRange range, CopyUrgency urgency, long deadlineMicros) {}
 
   /** A reader needs the entries after that one, and last asked for them at that time. */
   private record Awaited(long after, long atMicros) {}
@@ -61,51 +61,51 @@ final class LaneBackfill {
     GRANTED
   }
 
-  private final Backfill.Shared shared;
+  private final HistoryTransfer.Shared shared;
   private final Host host;
   private final int lane;
   private final JournalLog log;
   private final LaneCopy copy;
-  private final Sources sources;
-  private final TreeMap<Long, Header> damaged = new TreeMap<>();
+  private final HistorySources sources;
+  private final TreeMap<Long, RecordHeader> damaged = new TreeMap<>();
   private Request request;
-  private FileDraft draft;
+  private HistoryFileBuilder builder;
   private Awaited awaited = new Awaited(0, Micros.BEGINNING);
   private Permit permit = Permit.NONE;
   private boolean writing;
   private boolean unavailable;
   private long bytesPerEntry = FIRST_GUESS_BYTES_PER_ENTRY;
-  private long paidUpAt = Micros.BEGINNING;
-  private long surveyedAt = Micros.BEGINNING;
-  private long refreshedAt = Micros.BEGINNING;
-  private long standInSince = Micros.NEVER;
-  private long uncommittedDamageSince = Micros.NEVER;
+  private long paidUpAtMicros = Micros.BEGINNING;
+  private long surveyedAtMicros = Micros.BEGINNING;
+  private long refreshedAtMicros = Micros.BEGINNING;
+  private long standInSinceMicros = Micros.NEVER;
+  private long uncommittedDamageSinceMicros = Micros.NEVER;
 
-  LaneBackfill(Backfill.Shared shared, int lane, JournalLog log) {
+  LaneBackfill(HistoryTransfer.Shared shared, int lane, JournalLog log) {
     this.shared = shared;
     this.lane = lane;
     this.log = log;
     host = shared.host();
     copy = log.copy();
-    sources = new Sources(host, lane);
+    sources = new HistorySources(host, lane);
   }
 
-  void wantAgain(Header entry) {
+  void wantAgain(RecordHeader entry) {
     if (damaged.isEmpty()) {
       LOG.warn(
           "Entry {} of lane {} is damaged in {}.",
           entry.number(),
           lane,
-          Folder.segment(entry.segment()));
+          JournalFolder.segment(entry.segment()));
     }
     // What does not fit is found again by the next scrub.
-    if (damaged.size() < MOST_DAMAGED) {
+    if (damaged.size() < MAX_DAMAGED) {
       damaged.put(entry.number(), entry);
     }
   }
 
-  Inventory inventory() {
-    return new Inventory(
+  LaneInventory inventory() {
+    return new LaneInventory(
         host.layout().version(),
         log.removed(),
         copy.index.furthestRemoval(),
@@ -126,52 +126,53 @@ final class LaneBackfill {
 
   /** What is missing, as the end of a sentence about this copy; empty if nothing is. */
   Optional<String> missing() {
-    Duty duty = duty();
-    List<Range> lacking =
-        copy.gaps().addAll(damagedRanges()).removeAll(Ranges.of(log.lost())).newestFirst();
-    if (duty == Duty.PROPER_HOLDER && (!log.isHeldHere() || log.committed() == 0)) {
+    CopyReason reason = reason();
+    List<EntryRange> lacking =
+        copy.gaps().addAll(damagedRanges()).removeAll(EntryRanges.of(log.lost())).newestFirst();
+    if (reason == CopyReason.PROPER_HOLDER && (!log.isHeldHere() || log.committed() == 0)) {
       return Optional.of("has not joined the lane's holders yet");
     }
-    if (duty == Duty.FORMER_HOLDER || lacking.isEmpty()) {
+    if (reason == CopyReason.FORMER_HOLDER || lacking.isEmpty()) {
       return Optional.empty();
     }
     String which =
         lacking.size() == 1
             ? lacking.get(0).toString()
             : "%d entries, up to entry %d"
-                .formatted(lacking.stream().mapToLong(Range::size).sum(), lacking.get(0).upTo());
-    return Optional.of("lacks " + which + ", " + prospect(lacking.get(0)));
+                .formatted(
+                    lacking.stream().mapToLong(EntryRange::size).sum(), lacking.get(0).upTo());
+    return Optional.of("lacks " + which + ", " + describeProgress(lacking.get(0)));
   }
 
   void noteAwaited(long after) {
     if (after <= awaited.after() || !isAwaited()) {
-      awaited = new Awaited(after, host.loop().now());
+      awaited = new Awaited(after, host.loop().nowMicros());
     }
   }
 
   private boolean isAwaited() {
-    return host.loop().now() - awaited.atMicros() < paced(AWAITED_FOR_MICROS);
+    return host.loop().nowMicros() - awaited.atMicros() < paced(AWAITED_FOR_MICROS);
   }
 
   /** The span of the gaps that keep a reader waiting, and whose ends no node has offered. */
   Optional<UnavailableEntries> unavailableEntries() {
-    if (!isAwaited() || !sources.hasSearchedEverywhere() || duty() == Duty.FORMER_HOLDER) {
+    if (!isAwaited() || !sources.hasSearchedEverywhere() || reason() == CopyReason.FORMER_HOLDER) {
       return Optional.empty();
     }
-    List<Range> gaps =
-        copy.gaps().removeAll(Ranges.of(log.lost())).newestFirst().stream()
+    List<EntryRange> gaps =
+        copy.gaps().removeAll(EntryRanges.of(log.lost())).newestFirst().stream()
             .filter(gap -> gap.upTo() > awaited.after() && mayBeReplayed(gap))
-            .filter(gap -> sources.newestWithin(new Range(gap.upTo() - 1, gap.upTo())) == null)
+            .filter(gap -> sources.newestWithin(new EntryRange(gap.upTo() - 1, gap.upTo())) == null)
             .toList();
     if (gaps.isEmpty()) {
       return Optional.empty();
     }
-    Range span = new Range(gaps.get(gaps.size() - 1).after(), gaps.get(0).upTo());
+    EntryRange span = new EntryRange(gaps.get(gaps.size() - 1).after(), gaps.get(0).upTo());
     return Optional.of(
         new UnavailableEntries(lane, copy.withTimes(span), shared.policy().absentHolders(lane)));
   }
 
-  private String prospect(Range newest) {
+  private String describeProgress(EntryRange newest) {
     if (shared.diskFull().getAsBoolean()) {
       return "and its disk is too full to copy them";
     }
@@ -184,28 +185,32 @@ final class LaneBackfill {
   }
 
   void tick() {
-    long now = host.loop().now();
-    standInSince = duty() == Duty.STAND_IN ? Math.min(standInSince, now) : Micros.NEVER;
+    long now = host.loop().nowMicros();
+    standInSinceMicros =
+        reason() == CopyReason.STAND_IN ? Math.min(standInSinceMicros, now) : Micros.NEVER;
     damaged.values().removeIf(entry -> !copy.index.holds(entry));
-    if (request != null && now > request.deadline()) {
+    if (request != null && now > request.deadlineMicros()) {
       sources.forget(request.node());
       request = null;
     }
     watchUncommittedDamage(now);
     advance();
-    if (draft != null && !draft.throttled && now - refreshedAt >= paced(SURVEY_PERIOD_MICROS)) {
-      refreshedAt = now;
+    if (builder != null
+        && !builder.throttled
+        && now - refreshedAtMicros >= paced(SURVEY_PERIOD_MICROS)) {
+      refreshedAtMicros = now;
       sources.refresh(holdersOfBothKinds());
     }
     if (mayHaveFilesToFree() && shared.policy().isAbandoned(lane)) {
       LOG.info("Lane {} has no holders and no events. This node deletes what it copied.", lane);
       deleteCopiedFiles();
-    } else if (mayHaveFilesToFree() && now - surveyedAt >= paced(RELEASE_SURVEY_PERIOD_MICROS)) {
+    } else if (mayHaveFilesToFree()
+        && now - surveyedAtMicros >= paced(RELEASE_SURVEY_PERIOD_MICROS)) {
       survey(false);
     }
   }
 
-  void onInventory(Sources.Source source) {
+  void onInventory(HistorySources.Source source) {
     sources.heard(source);
     if (mayHaveFilesToFree() && properHoldersAreWhole()) {
       LOG.info("The holders of lane {} have all of it. This node deletes what it copied.", lane);
@@ -220,14 +225,16 @@ final class LaneBackfill {
         request != null && request.node() == from && request.range().after() == after
             ? request
             : null;
-    boolean useful = mend(after, entries) | extendDraft(after, committed, entries);
+    boolean useful = repair(after, entries) | extendDraft(after, committed, entries);
     long bytes = entries.stream().mapToLong(StoredEntry::length).sum();
     if (answered != null && answered.urgency() == CopyUrgency.OLD) {
       shared.throttle().charge(bytes);
     } else if (answered != null) {
       long bytesPerSecond =
-          (long) answered.urgency().speed * host.tuning().get(Size.LANE_COPY_BYTES_PER_SECOND);
-      paidUpAt = Math.max(paidUpAt, host.loop().now()) + bytes * Micros.SECOND / bytesPerSecond;
+          (long) answered.urgency().speed * host.tuning().get(SizeLimit.LANE_COPY_BYTES_PER_SECOND);
+      paidUpAtMicros =
+          Math.max(paidUpAtMicros, host.loop().nowMicros())
+              + bytes * Micros.SECOND / bytesPerSecond;
     }
     if (answered != null && !useful) {
       sources.lacks(from, answered.range());
@@ -239,12 +246,12 @@ final class LaneBackfill {
   }
 
   private void advance() {
-    if (request != null || writing || paidUpAt > host.loop().now() + BURST_MICROS) {
+    if (request != null || writing || paidUpAtMicros > host.loop().nowMicros() + BURST_MICROS) {
       return;
     }
     unavailable = false;
     boolean busy = askForDamaged() || continueDraft() || beginDraft();
-    if (unavailable && host.loop().now() - surveyedAt >= paced(SURVEY_PERIOD_MICROS)) {
+    if (unavailable && host.loop().nowMicros() - surveyedAtMicros >= paced(SURVEY_PERIOD_MICROS)) {
       survey(true);
     } else if (!unavailable && !busy && !mayHaveFilesToFree()) {
       sources.reset();
@@ -252,8 +259,8 @@ final class LaneBackfill {
   }
 
   private boolean askForDamaged() {
-    for (Range range : damagedRanges().newestFirst()) {
-      Sources.Offer offer = sources.newestWithin(range);
+    for (EntryRange range : damagedRanges().newestFirst()) {
+      HistorySources.Offer offer = sources.newestWithin(range);
       unavailable |= offer == null || offer.range().upTo() < range.upTo();
       if (offer != null) {
         ask(offer.source(), offer.range(), CopyUrgency.RECENT);
@@ -264,25 +271,25 @@ final class LaneBackfill {
   }
 
   private boolean continueDraft() {
-    if (draft == null) {
+    if (builder == null) {
       return false;
     }
-    List<Range> gaps = copy.gaps().newestFirst();
+    List<EntryRange> gaps = copy.gaps().newestFirst();
     boolean outranked =
-        draft.throttled
+        builder.throttled
             && !gaps.isEmpty()
             && isRecent(gaps.get(0))
-            && gaps.get(0).after() >= draft.range.upTo();
-    Sources.Offer offer = sources.newestWithin(draft.rest());
+            && gaps.get(0).after() >= builder.range.upTo();
+    HistorySources.Offer offer = sources.newestWithin(builder.rest());
     if (offer != null
-        && offer.range().after() == draft.rest().after()
-        && draft.bytes() < draftBytes()
-        && (!outranked || draft.entries.isEmpty())) {
+        && offer.range().after() == builder.rest().after()
+        && builder.bytes() < draftBytes()
+        && (!outranked || builder.entries.isEmpty())) {
       ask(offer.source(), offer.range(), urgency(offer));
       return true;
     }
-    FileDraft done = draft;
-    draft = null;
+    HistoryFileBuilder done = builder;
+    builder = null;
     if (!done.entries.isEmpty()) {
       write(done);
     }
@@ -293,20 +300,21 @@ final class LaneBackfill {
     if (shared.diskFull().getAsBoolean()) {
       return false;
     }
-    for (Range gap : copy.gaps().newestFirst()) {
+    for (EntryRange gap : copy.gaps().newestFirst()) {
       if (!isDue(gap)) {
         return false;
       }
-      Sources.Offer offer = sources.newestWithin(gap);
+      HistorySources.Offer offer = sources.newestWithin(gap);
       unavailable |= offer == null || offer.range().upTo() < gap.upTo();
       if (offer != null) {
         boolean recent = isRecent(gap);
-        long most = recent ? RECENT_FILE_ENTRIES : HistoryFile.MOST_ENTRIES;
+        long most = recent ? RECENT_FILE_ENTRIES : HistoryFile.MAX_ENTRIES;
         long count = Math.max(1, Math.min(most, draftBytes() * 3 / 4 / bytesPerEntry));
         long upTo = offer.range().upTo();
-        draft =
-            new FileDraft(new Range(Math.max(offer.range().after(), upTo - count), upTo), !recent);
-        ask(offer.source(), draft.range, urgency(offer));
+        builder =
+            new HistoryFileBuilder(
+                new EntryRange(Math.max(offer.range().after(), upTo - count), upTo), !recent);
+        ask(offer.source(), builder.range, urgency(offer));
         return true;
       }
       if (acceptRemoval(gap)) {
@@ -318,7 +326,7 @@ final class LaneBackfill {
 
   /** Each draft takes at least one round trip, so small files must not make for small drafts. */
   private long draftBytes() {
-    return Math.max(shared.fileBytes(), host.tuning().get(Size.HISTORY_REPLY_BYTES));
+    return Math.max(shared.fileBytes(), host.tuning().get(SizeLimit.HISTORY_REPLY_BYTES));
   }
 
   /**
@@ -328,14 +336,14 @@ final class LaneBackfill {
    * removal takes all earlier entries too, so the others' word is taken only for the start of this
    * copy.
    */
-  private boolean acceptRemoval(Range gap) {
-    Boundary removed =
+  private boolean acceptRemoval(EntryRange gap) {
+    EntryBoundary removed =
         sources.firstRemovalAfter(gap.after(), copy.index.furthestRemoval()).orElse(null);
     if (removed != null
         && (shared.policy().hasExpired(removed)
             || gap.after() == log.removed()
                 && sources.haveAnswered(shared.policy().membersWithDisks()))) {
-      Boundary own = copy.boundaryFrom(gap.upTo());
+      EntryBoundary own = copy.boundaryFrom(gap.upTo());
       log.removeUpTo(own.number() < removed.number() ? own : removed);
       return true;
     }
@@ -343,17 +351,17 @@ final class LaneBackfill {
   }
 
   /** For entries of the present draft. */
-  private CopyUrgency urgency(Sources.Offer offer) {
-    if (draft.throttled) {
+  private CopyUrgency urgency(HistorySources.Offer offer) {
+    if (builder.throttled) {
       return CopyUrgency.OLD;
     }
-    long answersSince = host.loop().now() - paced(SURVEY_PERIOD_MICROS + ANSWER_LIMIT_MICROS);
+    long answersSince = host.loop().nowMicros() - paced(SURVEY_PERIOD_MICROS + ANSWER_LIMIT_MICROS);
     return sources.isOnlyOfferSince(offer, answersSince)
         ? CopyUrgency.LAST_COPY
         : CopyUrgency.RECENT;
   }
 
-  private void ask(Sources.Source source, Range range, CopyUrgency urgency) {
+  private void ask(HistorySources.Source source, EntryRange range, CopyUrgency urgency) {
     if (urgency == CopyUrgency.OLD && permit != Permit.GRANTED) {
       if (permit == Permit.NONE) {
         permit = Permit.AWAITED;
@@ -362,13 +370,14 @@ final class LaneBackfill {
       return;
     }
     // A large reply may take as long as it would at the lane's usual rate.
-    long extraBytes = (urgency.speed - 1L) * host.tuning().get(Size.HISTORY_REPLY_BYTES);
+    long extraBytes = (urgency.speed - 1L) * host.tuning().get(SizeLimit.HISTORY_REPLY_BYTES);
     long limit =
         paced(ANSWER_LIMIT_MICROS)
-            + 2 * sources.roundTrip(source)
-            + extraBytes * Micros.SECOND / host.tuning().get(Size.LANE_COPY_BYTES_PER_SECOND);
-    request = new Request(source.node(), range, urgency, host.loop().now() + limit);
-    Envelope envelope = new Envelope(Envelope.Kind.FETCH, lane, host.self(), source.node());
+            + 2 * sources.roundTripMicros(source)
+            + extraBytes * Micros.SECOND / host.tuning().get(SizeLimit.LANE_COPY_BYTES_PER_SECOND);
+    request = new Request(source.node(), range, urgency, host.loop().nowMicros() + limit);
+    HistoryMessageHeader envelope =
+        new HistoryMessageHeader(HistoryMessageHeader.Kind.FETCH, lane, host.self(), source.node());
     host.network()
         .send(
             source.hop(),
@@ -386,30 +395,30 @@ final class LaneBackfill {
   }
 
   private boolean extendDraft(long after, long committed, List<StoredEntry> entries) {
-    if (draft == null || draft.rest().after() != after) {
+    if (builder == null || builder.rest().after() != after) {
       return false;
     }
-    for (int i = 0; i < entries.size() && draft.rest().size() > 0; i++) {
+    for (int i = 0; i < entries.size() && builder.rest().size() > 0; i++) {
       long number = after + 1 + i;
       boolean isCommitted =
           number <= committed || copy.index.hasTerm(number, entries.get(i).term());
       if (!isCommitted || !copy.index.skipped().contains(number) || copy.has(number)) {
         break;
       }
-      if (!draft.add(entries.get(i), copy.boundaryFrom(number))) {
+      if (!builder.add(entries.get(i), copy.boundaryFrom(number))) {
         LOG.warn("Another node's entry {} of lane {} does not fit this copy.", number, lane);
         break;
       }
     }
-    return draft.rest().after() > after;
+    return builder.rest().after() > after;
   }
 
-  private void write(FileDraft done) {
+  private void write(HistoryFileBuilder done) {
     bytesPerEntry = done.bytes() / done.entries.size();
     writing = true;
-    List<FileDraft> files = done.split(shared.fileBytes());
+    List<HistoryFileBuilder> files = done.split(shared.fileBytes());
     List<Boolean> outcomes = new ArrayList<>();
-    for (FileDraft file : files) {
+    for (HistoryFileBuilder file : files) {
       Consumer<Boolean> onWritten =
           written -> {
             host.counters().add(Counter.HISTORY_BYTES_COPIED, written ? file.bytes() : 0);
@@ -423,10 +432,10 @@ final class LaneBackfill {
     }
   }
 
-  private boolean mend(long after, List<StoredEntry> entries) {
-    Map<Header, byte[]> bodies = new LinkedHashMap<>();
+  private boolean repair(long after, List<StoredEntry> entries) {
+    Map<RecordHeader, byte[]> bodies = new LinkedHashMap<>();
     for (int i = 0; i < entries.size() && !writing; i++) {
-      Header header = damaged.get(after + 1 + i);
+      RecordHeader header = damaged.get(after + 1 + i);
       byte[] body = entries.get(i).entry().bytes();
       if (header != null
           && header.term() == entries.get(i).term()
@@ -453,16 +462,17 @@ final class LaneBackfill {
   }
 
   /** Such an entry may exist nowhere else, and it blocks the lane. Only a start can drop it. */
-  private void watchUncommittedDamage(long now) {
+  private void watchUncommittedDamage(long nowMicros) {
     if (damaged.isEmpty()
         || damaged.lastKey() <= log.committed()
         || !log.isHeldHere()
         || log.holders().length == 1) {
-      uncommittedDamageSince = Micros.NEVER;
+      uncommittedDamageSinceMicros = Micros.NEVER;
       return;
     }
-    uncommittedDamageSince = Math.min(uncommittedDamageSince, now);
-    if (unavailable && now - uncommittedDamageSince > paced(UNCOMMITTED_DAMAGE_LIMIT_MICROS)) {
+    uncommittedDamageSinceMicros = Math.min(uncommittedDamageSinceMicros, nowMicros);
+    if (unavailable
+        && nowMicros - uncommittedDamageSinceMicros > paced(UNCOMMITTED_DAMAGE_LIMIT_MICROS)) {
       String reason =
           "Entry %d of lane %d is damaged, is not yet committed, and no replica gave it. Start this node again, and it goes on without it."
               .formatted(damaged.lastKey(), lane);
@@ -475,7 +485,7 @@ final class LaneBackfill {
   }
 
   private boolean mayHaveFilesToFree() {
-    return !copy.files().isEmpty() && duty() == Duty.FORMER_HOLDER;
+    return !copy.files().isEmpty() && reason() == CopyReason.FORMER_HOLDER;
   }
 
   /**
@@ -497,35 +507,36 @@ final class LaneBackfill {
   }
 
   private void survey(boolean beyondHolders) {
-    surveyedAt = host.loop().now();
+    surveyedAtMicros = host.loop().nowMicros();
     sources.survey(holdersOfBothKinds(), beyondHolders);
   }
 
-  private boolean isDue(Range gap) {
-    return switch (duty()) {
+  private boolean isDue(EntryRange gap) {
+    return switch (reason()) {
       case PROPER_HOLDER -> true;
       case STAND_IN ->
           mayBeReplayed(gap)
               || shared
                   .policy()
-                  .standInCopiesAll(lane, log.holders(), host.loop().now() - standInSince);
+                  .standInCopiesAll(
+                      lane, log.holders(), host.loop().nowMicros() - standInSinceMicros);
       case FORMER_HOLDER -> false;
     };
   }
 
   /** While it is not known where owners start, only their requests tell what they need. */
-  private boolean mayBeReplayed(Range gap) {
+  private boolean mayBeReplayed(EntryRange gap) {
     return isRecent(gap)
         || !shared.policy().knowsWhereOwnersStart() && isAwaited() && gap.upTo() > awaited.after();
   }
 
-  private boolean isRecent(Range gap) {
-    Boundary newest = Boundary.of(copy.index.floor(log.committed()));
+  private boolean isRecent(EntryRange gap) {
+    EntryBoundary newest = EntryBoundary.of(copy.index.floor(log.committed()));
     return shared.policy().isRecent(copy.boundaryFrom(gap.upTo()), newest);
   }
 
-  private Duty duty() {
-    return shared.policy().duty(lane, log.holders());
+  private CopyReason reason() {
+    return shared.policy().reason(lane, log.holders());
   }
 
   private int[] holdersOfBothKinds() {
@@ -535,8 +546,8 @@ final class LaneBackfill {
         .toArray();
   }
 
-  private Ranges damagedRanges() {
-    Ranges ranges = new Ranges();
+  private EntryRanges damagedRanges() {
+    EntryRanges ranges = new EntryRanges();
     damaged.keySet().forEach(number -> ranges.add(number - 1, number));
     return ranges;
   }

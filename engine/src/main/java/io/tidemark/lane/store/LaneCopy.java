@@ -23,7 +23,7 @@ final class LaneCopy {
   /** By first entry. No file lies wholly inside another, so their last entries ascend too. */
   private final TreeMap<Long, HistoryFile> files = new TreeMap<>();
 
-  private final Ranges inFiles = new Ranges();
+  private final EntryRanges inFiles = new EntryRanges();
 
   LaneCopy(LaneIndex index) {
     this.index = index;
@@ -76,7 +76,7 @@ final class LaneCopy {
   }
 
   /** The caller must not change the set. */
-  Ranges inFiles() {
+  EntryRanges inFiles() {
     return inFiles;
   }
 
@@ -101,47 +101,47 @@ final class LaneCopy {
   }
 
   /** The committed entries that were skipped, and have been neither copied nor removed since. */
-  Ranges gaps() {
-    return new Ranges().addAll(index.skipped()).removeAll(inFiles);
+  EntryRanges gaps() {
+    return new EntryRanges().addAll(index.skipped()).removeAll(inFiles);
   }
 
   /** Up to the last entry, committed or not. */
-  Ranges entries() {
-    return new Ranges().add(index.removed(), index.last()).removeAll(gaps());
+  EntryRanges entries() {
+    return new EntryRanges().add(index.removed(), index.last()).removeAll(gaps());
   }
 
-  Boundary removed() {
-    return Boundary.of(index.floor(index.removed()));
+  EntryBoundary removed() {
+    return EntryBoundary.of(index.floor(index.removed()));
   }
 
   LaneStart start(int lane) {
     long lacking = entries().absentUpTo(0);
     return new LaneStart(
         lane,
-        lacking == Long.MAX_VALUE ? Micros.NEVER : boundaryFrom(lacking).reach(),
-        index.furthestRemoval().reach());
+        lacking == Long.MAX_VALUE ? Micros.NEVER : boundaryFrom(lacking).reachMicros(),
+        index.furthestRemoval().reachMicros());
   }
 
   /**
    * For an entry in a gap: the nearest boundary at or after it. Its times are at least the gap's.
    */
-  Boundary boundaryFrom(long number) {
-    Boundary skip = Boundary.of(index.ceiling(number));
+  EntryBoundary boundaryFrom(long number) {
+    EntryBoundary skip = EntryBoundary.of(index.ceiling(number));
     Map.Entry<Long, HistoryFile> file = files.ceilingEntry(number);
     return file != null && file.getKey() < skip.number() ? file.getValue().first() : skip;
   }
 
   /** The last end of a file or a gap that is before that time; {@link #removed} if none is. */
-  Boundary lastBoundaryBefore(long time) {
-    Boundary last = removed();
+  EntryBoundary lastBoundaryBefore(long timeMicros) {
+    EntryBoundary last = removed();
     for (HistoryFile file : files.values()) {
-      if (!file.last().isBefore(time) || file.last().number() > index.committed()) {
+      if (!file.last().isBefore(timeMicros) || file.last().number() > index.committed()) {
         break;
       }
       last = later(last, file.last());
     }
-    for (Range gap : gaps().newestFirst()) {
-      if (boundaryFrom(gap.upTo()).isBefore(time)) {
+    for (EntryRange gap : gaps().newestFirst()) {
+      if (boundaryFrom(gap.upTo()).isBefore(timeMicros)) {
         return later(last, boundaryFrom(gap.upTo()));
       }
     }
@@ -149,35 +149,37 @@ final class LaneCopy {
   }
 
   /** The range, with the narrowest times that are known here for the events in it. */
-  MissingEntries withTimes(Range missing) {
+  MissingEntries withTimes(EntryRange missing) {
     HistoryFile before = fileWith(missing.after());
     long fromMicros =
         before != null && before.last().number() == missing.after()
             ? before.last().frontier()
             : index.floor(missing.after()).frontier();
     return new MissingEntries(
-        missing.after(), missing.upTo(), fromMicros, boundaryFrom(missing.upTo()).reach());
+        missing.after(), missing.upTo(), fromMicros, boundaryFrom(missing.upTo()).reachMicros());
   }
 
   /** As {@link Lane#seek}. No other copy has the entries that are {@code lost} either. */
-  Lane.Start seek(long time, Ranges lost) {
+  Lane.Start seek(long timeMicros, EntryRanges lost) {
     long committed = index.committed();
-    Boundary start =
-        Boundary.of(index.lastWhere(entry -> entry.reach() < time && entry.number() <= committed));
-    if (!files.isEmpty() && files.firstEntry().getValue().first().reach() < time) {
+    EntryBoundary start =
+        EntryBoundary.of(
+            index.lastWhere(
+                entry -> entry.reachMicros() < timeMicros && entry.number() <= committed));
+    if (!files.isEmpty() && files.firstEntry().getValue().first().reachMicros() < timeMicros) {
       for (HistoryFile file : files.headMap(committed, true).descendingMap().values()) {
-        if (file.first().reach() < time) {
-          boolean all = file.last().reach() < time && file.last().number() <= committed;
+        if (file.first().reachMicros() < timeMicros) {
+          boolean all = file.last().reachMicros() < timeMicros && file.last().number() <= committed;
           start = later(start, all ? file.last() : file.first());
           break;
         }
       }
     }
     boolean unbroken = gaps().removeAll(lost).absentUpTo(start.number()) == Long.MAX_VALUE;
-    return new Lane.Start(start.number(), start.frontier(), start.reach(), unbroken);
+    return new Lane.Start(start.number(), start.frontier(), start.reachMicros(), unbroken);
   }
 
-  private static Boundary later(Boundary one, Boundary other) {
+  private static EntryBoundary later(EntryBoundary one, EntryBoundary other) {
     return other.number() > one.number() ? other : one;
   }
 }

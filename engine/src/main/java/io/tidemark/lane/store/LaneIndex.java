@@ -12,14 +12,15 @@ import java.util.function.Predicate;
  * A removal that ends before an earlier one takes that back, and leaves a gap between the two.
  */
 final class LaneIndex {
-  private static final Header ORIGIN =
-      new Header(0, 0, Header.Type.REMOVE, 0, 0, 0, Micros.BEGINNING, Micros.BEGINNING, 0, 0, 0, 0);
+  private static final RecordHeader ORIGIN =
+      new RecordHeader(
+          0, 0, RecordHeader.Type.REMOVE, 0, 0, 0, Micros.BEGINNING, Micros.BEGINNING, 0, 0, 0, 0);
 
-  private final List<Header> listed = new ArrayList<>();
-  private final Ranges skipped = new Ranges();
-  private final SavedState state = new SavedState();
-  private Header base = ORIGIN;
-  private Header furthestRemoval = ORIGIN;
+  private final List<RecordHeader> listed = new ArrayList<>();
+  private final EntryRanges skipped = new EntryRanges();
+  private final SavedLaneState state = new SavedLaneState();
+  private RecordHeader base = ORIGIN;
+  private RecordHeader furthestRemoval = ORIGIN;
   private long skippedTo;
   private boolean written;
   private int thinned;
@@ -28,7 +29,7 @@ final class LaneIndex {
   private long term;
   private int votedFor = -1;
 
-  void apply(Header record) {
+  void apply(RecordHeader record) {
     written = true;
     switch (record.type()) {
       case ENTRY -> {
@@ -89,7 +90,7 @@ final class LaneIndex {
     int kept = Math.max(1, thinned);
     int next = kept;
     for (; next < listed.size() - 1; next++) {
-      Header entry = listed.get(next);
+      RecordHeader entry = listed.get(next);
       if (entry.segment() >= segment || entry.number() >= committed) {
         break;
       }
@@ -105,12 +106,12 @@ final class LaneIndex {
   }
 
   /** That entry's header, or the nearest listed before it, or the last removed entry's. */
-  Header floor(long number) {
+  RecordHeader floor(long number) {
     return at(countUpTo(number));
   }
 
   /** That entry's header, or the nearest listed after it; if there is none, the last one's. */
-  Header ceiling(long number) {
+  RecordHeader ceiling(long number) {
     return number <= removed() ? base : at(Math.min(listed.size(), countUpTo(number - 1) + 1));
   }
 
@@ -122,7 +123,7 @@ final class LaneIndex {
   }
 
   /** The last listed entry that passes a test which, once failed, fails for all later ones. */
-  Header lastWhere(Predicate<Header> test) {
+  RecordHeader lastWhere(Predicate<RecordHeader> test) {
     return at(countWhile(test));
   }
 
@@ -140,13 +141,13 @@ final class LaneIndex {
     return unbrokenUpTo(number - 1) >= number;
   }
 
-  long endOfRun(Header run) {
+  long endOfRun(RecordHeader run) {
     int count = countWhile(entry -> entry.number() <= run.number() || entry.sharesRunWith(run));
     return count == listed.size() ? last : listed.get(count).number() - 1;
   }
 
   /** Whether this record is an entry that still counts. */
-  boolean holds(Header record) {
+  boolean holds(RecordHeader record) {
     return has(record.number()) && floor(record.number()).sharesRunWith(record);
   }
 
@@ -160,8 +161,8 @@ final class LaneIndex {
   }
 
   /** The last entry that was ever removed here, even if it has been wanted back since. */
-  Boundary furthestRemoval() {
-    return Boundary.of(furthestRemoval);
+  EntryBoundary furthestRemoval() {
+    return EntryBoundary.of(furthestRemoval);
   }
 
   /** The journal has every entry after this one. */
@@ -170,7 +171,7 @@ final class LaneIndex {
   }
 
   /** The committed entries that the journal lacks. The caller must not change the set. */
-  Ranges skipped() {
+  EntryRanges skipped() {
     return skipped;
   }
 
@@ -199,7 +200,7 @@ final class LaneIndex {
     return votedFor;
   }
 
-  private Header at(int count) {
+  private RecordHeader at(int count) {
     return count == 0 ? base : listed.get(count - 1);
   }
 
@@ -217,7 +218,7 @@ final class LaneIndex {
     return countWhile(entry -> entry.number() <= number);
   }
 
-  private int countWhile(Predicate<Header> test) {
+  private int countWhile(Predicate<RecordHeader> test) {
     int low = 0;
     int high = listed.size();
     while (low < high) {

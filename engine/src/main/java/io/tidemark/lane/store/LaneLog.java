@@ -1,7 +1,7 @@
 package io.tidemark.lane.store;
 
-import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.MissingEntries;
 import java.util.List;
 import java.util.Optional;
@@ -40,7 +40,7 @@ public interface LaneLog {
 
   long reachAt(long number);
 
-  void append(long term, Entry entry);
+  void append(long term, LaneEntry entry);
 
   /**
    * Drops the entries after that one. They are committed only if an operator has accepted their
@@ -93,11 +93,11 @@ public interface LaneLog {
   void committed(long number);
 
   /** As {@link Lane#read}, but for any entries up to and including {@code upTo}. */
-  void read(long after, long upTo, int maxBytes, Consumer<List<Entry>> done);
+  void read(long after, long upTo, int maxBytes, Consumer<List<LaneEntry>> done);
 
   /** As {@link Lane#lost}. */
   List<MissingEntries> lost();
 
   /** As {@link Lane#seek}. */
-  Lane.Start seek(long time);
+  Lane.Start seek(long timeMicros);
 }

@@ -5,7 +5,7 @@ import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneStart;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.UnavailableEntries;
-import io.tidemark.wire.Reader;
+import io.tidemark.wire.WireReader;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -56,7 +56,7 @@ public interface LaneStore {
   void sync(Runnable done);
 
   /** Takes a message of topic {@code LANE_REPAIR}. */
-  void receive(int from, Reader message);
+  void receive(int from, WireReader message);
 
   /** As {@link Lanes#diskFull}. */
   boolean diskFull();
@@ -76,5 +76,5 @@ public interface LaneStore {
   void takeGoneNodes(IntPredicate isGone);
 
   /** As {@link Lanes#removeBefore}. */
-  void removeBefore(long time);
+  void removeBefore(long timeMicros);
 }

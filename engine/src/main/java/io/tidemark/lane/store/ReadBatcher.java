@@ -1,7 +1,7 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.host.DiskUnavailableException;
-import io.tidemark.host.Size;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Worker;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  */
 final class ReadBatcher implements Worker {
   /** A batch holds up its first read for no longer than one large read would. */
-  private static final long MOST_BYTES = Size.LANE_READ_BYTES.usual();
+  private static final long MAX_BYTES = SizeLimit.LANE_READ_BYTES.usual();
 
   private final Worker worker;
 
@@ -59,7 +59,7 @@ final class ReadBatcher implements Worker {
     private boolean begun;
 
     synchronized boolean add(long moreBytes, Job<Runnable> read) {
-      if (begun || !reads.isEmpty() && bytes + moreBytes > MOST_BYTES) {
+      if (begun || !reads.isEmpty() && bytes + moreBytes > MAX_BYTES) {
         return false;
       }
       bytes += moreBytes;

@@ -10,8 +10,8 @@ import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,7 +28,7 @@ import java.util.function.Supplier;
  *     Later changes to the members leave that list as it is
  */
 public record SavedCluster(String clusterId, Cluster cluster, int node) {
-  private static final String PATH = Folder.NAME + "/cluster";
+  private static final String PATH = JournalFolder.NAME + "/cluster";
   private static final int MAX_BYTES = 16 << 20;
 
   static SavedCluster of(Host host) {
@@ -44,8 +44,9 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
    * @throws UnusableFolderException if the folder has another format
    */
   public static Optional<SavedCluster> read(Disk disk) throws IOException {
-    Optional<Reader> content = AtomicFiles.read(disk, PATH, MAX_BYTES).flatMap(SavedCluster::sound);
-    FolderFormat.require(disk, content.map(Reader::int8));
+    Optional<WireReader> content =
+        AtomicFiles.read(disk, PATH, MAX_BYTES).flatMap(SavedCluster::verified);
+    FolderFormat.require(disk, content.map(WireReader::int8));
     try {
       return content.map(SavedCluster::decode);
     } catch (MalformedException | IllegalArgumentException e) {
@@ -66,7 +67,7 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
     return saved;
   }
 
-  private static Optional<Reader> sound(byte[] bytes) {
+  private static Optional<WireReader> verified(byte[] bytes) {
     try {
       return Optional.of(Checksums.verified(bytes)).filter(in -> in.remaining() > 0);
     } catch (MalformedException e) {
@@ -119,7 +120,7 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
   }
 
   private byte[] encode() {
-    Writer out = new Writer().int8(FolderFormat.VERSION).string(clusterId);
+    WireWriter out = new WireWriter().int8(FolderFormat.VERSION).string(clusterId);
     Map<String, String> settings = cluster.settings().toMap();
     out.varint(settings.size());
     settings.forEach((name, value) -> out.string(name).string(value));
@@ -132,7 +133,7 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
   }
 
   /** Reads what follows the version. */
-  private static SavedCluster decode(Reader in) {
+  private static SavedCluster decode(WireReader in) {
     String clusterId = in.string();
     Map<String, String> settings = new LinkedHashMap<>();
     for (int left = in.count(); left > 0; left--) {

@@ -2,7 +2,7 @@ package io.tidemark.lane.store;
 
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.List;
 
@@ -15,7 +15,7 @@ final class SegmentWriter {
 
   private final Disk disk;
   private final int bufferBytes;
-  private final Writer buffer = new Writer();
+  private final WireWriter buffer = new WireWriter();
   private Disk.File file;
   private Disk.File markFile;
   private boolean markIsSynced;
@@ -27,23 +27,23 @@ final class SegmentWriter {
   }
 
   /** If it fails before the sync, it may be called again with the same batch. */
-  void write(List<Header> headers, List<byte[]> bodies) throws IOException {
+  void write(List<RecordHeader> headers, List<byte[]> bodies) throws IOException {
     buffer.clear();
-    Header first = headers.get(0);
-    Header last = headers.get(headers.size() - 1);
+    RecordHeader first = headers.get(0);
+    RecordHeader last = headers.get(headers.size() - 1);
     if (file == null) {
-      file = disk.open(Folder.segment(first.segment()));
+      file = disk.open(JournalFolder.segment(first.segment()));
       size = first.offset();
     }
     for (int i = 0; i < headers.size(); i++) {
-      Header header = headers.get(i);
+      RecordHeader header = headers.get(i);
       header.writeTo(buffer).raw(bodies.get(i));
       if (buffer.size() >= bufferBytes || i == headers.size() - 1) {
         file.writeOnce(header.end() - buffer.size(), buffer.array(), 0, buffer.size());
         buffer.clear();
       }
     }
-    boolean closes = last.type() == Header.Type.END;
+    boolean closes = last.type() == RecordHeader.Type.END;
     if (last.end() > size) {
       size = last.end();
       if (!closes && last.end() - first.offset() < SMALL_BATCH_BYTES) {
@@ -74,7 +74,7 @@ final class SegmentWriter {
     }
   }
 
-  private void mark(Header last) throws IOException {
+  private void mark(RecordHeader last) throws IOException {
     try {
       markFile = markFile == null ? disk.open(SyncedMark.PATH) : markFile;
       new SyncedMark(last.segment(), last.end()).writeTo(markFile);

@@ -11,13 +11,13 @@ import org.slf4j.LoggerFactory;
  */
 final class StallDetector {
   private static final Logger LOG = LoggerFactory.getLogger(StallDetector.class);
-  private static final long LEAST_LIMIT_MICROS = 5 * Micros.SECOND;
+  private static final long MIN_LIMIT_MICROS = 5 * Micros.SECOND;
 
   /** Of a longer gap between two checks, only this much counts: the process itself stood still. */
-  private static final long LONGEST_STEP_MICROS = Micros.SECOND;
+  private static final long MAX_STEP_MICROS = Micros.SECOND;
 
   private final Host host;
-  private long checkedAt;
+  private long checkedAtMicros;
   private long waitedMicros;
   private long lastWaitMicros;
   private long usualWaitMicros;
@@ -25,15 +25,15 @@ final class StallDetector {
 
   StallDetector(Host host) {
     this.host = host;
-    checkedAt = host.loop().now();
+    checkedAtMicros = host.loop().nowMicros();
   }
 
   /** To be called at least once a second, with whether a write is under way. */
   void check(boolean writing) {
-    long now = host.loop().now();
-    waitedMicros += writing ? Math.min(now - checkedAt, LONGEST_STEP_MICROS) : 0;
-    checkedAt = now;
-    long limit = Math.max(host.layout().settings().paced(LEAST_LIMIT_MICROS), 2 * usualWaitMicros);
+    long now = host.loop().nowMicros();
+    waitedMicros += writing ? Math.min(now - checkedAtMicros, MAX_STEP_MICROS) : 0;
+    checkedAtMicros = now;
+    long limit = Math.max(host.layout().settings().paced(MIN_LIMIT_MICROS), 2 * usualWaitMicros);
     if (!stalled && waitedMicros > limit) {
       stalled = true;
       LOG.warn(

@@ -1,22 +1,22 @@
 package io.tidemark.lane.store;
 
-import io.tidemark.lane.Entry;
+import io.tidemark.lane.LaneEntry;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 
 /** An entry, and the term in which it was appended. */
-record StoredEntry(long term, Entry entry) {
-  static StoredEntry read(Reader in) {
-    long term = Envelope.natural(in);
+record StoredEntry(long term, LaneEntry entry) {
+  static StoredEntry read(WireReader in) {
+    long term = HistoryMessageHeader.natural(in);
     byte[] bytes = in.bytes();
-    if (bytes.length < Entry.HEADER_BYTES) {
+    if (bytes.length < LaneEntry.HEADER_BYTES) {
       throw new MalformedException("An entry has only " + bytes.length + " bytes.");
     }
-    return new StoredEntry(term, new Entry(bytes));
+    return new StoredEntry(term, new LaneEntry(bytes));
   }
 
-  void writeTo(Writer out) {
+  void writeTo(WireWriter out) {
     out.varint(term).bytes(entry.bytes());
   }
 
@@ -28,6 +28,6 @@ record StoredEntry(long term, Entry entry) {
   boolean mayFollow(StoredEntry earlier) {
     return term >= earlier.term
         && entry.frontier() >= earlier.entry.frontier()
-        && entry.reach() >= earlier.entry.reach();
+        && entry.reachMicros() >= earlier.entry.reachMicros();
   }
 }

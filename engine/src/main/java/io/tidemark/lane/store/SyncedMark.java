@@ -1,9 +1,9 @@
 package io.tidemark.lane.store;
 
-import io.tidemark.cluster.Keys;
+import io.tidemark.cluster.KeyHash;
 import io.tidemark.host.Disk;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.Arrays;
@@ -19,13 +19,13 @@ import java.util.Arrays;
  */
 record SyncedMark(long segment, long offset) {
   private static final String FILE = "synced";
-  static final String PATH = Folder.NAME + "/" + FILE;
+  static final String PATH = JournalFolder.NAME + "/" + FILE;
 
   private static final SyncedMark NONE = new SyncedMark(0, 0);
   private static final int BYTES = 24;
 
   static SyncedMark read(Disk disk) throws IOException {
-    if (!disk.list(Folder.NAME).contains(FILE)) {
+    if (!disk.list(JournalFolder.NAME).contains(FILE)) {
       return NONE;
     }
     byte[] bytes = new byte[BYTES];
@@ -34,7 +34,7 @@ record SyncedMark(long segment, long offset) {
     } catch (EOFException e) {
       return NONE;
     }
-    Reader in = new Reader(bytes);
+    WireReader in = new WireReader(bytes);
     SyncedMark mark = new SyncedMark(in.int64(), in.int64());
     if (Arrays.equals(bytes, mark.toBytes())) {
       return mark;
@@ -42,12 +42,12 @@ record SyncedMark(long segment, long offset) {
     // A mark is first written after a sync, so even a garbled one shows that the log is not empty.
     return Arrays.equals(bytes, new byte[BYTES])
         ? NONE
-        : new SyncedMark(Folder.first(disk.list(Folder.NAME)), 1);
+        : new SyncedMark(JournalFolder.first(disk.list(JournalFolder.NAME)), 1);
   }
 
   /** For a journal that is about to go on from an earlier place. */
   static void forget(Disk disk) throws IOException {
-    if (disk.list(Folder.NAME).contains(FILE)) {
+    if (disk.list(JournalFolder.NAME).contains(FILE)) {
       disk.delete(PATH);
     }
   }
@@ -61,7 +61,7 @@ record SyncedMark(long segment, long offset) {
   }
 
   private byte[] toBytes() {
-    Writer out = new Writer(BYTES).int64(segment).int64(offset);
-    return out.int64(Keys.hash(out.array(), 0, out.size())).toBytes();
+    WireWriter out = new WireWriter(BYTES).int64(segment).int64(offset);
+    return out.int64(KeyHash.hash(out.array(), 0, out.size())).toBytes();
   }
 }

@@ -3,19 +3,19 @@ package io.tidemark.owner.answers;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
-import io.tidemark.join.Place;
+import io.tidemark.join.PairListPosition;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
-import io.tidemark.owner.archive.Page;
+import io.tidemark.owner.archive.EventPage;
+import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.archive.PageView;
-import io.tidemark.owner.archive.Scope;
-import io.tidemark.owner.ledger.Copy;
-import io.tidemark.owner.ledger.Jobs;
-import io.tidemark.owner.ledger.Ledger;
-import io.tidemark.owner.ledger.PageSlot;
-import io.tidemark.owner.pairs.Filed;
 import io.tidemark.owner.pairs.KeyJoin;
-import io.tidemark.owner.pairs.Shortlist;
+import io.tidemark.owner.pairs.TopEvents;
+import io.tidemark.owner.pairs.WindowEventFilter;
+import io.tidemark.owner.state.PageSlot;
+import io.tidemark.owner.state.PartitionState;
+import io.tidemark.owner.state.SavedCopy;
+import io.tidemark.owner.state.ShardJobs;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.time.Micros;
@@ -26,23 +26,23 @@ import java.util.List;
 
 /** Answers the queries that are about single events. */
 final class EventAnswers {
-  private static final int MOST_EVENTS = 10_000;
+  private static final int MAX_EVENTS = 10_000;
 
   record Candidate(PageView view, int index) {}
 
-  private final Desk desk;
-  private final Ledger ledger;
+  private final PendingQueries pendingQueries;
+  private final PartitionState state;
   private final Settings settings;
 
-  EventAnswers(Desk desk, Ledger ledger) {
-    this.desk = desk;
-    this.ledger = ledger;
-    this.settings = ledger.settings;
+  EventAnswers(PendingQueries pendingQueries, PartitionState state) {
+    this.pendingQueries = pendingQueries;
+    this.state = state;
+    this.settings = state.settings;
   }
 
   /** Whether the event may be so old that the archive must be searched for it. */
   boolean searches(Query.FindEvent query) {
-    return query.sent() != null && sentOf(query) - settings.horizon() < searchUntil();
+    return query.sent() != null && sentOf(query) - settings.horizonMicros() < searchUntilMicros();
   }
 
   private static Long sentOf(Query.FindEvent query) {
@@ -52,43 +52,44 @@ final class EventAnswers {
   }
 
   /** A preview stores nothing, so what it has forgotten is in no archive. */
-  private long searchUntil() {
-    return Math.max(ledger.fedFrom(), Math.min(ledger.expiredBefore(), ledger.storedBefore()));
+  private long searchUntilMicros() {
+    return Math.max(
+        state.fedFromMicros(), Math.min(state.expiredBeforeMicros(), state.storedBeforeMicros()));
   }
 
-  void find(Question question, Query.FindEvent query) {
+  void find(PendingQuery pending, Query.FindEvent query) {
     Event wanted = new Event(query.id(), query.key(), query.kind(), 0, null, null, null);
-    long identity = Page.identity(Copy.cursorAt(wanted));
-    long tableIdentity = Page.tableIdentity(Copy.cursorAt(wanted), ledger.hash);
-    if (ledger.withholdsCopyOf(tableIdentity)) {
+    long identity = EventPage.identity(SavedCopy.cursorAt(wanted));
+    long tableIdentity = EventPage.tableIdentity(SavedCopy.cursorAt(wanted), state.hash);
+    if (state.withholdsCopyOf(tableIdentity)) {
       Runnable untilSettled =
           () ->
-              desk.sleepIdleUntil(
-                  question,
-                  desk.version,
-                  ledger.version(),
-                  () -> !ledger.withholdsCopyOf(tableIdentity));
-      if (!desk.putOff(question, untilSettled)) {
-        question.answer(Desk.CHECKING_FOR_REPEAT);
+              pendingQueries.sleepIdleUntil(
+                  pending,
+                  pendingQueries.version,
+                  state.version(),
+                  () -> !state.withholdsCopyOf(tableIdentity));
+      if (!pendingQueries.putOff(pending, untilSettled)) {
+        pending.answer(PendingQueries.CHECKING_FOR_REPEAT);
       }
       return;
     }
-    List<Candidate> candidates = candidates(ledger, tableIdentity);
-    long frontier = ledger.frontier();
+    List<Candidate> candidates = candidates(state, tableIdentity);
+    long frontier = state.frontier();
     Long sent = sentOf(query);
-    long searchUntil = searchUntil();
-    long oldest = ledger.oldest();
-    long exactFrom = ledger.exactFrom();
+    long searchUntil = searchUntilMicros();
+    long oldest = state.oldestMicros();
+    long exactFrom = state.exactFromMicros();
     boolean searches = searches(query);
-    desk.compute(
-        question,
-        searches ? Jobs.Line.SEARCH : Jobs.Line.QUERY,
+    pendingQueries.compute(
+        pending,
+        searches ? ShardJobs.Line.SEARCH : ShardJobs.Line.QUERY,
         archive -> {
           Event recent =
               choose(archive, confirmed(archive, candidates, identity, exactFrom), wanted, sent);
           if (!searches
               || recent != null
-                  && distance(recent.stamp().earliest(), sent) <= settings.horizon()) {
+                  && distanceMicros(recent.stamp().earliest(), sent) <= settings.horizonMicros()) {
             return recent;
           }
           Event old = search(archive, wanted, identity, sent, oldest, searchUntil);
@@ -96,30 +97,30 @@ final class EventAnswers {
         },
         event -> {
           if (event != null) {
-            found(question, event, frontier);
-          } else if (sent != null && sent - settings.horizon() < oldest) {
-            question.answer(new Answer.Removed(oldest));
-          } else if (searches && sent + settings.horizon() < frontier
-              || !desk.putOff(
-                  question,
+            found(pending, event, frontier);
+          } else if (sent != null && sent - settings.horizonMicros() < oldest) {
+            pending.answer(new Answer.Removed(oldest));
+          } else if (searches && sent + settings.horizonMicros() < frontier
+              || !pendingQueries.putOff(
+                  pending,
                   () ->
-                      desk.sleepIdleUntil(
-                          question,
-                          desk.frontier,
+                      pendingQueries.sleepIdleUntil(
+                          pending,
+                          pendingQueries.frontier,
                           frontier,
-                          () -> candidates(ledger, tableIdentity).size() > candidates.size()))) {
-            question.answer(new Answer.NotFound());
+                          () -> candidates(state, tableIdentity).size() > candidates.size()))) {
+            pending.answer(new Answer.NotFound());
           }
         });
   }
 
   /** The counted copies that may have this identity. */
-  static List<Candidate> candidates(Ledger ledger, long tableIdentity) {
+  static List<Candidate> candidates(PartitionState state, long tableIdentity) {
     List<Candidate> candidates = new ArrayList<>();
-    for (int locator : ledger.ids.find(tableIdentity)) {
-      PageSlot slot = ledger.pages.find(locator);
+    for (int locator : state.ids.find(tableIdentity)) {
+      PageSlot slot = state.pages.find(locator);
       int index = PageSlot.indexOf(locator);
-      if (slot.window >= ledger.expiredBefore()
+      if (slot.window >= state.expiredBeforeMicros()
           && index < slot.count()
           && slot.marks.counts(index)) {
         candidates.add(new Candidate(slot.view(), index));
@@ -129,21 +130,21 @@ final class EventAnswers {
   }
 
   /**
-   * A copy from before the ledger's first whole window may repeat one that the ledger never saw. So
-   * the archive must say which copies of that window count.
+   * A copy from before the partition state's first whole window may repeat one that the partition
+   * state never saw. So the archive must say which copies of that window count.
    */
   private List<Candidate> confirmed(
-      Archive archive, List<Candidate> candidates, long identity, long exactFrom)
+      Archive archive, List<Candidate> candidates, long identity, long exactFromMicros)
       throws DamagedException {
     List<Candidate> confirmed = new ArrayList<>();
     for (Candidate candidate : candidates) {
       long window = candidate.view().window();
-      if (window >= exactFrom) {
+      if (window >= exactFromMicros) {
         confirmed.add(candidate);
         continue;
       }
-      for (PageView view : archive.pages(window, window + settings.window())) {
-        Page page = archive.load(view);
+      for (PageView view : archive.pages(window, window + settings.windowMicros())) {
+        EventPage page = archive.load(view);
         for (int i = 0; i < view.count(); i++) {
           if (page.identities[i] == identity && view.marks().counts(i)) {
             confirmed.add(new Candidate(view, i));
@@ -165,29 +166,29 @@ final class EventAnswers {
     }
     long near = sent == null ? Micros.NEVER : sent;
     return events.stream()
-        .filter(event -> Copy.sameIdentity(event, wanted))
-        .min(Comparator.comparingLong(event -> distance(event.stamp().earliest(), near)))
+        .filter(event -> SavedCopy.sameIdentity(event, wanted))
+        .min(Comparator.comparingLong(event -> distanceMicros(event.stamp().earliest(), near)))
         .orElse(null);
   }
 
   /** Reads the pages within a horizon of {@code sent}, nearest first. */
   private Event search(
-      Archive archive, Event wanted, long identity, long sent, long oldest, long until)
+      Archive archive, Event wanted, long identity, long sent, long oldestMicros, long untilMicros)
       throws DamagedException {
     List<PageView> views =
         archive.pages(
             Math.max(
-                oldest - ledger.reach.roundUp(settings.maxUncertainty()),
-                settings.windowOf(sent - settings.horizon())),
-            Math.min(until, sent + settings.horizon() + 1));
-    views.sort(Comparator.comparingLong(view -> distance(view.earliest(), sent)));
+                oldestMicros - state.influence.roundUp(settings.maxUncertaintyMicros()),
+                settings.windowOf(sent - settings.horizonMicros())),
+            Math.min(untilMicros, sent + settings.horizonMicros() + 1));
+    views.sort(Comparator.comparingLong(view -> distanceMicros(view.earliest(), sent)));
     for (PageView view : views) {
-      Page page = archive.load(view);
+      EventPage page = archive.load(view);
       for (int i = 0; i < view.count(); i++) {
         if (page.identities[i] == identity
             && view.marks().counts(i)
-            && distance(page.earliest[i], sent) <= settings.horizon()
-            && Copy.sameIdentity(page.event(i), wanted)) {
+            && distanceMicros(page.earliest[i], sent) <= settings.horizonMicros()
+            && SavedCopy.sameIdentity(page.event(i), wanted)) {
           return page.event(i);
         }
       }
@@ -196,24 +197,25 @@ final class EventAnswers {
   }
 
   /** {@code frontier} is the one at which the copy was seen to count. */
-  private void found(Question question, Event event, long frontier) {
+  private void found(PendingQuery pending, Event event, long frontier) {
     Stamp stamp = event.stamp();
-    long window = stamp.window(settings.window());
+    long window = stamp.window(settings.windowMicros());
     boolean signal = event.kind() == Kind.SIGNAL;
-    long finalAt = 1 + (signal ? stamp.earliest() : stamp.latest() + settings.within());
+    long finalAt = 1 + (signal ? stamp.earliest() : stamp.latest() + settings.withinMicros());
     boolean isFinal = frontier >= finalAt;
-    if (desk.rejects(question, window)
-        || !isFinal && desk.putOffUntil(question, desk.frontier, finalAt)) {
+    if (pendingQueries.rejects(pending, window)
+        || !isFinal && pendingQueries.putOffUntil(pending, pendingQueries.frontier, finalAt)) {
       return;
     }
     if (signal) {
-      question.answer(new Answer.Found(event, isFinal, null));
+      pending.answer(new Answer.Found(event, isFinal, null));
       return;
     }
-    Scope scope =
-        ledger.scope(stamp.earliest() - settings.within(), stamp.latest() + settings.within());
-    desk.answerBy(
-        question,
+    PageScope scope =
+        state.scope(
+            stamp.earliest() - settings.withinMicros(), stamp.latest() + settings.withinMicros());
+    pendingQueries.answerBy(
+        pending,
         archive ->
             new Answer.Found(
                 event,
@@ -224,25 +226,26 @@ final class EventAnswers {
                     .counts()));
   }
 
-  void list(Question question, Query.Events query) {
+  void list(PendingQuery pending, Query.Events query) {
     long start = query.window();
-    long end = start + settings.window();
-    if (desk.rejects(question, start)
-        || ledger.frontier() < end && desk.putOffUntil(question, desk.frontier, end)) {
+    long end = start + settings.windowMicros();
+    if (pendingQueries.rejects(pending, start)
+        || state.frontier() < end
+            && pendingQueries.putOffUntil(pending, pendingQueries.frontier, end)) {
       return;
     }
-    Scope scope = ledger.scope(start, end - 1);
-    desk.answerBy(question, archive -> new Answer.Events(first(archive, scope, query)));
+    PageScope scope = state.scope(start, end - 1);
+    pendingQueries.answerBy(pending, archive -> new Answer.Events(first(archive, scope, query)));
   }
 
-  private List<Event> first(Archive archive, Scope scope, Query.Events query)
+  private List<Event> first(Archive archive, PageScope scope, Query.Events query)
       throws DamagedException {
-    int limit = Math.max(1, Math.min(query.limit(), MOST_EVENTS));
-    return new Shortlist(archive, query.key(), scope.pages(archive))
-        .from(Place.FIRST, limit, Filed.in(query.window(), settings));
+    int limit = Math.max(1, Math.min(query.limit(), MAX_EVENTS));
+    return new TopEvents(archive, query.key(), scope.pages(archive))
+        .from(PairListPosition.FIRST, limit, WindowEventFilter.in(query.window(), settings));
   }
 
-  private static long distance(long time, long other) {
-    return Math.abs(time - other);
+  private static long distanceMicros(long timeMicros, long other) {
+    return Math.abs(timeMicros - other);
   }
 }

@@ -9,7 +9,7 @@ import java.util.Set;
  * question waits behind those few alone, and only those few hold snapshots.
  */
 final class JobQueue {
-  final Set<Question> waiting = new LinkedHashSet<>();
+  final Set<PendingQuery> waiting = new LinkedHashSet<>();
   int running;
 
   /** Of answers that the node's loop has not taken yet. */

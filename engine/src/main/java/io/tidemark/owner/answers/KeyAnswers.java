@@ -5,15 +5,15 @@ import io.tidemark.event.Event;
 import io.tidemark.join.PairCursor;
 import io.tidemark.join.PairList;
 import io.tidemark.owner.archive.DamagedException;
-import io.tidemark.owner.archive.Page;
+import io.tidemark.owner.archive.EventPage;
+import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.archive.PageView;
-import io.tidemark.owner.archive.Scope;
-import io.tidemark.owner.ledger.Copy;
-import io.tidemark.owner.ledger.Jobs;
-import io.tidemark.owner.ledger.Ledger;
-import io.tidemark.owner.ledger.Window;
 import io.tidemark.owner.pairs.KeyJoin;
-import io.tidemark.owner.pairs.Pager;
+import io.tidemark.owner.pairs.PairPager;
+import io.tidemark.owner.state.PartitionState;
+import io.tidemark.owner.state.SavedCopy;
+import io.tidemark.owner.state.ShardJobs;
+import io.tidemark.owner.state.WindowState;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
@@ -30,33 +30,34 @@ import java.util.List;
 
 /** Answers for one key in one window, which may be final before the rest of the window is. */
 final class KeyAnswers {
-  private static final int MOST_PAIRS = 100_000;
+  private static final int MAX_PAIRS = 100_000;
 
-  private record Listed(List<PairList.Entry> entries, long finalAt) {}
+  private record Listed(List<PairList.Entry> entries, long finalAtMicros) {}
 
-  private final Desk desk;
-  private final Ledger ledger;
+  private final PendingQueries pendingQueries;
+  private final PartitionState state;
   private final Settings settings;
   private final int self;
 
-  KeyAnswers(Desk desk, Ledger ledger, int self) {
-    this.desk = desk;
-    this.ledger = ledger;
-    this.settings = ledger.settings;
+  KeyAnswers(PendingQueries pendingQueries, PartitionState state, int self) {
+    this.pendingQueries = pendingQueries;
+    this.state = state;
+    this.settings = state.settings;
     this.self = self;
   }
 
-  void result(Question question, Query.KeyResult query) {
+  void result(PendingQuery pending, Query.KeyResult query) {
     long start = query.window();
-    long end = start + settings.window();
-    if (desk.rejects(question, start)) {
+    long end = start + settings.windowMicros();
+    if (pendingQueries.rejects(pending, start)) {
       return;
     }
-    if (start < ledger.finalBefore()) {
-      Jobs.Reading<ResultBlock> finals = WindowAnswers.finalsOf(ledger, start);
-      desk.answerBy(question, archive -> pick(finals.from(archive), query));
-    } else if (ledger.frontier() >= end || !desk.putOffUntil(question, desk.frontier, end)) {
-      unfinishedResult(question, query, end);
+    if (start < state.finalBeforeMicros()) {
+      ShardJobs.Reading<ResultBlock> finals = WindowAnswers.finalsOf(state, start);
+      pendingQueries.answerBy(pending, archive -> pick(finals.from(archive), query));
+    } else if (state.frontier() >= end
+        || !pendingQueries.putOffUntil(pending, pendingQueries.frontier, end)) {
+      unfinishedResult(pending, query, end);
     }
   }
 
@@ -67,31 +68,35 @@ final class KeyAnswers {
         : new Answer.OneResult(self, found.get(0));
   }
 
-  private void unfinishedResult(Question question, Query.KeyResult query, long end) {
-    Window window = ledger.windows.get(query.window());
+  private void unfinishedResult(PendingQuery pending, Query.KeyResult query, long endMicros) {
+    WindowState window = state.windows.get(query.window());
     Totals totals = window == null ? Totals.ZERO : window.totals().of(query.key());
-    long frontier = ledger.frontier();
+    long frontier = state.frontier();
     if (totals.count() == 0) {
-      question.answer(
+      pending.answer(
           result(
-              query, frontier >= end ? Stage.FINAL : Stage.PROVISIONAL, totals, PairCounts.ZERO));
+              query,
+              frontier >= endMicros ? Stage.FINAL : Stage.PROVISIONAL,
+              totals,
+              PairCounts.ZERO));
       return;
     }
-    Scope scope = ledger.scopeOf(query.window());
-    desk.compute(
-        question,
-        Jobs.Line.QUERY,
+    PageScope scope = state.scopeOf(query.window());
+    pendingQueries.compute(
+        pending,
+        ShardJobs.Line.QUERY,
         archive ->
             new KeyJoin(settings, archive, query.key())
                 .ofWindow(query.window(), scope.pages(archive)),
         joined -> {
-          long finalAt = Math.max(end, joined.lastLatest() + settings.within() + 1);
-          if (frontier >= finalAt || !desk.putOffUntil(question, desk.frontier, finalAt)) {
+          long finalAt = Math.max(endMicros, joined.lastLatest() + settings.withinMicros() + 1);
+          if (frontier >= finalAt
+              || !pendingQueries.putOffUntil(pending, pendingQueries.frontier, finalAt)) {
             Stage stage =
                 frontier >= finalAt
                     ? Stage.FINAL
-                    : frontier >= end ? Stage.TOTALS_FINAL : Stage.PROVISIONAL;
-            question.answer(result(query, stage, totals, joined.pairs().counts()));
+                    : frontier >= endMicros ? Stage.TOTALS_FINAL : Stage.PROVISIONAL;
+            pending.answer(result(query, stage, totals, joined.pairs().counts()));
           }
         });
   }
@@ -101,78 +106,82 @@ final class KeyAnswers {
         self, new Result(query.key(), query.window(), stage, totals, pairs));
   }
 
-  void pairs(Question question, Query.Pairs query) {
-    if (desk.rejects(question, query.window())) {
+  void pairs(PendingQuery pending, Query.Pairs query) {
+    if (pendingQueries.rejects(pending, query.window())) {
       return;
     }
     try {
       list(
-          question,
+          pending,
           query,
           query.cursor() == null
               ? null
               : PairCursor.decode(query.key(), query.window(), query.cursor()));
     } catch (MalformedException e) {
-      question.answer(
+      pending.answer(
           new Answer.Invalid(
               "The cursor is not valid. " + e.getMessage() + " Pass a page's 'next' as it is."));
     }
   }
 
-  private void list(Question question, Query.Pairs query, PairList.Entry after) {
-    Scope scope = ledger.scopeOf(query.window());
-    Scope homes = query.authorization() == null ? null : homesOf(query, scope);
-    long frontier = ledger.frontier();
-    boolean windowIsFinal = ledger.hasAllThatDecides(query.window());
-    int limit = Math.max(1, Math.min(query.limit(), MOST_PAIRS));
-    desk.compute(
-        question,
-        Jobs.Line.QUERY,
+  private void list(PendingQuery pending, Query.Pairs query, PairList.Entry after) {
+    PageScope scope = state.scopeOf(query.window());
+    PageScope homes = query.authorization() == null ? null : homesOf(query, scope);
+    long frontier = state.frontier();
+    boolean windowIsFinal = state.hasAllThatDecides(query.window());
+    int limit = Math.max(1, Math.min(query.limit(), MAX_PAIRS));
+    pendingQueries.compute(
+        pending,
+        ShardJobs.Line.QUERY,
         archive -> {
           List<PageView> pages = scope.pages(archive);
-          Pager pager =
-              new Pager(
+          PairPager pager =
+              new PairPager(
                   settings, archive, query, pages, homes == null ? pages : homes.pages(archive));
           return new Listed(
               pager.list(after, limit + 1),
               windowIsFinal ? Micros.BEGINNING : notFinalBefore(query, pager, frontier));
         },
         listed -> {
-          boolean isFinal = frontier >= listed.finalAt();
-          if (isFinal || !desk.putOffUntil(question, desk.frontier, listed.finalAt())) {
-            question.answer(page(query, isFinal, listed.entries(), limit));
+          boolean isFinal = frontier >= listed.finalAtMicros();
+          if (isFinal
+              || !pendingQueries.putOffUntil(
+                  pending, pendingQueries.frontier, listed.finalAtMicros())) {
+            pending.answer(page(query, isFinal, listed.entries(), limit));
           }
         });
   }
 
   /** The table of ids knows where a recent authorization lies. */
-  private Scope homesOf(Query.Pairs query, Scope scope) {
+  private PageScope homesOf(Query.Pairs query, PageScope scope) {
     Event wanted = Event.authorization(query.authorization(), query.key(), 0);
     List<PageView> views =
-        EventAnswers.candidates(ledger, Page.tableIdentity(Copy.cursorAt(wanted), ledger.hash))
+        EventAnswers.candidates(
+                state, EventPage.tableIdentity(SavedCopy.cursorAt(wanted), state.hash))
             .stream()
             .map(EventAnswers.Candidate::view)
-            .filter(view -> view.window() >= scope.archivedUntil())
+            .filter(view -> view.window() >= scope.archivedUntilMicros())
             .toList();
-    return new Scope(scope.archivedFrom(), scope.archivedUntil(), views);
+    return new PageScope(scope.archivedFromMicros(), scope.archivedUntilMicros(), views);
   }
 
   /**
    * A frontier that the list must still wait for, or one that has passed if it is final. One
    * authorization need not wait for its window, unless its id could count there again.
    */
-  private long notFinalBefore(Query.Pairs query, Pager pager, long frontier)
+  private long notFinalBefore(Query.Pairs query, PairPager pager, long frontier)
       throws DamagedException {
-    long end = query.window() + settings.window();
+    long end = query.window() + settings.windowMicros();
     boolean alone =
         query.authorization() != null
-            && settings.window() + settings.maxUncertainty() <= ledger.reach.repeats();
+            && settings.windowMicros() + settings.maxUncertaintyMicros()
+                <= state.influence.repeatsMicros();
     if (frontier < end) {
       Stamp only = alone ? pager.anyReaching(Micros.BEGINNING) : null;
-      return only == null ? end : only.latest() + settings.within() + 1;
+      return only == null ? end : only.latest() + settings.withinMicros() + 1;
     }
-    Stamp open = pager.anyReaching(frontier - settings.within());
-    return open == null ? frontier : open.latest() + settings.within() + 1;
+    Stamp open = pager.anyReaching(frontier - settings.withinMicros());
+    return open == null ? frontier : open.latest() + settings.withinMicros() + 1;
   }
 
   static Answer.PairPage page(

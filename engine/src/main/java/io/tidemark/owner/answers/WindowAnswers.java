@@ -1,16 +1,16 @@
 package io.tidemark.owner.answers;
 
-import io.tidemark.host.Size;
-import io.tidemark.host.Watermark;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.host.ThresholdWaiters;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
-import io.tidemark.owner.archive.Scope;
+import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.archive.Seal;
-import io.tidemark.owner.ledger.Digests;
-import io.tidemark.owner.ledger.Jobs;
-import io.tidemark.owner.ledger.Ledger;
-import io.tidemark.owner.ledger.Window;
 import io.tidemark.owner.pairs.WindowJoin;
+import io.tidemark.owner.state.Digests;
+import io.tidemark.owner.state.PartitionState;
+import io.tidemark.owner.state.ShardJobs;
+import io.tidemark.owner.state.WindowState;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
@@ -27,76 +27,81 @@ import java.util.PriorityQueue;
 /** Answers the queries that are about whole windows. */
 final class WindowAnswers {
 
-  private final Desk desk;
-  private final Ledger ledger;
+  private final PendingQueries pendingQueries;
+  private final PartitionState state;
   private final int self;
 
-  private final long finalBeforeAtStart;
+  private final long finalBeforeAtStartMicros;
 
-  WindowAnswers(Desk desk, Ledger ledger, int self) {
-    this.desk = desk;
-    this.ledger = ledger;
+  WindowAnswers(PendingQueries pendingQueries, PartitionState state, int self) {
+    this.pendingQueries = pendingQueries;
+    this.state = state;
     this.self = self;
-    this.finalBeforeAtStart = ledger.finalBefore();
+    this.finalBeforeAtStartMicros = state.finalBeforeMicros();
   }
 
-  void finals(Question question, Query.Finals query) {
+  void finals(PendingQuery pending, Query.Finals query) {
     long from =
-        ledger.reach.roundUp(Math.max(Micros.BEGINNING, Math.min(query.from(), Micros.NEVER)));
-    Watermark until = query.stage() == Stage.FINAL ? desk.finalBefore : desk.totalsFinalBefore;
-    if (desk.lacks(question, from)) {
+        state.influence.roundUp(
+            Math.max(Micros.BEGINNING, Math.min(query.fromMicros(), Micros.NEVER)));
+    ThresholdWaiters until =
+        query.stage() == Stage.FINAL
+            ? pendingQueries.finalBefore
+            : pendingQueries.totalsFinalBefore;
+    if (pendingQueries.lacks(pending, from)) {
       return;
     }
-    if (from < ledger.inMemoryFrom()) {
-      long stored = storedWithoutGap(from);
-      desk.answerBy(question, archive -> fromArchive(archive, from, stored, query.keys()));
+    if (from < state.inMemoryFromMicros()) {
+      long stored = storedWithoutGapMicros(from);
+      pendingQueries.answerBy(pending, archive -> fromArchive(archive, from, stored, query.keys()));
     } else if (from < until.value()) {
-      question.answer(fromMemory(from, until.value(), query.keys()));
-    } else if (!desk.putOffUntil(question, until, from + 1)) {
-      question.answer(new Answer.Blocks(self, List.of(), from));
+      pending.answer(fromMemory(from, until.value(), query.keys()));
+    } else if (!pendingQueries.putOffUntil(pending, until, from + 1)) {
+      pending.answer(new Answer.Blocks(self, List.of(), from));
     }
   }
 
-  private long storedWithoutGap(long from) {
-    return Math.min(ledger.storedBefore(), ledger.gaps().firstFrom(from));
+  private long storedWithoutGapMicros(long fromMicros) {
+    return Math.min(state.storedBeforeMicros(), state.gaps().firstFrom(fromMicros));
   }
 
-  private Answer fromMemory(long from, long until, KeyFilter keys) {
+  private Answer fromMemory(long fromMicros, long untilMicros, KeyFilter keys) {
     List<ResultBlock> blocks = new ArrayList<>();
     long bytes = 0;
     int visited = 0;
-    for (Window window : ledger.windows.subMap(from, until).values()) {
-      if (bytes >= desk.size(Size.ANSWER_BYTES) || visited++ == desk.size(Size.ANSWER_WINDOWS)) {
-        return new Answer.Blocks(self, blocks, window.start);
+    for (WindowState window : state.windows.subMap(fromMicros, untilMicros).values()) {
+      if (bytes >= pendingQueries.size(SizeLimit.ANSWER_BYTES)
+          || visited++ == pendingQueries.size(SizeLimit.ANSWER_WINDOWS)) {
+        return new Answer.Blocks(self, blocks, window.startMicros);
       }
       ResultBlock block =
           window.finals() != null
               ? window.finals().filter(keys)
               : new ResultBlock(
-                  ledger.partition,
-                  window.start,
+                  state.partition,
+                  window.startMicros,
                   Stage.TOTALS_FINAL,
                   false,
                   window.totals().encode(keys, WindowTotals.PairWriter.NONE));
       bytes += (window.finals() != null ? window.finals() : block).bytes().length;
       addUnlessEmpty(blocks, block);
     }
-    return new Answer.Blocks(self, blocks, until);
+    return new Answer.Blocks(self, blocks, untilMicros);
   }
 
-  private Answer fromArchive(Archive archive, long from, long until, KeyFilter keys)
+  private Answer fromArchive(Archive archive, long fromMicros, long untilMicros, KeyFilter keys)
       throws DamagedException {
     List<ResultBlock> blocks = new ArrayList<>();
-    long next = from;
+    long next = fromMicros;
     for (long bytes = 0, visited = 0;
-        next < until
-            && bytes < desk.size(Size.ANSWER_BYTES)
-            && visited < desk.size(Size.ANSWER_WINDOWS);
+        next < untilMicros
+            && bytes < pendingQueries.size(SizeLimit.ANSWER_BYTES)
+            && visited < pendingQueries.size(SizeLimit.ANSWER_WINDOWS);
         visited++) {
       Seal seal = archive.covering(next);
       addUnlessEmpty(blocks, archive.finals(seal).filter(keys));
-      bytes += seal.finals().length();
-      next = seal.until();
+      bytes += seal.finals().lengthBytes();
+      next = seal.untilMicros();
     }
     return new Answer.Blocks(self, blocks, next);
   }
@@ -107,88 +112,95 @@ final class WindowAnswers {
     }
   }
 
-  void digest(Question question, Query.Digest query) {
+  void digest(PendingQuery pending, Query.Digest query) {
     long from =
-        ledger.reach.roundUp(Math.max(Micros.BEGINNING, Math.min(query.from(), Micros.NEVER)));
-    long until = Math.max(from, Math.min(query.until(), ledger.finalBefore()));
-    if (desk.lacks(question, from)) {
+        state.influence.roundUp(
+            Math.max(Micros.BEGINNING, Math.min(query.fromMicros(), Micros.NEVER)));
+    long until = Math.max(from, Math.min(query.untilMicros(), state.finalBeforeMicros()));
+    if (pendingQueries.lacks(pending, from)) {
       return;
     }
-    if (from < until && from < digestsInMemoryFrom()) {
-      long stored = Math.min(until, storedWithoutGap(from));
-      desk.answerBy(question, archive -> digestOfStored(archive, from, stored));
+    if (from < until && from < digestsInMemoryFromMicros()) {
+      long stored = Math.min(until, storedWithoutGapMicros(from));
+      pendingQueries.answerBy(pending, archive -> digestOfStored(archive, from, stored));
     } else {
       long sum =
-          ledger.windows.subMap(from, until).values().stream().mapToLong(Window::digest).sum();
-      question.answer(new Answer.Digest(until, sum));
+          state.windows.subMap(from, until).values().stream().mapToLong(WindowState::digest).sum();
+      pending.answer(new Answer.Digest(until, sum));
     }
   }
 
   /**
-   * The ledger has a digest only for a window that it has computed itself and has not yet
+   * The partition state has a digest only for a window that it has computed itself and has not yet
    * forgotten. Its first exact window moves on whenever a feed skips events.
    */
-  private long digestsInMemoryFrom() {
-    return Math.max(finalBeforeAtStart, Math.max(ledger.exactFrom(), ledger.expiredBefore()));
+  private long digestsInMemoryFromMicros() {
+    return Math.max(
+        finalBeforeAtStartMicros, Math.max(state.exactFromMicros(), state.expiredBeforeMicros()));
   }
 
-  private Answer digestOfStored(Archive archive, long from, long until) throws DamagedException {
+  private Answer digestOfStored(Archive archive, long fromMicros, long untilMicros)
+      throws DamagedException {
     long sum = 0;
-    long next = from;
+    long next = fromMicros;
     for (long bytes = 0, visited = 0;
-        next < until
-            && bytes < desk.size(Size.ANSWER_BYTES)
-            && visited < desk.size(Size.ANSWER_WINDOWS);
+        next < untilMicros
+            && bytes < pendingQueries.size(SizeLimit.ANSWER_BYTES)
+            && visited < pendingQueries.size(SizeLimit.ANSWER_WINDOWS);
         visited++) {
       Seal seal = archive.covering(next);
-      if (archive.windowOf(seal) < until) {
+      if (archive.windowOf(seal) < untilMicros) {
         sum += Digests.of(archive.finals(seal));
-        bytes += seal.finals().length();
+        bytes += seal.finals().lengthBytes();
       }
-      next = seal.until();
+      next = seal.untilMicros();
     }
-    return new Answer.Digest(Math.min(next, until), sum);
+    return new Answer.Digest(Math.min(next, untilMicros), sum);
   }
 
-  void window(Question question, Query.Window query) {
+  void window(PendingQuery pending, Query.Window query) {
     long start = query.window();
-    if (desk.rejects(question, start)) {
+    if (pendingQueries.rejects(pending, start)) {
       return;
     }
-    if (start < ledger.finalBefore()) {
-      Jobs.Reading<ResultBlock> finals = finalsOf(ledger, start);
-      desk.answerBy(question, archive -> only(finals.from(archive)));
-    } else if (!desk.putOffUntil(question, desk.finalBefore, start + 1)) {
-      unfinished(question, start);
+    if (start < state.finalBeforeMicros()) {
+      ShardJobs.Reading<ResultBlock> finals = finalsOf(state, start);
+      pendingQueries.answerBy(pending, archive -> only(finals.from(archive)));
+    } else if (!pendingQueries.putOffUntil(pending, pendingQueries.finalBefore, start + 1)) {
+      unfinished(pending, start);
     }
   }
 
-  private void unfinished(Question question, long start) {
-    Window window = ledger.windows.get(start);
+  private void unfinished(PendingQuery pending, long startMicros) {
+    WindowState window = state.windows.get(startMicros);
     WindowTotals totals =
-        window == null ? new WindowTotals(start, start, ledger.hash) : window.totals().copy();
-    Stage stage = start < ledger.totalsFinalBefore() ? Stage.TOTALS_FINAL : Stage.PROVISIONAL;
-    Scope scope = ledger.scopeOf(start);
-    desk.answerBy(
-        question,
+        window == null
+            ? new WindowTotals(startMicros, startMicros, state.hash)
+            : window.totals().copy();
+    Stage stage =
+        startMicros < state.totalsFinalBeforeMicros() ? Stage.TOTALS_FINAL : Stage.PROVISIONAL;
+    PageScope scope = state.scopeOf(startMicros);
+    pendingQueries.answerBy(
+        pending,
         archive -> {
           byte[] bytes =
               totals.encode(
                   KeyFilter.ALL,
-                  new WindowJoin(ledger.settings, ledger.hash).count(totals, scope, archive));
-          return only(new ResultBlock(ledger.partition, start, stage, true, bytes));
+                  new WindowJoin(state.settings, state.hash).count(totals, scope, archive));
+          return only(new ResultBlock(state.partition, startMicros, stage, true, bytes));
         });
   }
 
-  void busiest(Question question, Query.Busiest query) {
-    long start = ledger.finalBefore() - ledger.settings.window();
-    if (!question.ownerIsCurrent) {
-      question.answer(Desk.CATCHING_UP);
-    } else if (start < ledger.oldest()) {
-      question.answer(new Answer.Blocks(self, List.of(), ledger.finalBefore()));
+  void busiest(PendingQuery pending, Query.Busiest query) {
+    long start = state.finalBeforeMicros() - state.settings.windowMicros();
+    if (!pending.ownerIsCurrent) {
+      pending.answer(PendingQueries.CATCHING_UP);
+    } else if (start < state.oldestMicros()) {
+      pending.answer(new Answer.Blocks(self, List.of(), state.finalBeforeMicros()));
     } else {
-      Jobs.Reading<ResultBlock> finals = finalsOf(ledger, start);
-      desk.answerBy(question, archive -> only(busiest(finals.from(archive), query.limit())));
+      ShardJobs.Reading<ResultBlock> finals = finalsOf(state, start);
+      pendingQueries.answerBy(
+          pending, archive -> only(busiest(finals.from(archive), query.limit())));
     }
   }
 
@@ -208,19 +220,19 @@ final class WindowAnswers {
   }
 
   /** How a job gets the block of a final window. */
-  static Jobs.Reading<ResultBlock> finalsOf(Ledger ledger, long start) {
-    if (start < ledger.inMemoryFrom()) {
-      return archive -> archive.finals(start);
+  static ShardJobs.Reading<ResultBlock> finalsOf(PartitionState state, long startMicros) {
+    if (startMicros < state.inMemoryFromMicros()) {
+      return archive -> archive.finals(startMicros);
     }
-    Window window = ledger.windows.get(start);
+    WindowState window = state.windows.get(startMicros);
     ResultBlock block =
         window != null
             ? window.finals()
-            : new ResultBlock(ledger.partition, start, Stage.FINAL, true, new byte[0]);
+            : new ResultBlock(state.partition, startMicros, Stage.FINAL, true, new byte[0]);
     return archive -> block;
   }
 
   private Answer only(ResultBlock block) {
-    return new Answer.Blocks(self, List.of(block), block.window() + ledger.settings.window());
+    return new Answer.Blocks(self, List.of(block), block.window() + state.settings.windowMicros());
   }
 }

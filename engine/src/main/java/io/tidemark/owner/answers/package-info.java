@@ -1,5 +1,5 @@
 /**
- * Answers queries from the ledger and the archive, and changes neither. Questions wait at the
- * {@code Desk}.
+ * Answers queries from the partition state and the archive, and changes neither. Questions wait at
+ * the {@code PendingQueries}.
  */
 package io.tidemark.owner.answers;

@@ -9,7 +9,7 @@ import io.tidemark.result.Stage;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Reader;
+import io.tidemark.wire.WireReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,20 +25,20 @@ import java.util.stream.Stream;
  * fails is no damage, and passes through as a {@link io.tidemark.host.DiskUnavailableException}.
  */
 public final class Archive implements Closeable {
-  private final Segments segments;
+  private final ArchiveSegments segments;
   private final TableHash hash;
   private final int partition;
   private final long windowMicros;
   private List<Seal> idleSeals;
   private long loadedSegment = Micros.NEVER;
   private List<Seal> loadedSeals;
-  private Page scratch;
+  private EventPage scratch;
 
   public Archive(Disk disk, Settings settings, ArchiveFolder folder, TableHash hash) {
     this.hash = hash;
-    this.segments = new Segments(disk, settings, folder);
+    this.segments = new ArchiveSegments(disk, settings, folder);
     this.partition = folder.partition();
-    this.windowMicros = settings.window();
+    this.windowMicros = settings.windowMicros();
   }
 
   /** What its pages are hashed with. Pages in memory that a job reads too must have the same. */
@@ -54,27 +54,27 @@ public final class Archive implements Closeable {
       segment = segments.indexedBefore(segment);
     }
     newest.addAll(segment == null ? List.of() : sealsOf(segment));
-    return newest.stream().max(Comparator.comparingLong(Seal::until)).orElse(null);
+    return newest.stream().max(Comparator.comparingLong(Seal::untilMicros)).orElse(null);
   }
 
   /** How far the archive says that it reaches, whatever is left of its index. */
-  long sealedUntil() throws IOException {
+  long sealedUntilMicros() throws IOException {
     return SealedMark.read(segments);
   }
 
   /** The gaps that the archive lists. */
-  public Gaps gaps() throws IOException {
+  public ArchiveGaps gaps() throws IOException {
     return GapsFile.read(segments);
   }
 
   /** The seal to serve a window from, which the caller knows to have been stored. */
   public Seal covering(long window) throws DamagedException {
-    return covering(window, Seal::exactStart);
+    return covering(window, Seal::exactStartMicros);
   }
 
   /** The same, but a seal that has only the window's ids will do. */
   public Seal coveringIds(long window) throws DamagedException {
-    return covering(window, Seal::from);
+    return covering(window, Seal::fromMicros);
   }
 
   private Seal covering(long window, ToLongFunction<Seal> start) throws DamagedException {
@@ -89,24 +89,28 @@ public final class Archive implements Closeable {
   }
 
   /** The windows between two times that have no seal to serve them from. */
-  public Gaps unsealed(long from, long until) throws IOException {
-    Gaps holes = Gaps.NONE;
-    for (long next = from; next < until; ) {
+  public ArchiveGaps unsealed(long fromMicros, long untilMicros) throws IOException {
+    ArchiveGaps holes = ArchiveGaps.NONE;
+    for (long next = fromMicros; next < untilMicros; ) {
       Seal seal = nextLasting(next);
-      holes = holes.with(next, seal == null ? until : Math.min(until, seal.exactStart()));
-      next = seal == null ? until : seal.until();
+      holes =
+          holes.with(
+              next, seal == null ? untilMicros : Math.min(untilMicros, seal.exactStartMicros()));
+      next = seal == null ? untilMicros : seal.untilMicros();
     }
     return holes;
   }
 
   /**
-   * The first window from {@code from} on that has a seal, or {@code NEVER}. Empty windows before
-   * {@code emptyFrom} are left out.
+   * The first window from {@code fromMicros} on that has a seal, or {@code NEVER}. Empty windows
+   * before {@code emptyFromMicros} are left out.
    */
-  public long firstSealed(long from, long emptyFrom) throws IOException {
-    for (Seal seal = nextLasting(from); seal != null; seal = nextLasting(seal.until())) {
-      if (!seal.isIdle() || seal.until() > emptyFrom) {
-        return Math.max(seal.isIdle() ? emptyFrom : from, seal.exactStart());
+  public long firstSealedMicros(long fromMicros, long emptyFromMicros) throws IOException {
+    for (Seal seal = nextLasting(fromMicros);
+        seal != null;
+        seal = nextLasting(seal.untilMicros())) {
+      if (!seal.isIdle() || seal.untilMicros() > emptyFromMicros) {
+        return Math.max(seal.isIdle() ? emptyFromMicros : fromMicros, seal.exactStartMicros());
       }
     }
     return Micros.NEVER;
@@ -120,16 +124,16 @@ public final class Archive implements Closeable {
     Seal seal = nextExact(window);
     while (seal != null
         && idleSeals().contains(seal)
-        && !segments.seals(segments.holding(seal.until() - 1)).contains(seal)
-        && seal.until() < last().until()) {
-      seal = nextExact(seal.until());
+        && !segments.seals(segments.holding(seal.untilMicros() - 1)).contains(seal)
+        && seal.untilMicros() < last().untilMicros()) {
+      seal = nextExact(seal.untilMicros());
     }
     return seal;
   }
 
   /** The seal to serve a window from, or else the first window after it that has one, or null. */
   Seal nextExact(long window) throws DamagedException {
-    return next(window, Seal::exactStart);
+    return next(window, Seal::exactStartMicros);
   }
 
   private Seal next(long window, ToLongFunction<Seal> start) throws DamagedException {
@@ -143,7 +147,7 @@ public final class Archive implements Closeable {
         boolean passedBusyWindow = false;
         for (Seal seal : sealsOf(segment)) {
           long first = Math.max(window, start.applyAsLong(seal));
-          if (first < seal.until()) {
+          if (first < seal.untilMicros()) {
             passedBusyWindow |= !seal.isIdle();
             best = first <= bestStart ? seal : best;
             bestStart = Math.min(first, bestStart);
@@ -164,7 +168,7 @@ public final class Archive implements Closeable {
 
   /** The only window of a seal that may hold anything. */
   public long windowOf(Seal seal) {
-    return seal.until() - windowMicros;
+    return seal.untilMicros() - windowMicros;
   }
 
   public ResultBlock finals(Seal seal) throws DamagedException {
@@ -183,7 +187,8 @@ public final class Archive implements Closeable {
   public List<PageView> pages(Seal seal) throws DamagedException {
     List<PageView> pages = new ArrayList<>();
     try {
-      for (Reader in = new Reader(read(windowOf(seal), seal.pages())); in.remaining() > 0; ) {
+      for (WireReader in = new WireReader(read(windowOf(seal), seal.pages()));
+          in.remaining() > 0; ) {
         pages.add(PageView.read(windowOf(seal), in));
       }
     } catch (MalformedException e) {
@@ -192,26 +197,26 @@ public final class Archive implements Closeable {
     return pages;
   }
 
-  /** The pages of the windows from {@code from} up to {@code until}. */
-  public List<PageView> pages(long from, long until) throws DamagedException {
+  /** The pages of the windows from {@code fromMicros} up to {@code untilMicros}. */
+  public List<PageView> pages(long fromMicros, long untilMicros) throws DamagedException {
     List<PageView> pages = new ArrayList<>();
-    for (long next = from; next < until; ) {
+    for (long next = fromMicros; next < untilMicros; ) {
       Seal seal = covering(next);
-      if (windowOf(seal) < until) {
+      if (windowOf(seal) < untilMicros) {
         pages.addAll(pages(seal));
       }
-      next = seal.until();
+      next = seal.untilMicros();
     }
     return pages;
   }
 
   /** The page's events, from memory if they are there. Valid until the next call. */
-  public Page load(PageView view) throws DamagedException {
+  public EventPage load(PageView view) throws DamagedException {
     if (view.page() != null) {
       return view.page();
     }
     if (scratch == null || scratch.capacity() < view.count()) {
-      scratch = Page.forReading(view.count(), hash);
+      scratch = EventPage.forReading(view.count(), hash);
     }
     try {
       return scratch.decode(read(view.window(), view.extent()), view.count());
@@ -241,16 +246,16 @@ public final class Archive implements Closeable {
     try {
       // Opening a file that is gone would make it again.
       if (extent.isPossible()
-          && extent.length() > 0
+          && extent.lengthBytes() > 0
           && segments.hasData(segment)
-          && extent.end() <= segments.data(segment).size()) {
-        bytes = new byte[extent.length()];
+          && extent.end() <= segments.data(segment).sizeBytes()) {
+        bytes = new byte[extent.lengthBytes()];
         segments.data(segment).read(extent.position(), bytes, 0, bytes.length);
       }
     } catch (IOException e) {
       throw damaged(window, e.toString());
     }
-    if (bytes.length != extent.length()
+    if (bytes.length != extent.lengthBytes()
         || Checksums.of(bytes, 0, bytes.length) != extent.checksum()) {
       throw damaged(
           window,
@@ -262,15 +267,15 @@ public final class Archive implements Closeable {
   /**
    * The first segment from this one on that has an index, or in which an idle seal ends; or null.
    */
-  private Long sealedFrom(long first) throws IOException {
-    if (first == loadedSegment) {
-      return first;
+  private Long sealedFrom(long firstMicros) throws IOException {
+    if (firstMicros == loadedSegment) {
+      return firstMicros;
     }
     List<Seal> idle = idleSeals();
-    Long found = segments.indexedFrom(first);
+    Long found = segments.indexedFrom(firstMicros);
     for (Seal seal : idle) {
-      long segment = segments.holding(seal.until() - 1);
-      if (segment >= first && (found == null || segment < found)) {
+      long segment = segments.holding(seal.untilMicros() - 1);
+      if (segment >= firstMicros && (found == null || segment < found)) {
         found = segment;
       }
     }
@@ -290,7 +295,7 @@ public final class Archive implements Closeable {
       loadedSeals =
           Stream.concat(
                   idleSeals().stream()
-                      .filter(seal -> segments.holding(seal.until() - 1) == segment),
+                      .filter(seal -> segments.holding(seal.untilMicros() - 1) == segment),
                   segments.seals(segment).stream().filter(Objects::nonNull))
               .toList();
       loadedSegment = segment;
@@ -302,10 +307,10 @@ public final class Archive implements Closeable {
     return damaged(window, window + windowMicros, what);
   }
 
-  private DamagedException damaged(long window, long until, String what) {
+  private DamagedException damaged(long window, long untilMicros, String what) {
     return new DamagedException(
         window,
-        until,
+        untilMicros,
         "Window " + window + " in " + segments.folder() + " can't be read: " + what + ".");
   }
 

@@ -21,66 +21,70 @@ import java.util.function.Supplier;
 public final class ArchiveReader implements Closeable {
   private final Supplier<Archive> opener;
   private final Archive archive;
-  private final long until;
-  private final long syncedBefore;
+  private final long untilMicros;
+  private final long syncedBeforeMicros;
   private final boolean hadSeals;
-  private long from;
-  private Gaps gaps;
+  private long fromMicros;
+  private ArchiveGaps gaps;
 
   public ArchiveReader(Disk disk, Settings settings, int partition) throws IOException {
     opener = () -> new Archive(disk, settings, ArchiveFolder.finals(partition), TableHash.UNSEEDED);
     archive = opener.get();
     gaps = archive.gaps();
-    long marked = archive.sealedUntil();
+    long marked = archive.sealedUntilMicros();
     Seal last = archive.last();
     hadSeals = last != null;
-    until = last == null ? marked : Math.max(marked, last.until());
-    from = last == null ? Micros.BEGINNING : Math.min(last.oldest(), until);
-    syncedBefore = last == null ? Micros.BEGINNING : last.syncedBefore();
+    untilMicros = last == null ? marked : Math.max(marked, last.untilMicros());
+    fromMicros = last == null ? Micros.BEGINNING : Math.min(last.oldestMicros(), untilMicros);
+    syncedBeforeMicros = last == null ? Micros.BEGINNING : last.syncedBeforeMicros();
   }
 
   /** The oldest window that is kept; {@link Micros#BEGINNING} if none was ever removed. */
-  public long from() {
-    return from;
-  }
-
-  /** The windows from {@link #from} up to {@link #until} that the node says it lacks. */
-  public Gaps gaps() {
-    return gaps.within(from, until);
-  }
-
-  /** All windows from {@link #from} up to this are stored, but for the {@link #gaps}. */
-  public long until() {
-    return until;
-  }
-
-  /** Damage to this window or a later one may be the work of a power cut. */
-  public long syncedBefore() {
-    return syncedBefore;
+  public long fromMicros() {
+    return fromMicros;
   }
 
   /**
-   * The first window at or after {@code time} that has results or events, or else {@link #until}.
+   * The windows from {@link #fromMicros} up to {@link #untilMicros} that the node says it lacks.
    */
-  public long nextWindow(long time) throws IOException {
-    for (long next = claimedFrom(time); next < until; next = claimedFrom(next)) {
+  public ArchiveGaps gaps() {
+    return gaps.within(fromMicros, untilMicros);
+  }
+
+  /** All windows from {@link #fromMicros} up to this are stored, but for the {@link #gaps}. */
+  public long untilMicros() {
+    return untilMicros;
+  }
+
+  /** Damage to this window or a later one may be the work of a power cut. */
+  public long syncedBeforeMicros() {
+    return syncedBeforeMicros;
+  }
+
+  /**
+   * The first window at or after {@code timeMicros} that has results or events, or else {@link
+   * #untilMicros}.
+   */
+  public long nextWindow(long timeMicros) throws IOException {
+    for (long next = claimedFrom(timeMicros); next < untilMicros; next = claimedFrom(next)) {
       try {
         Seal seal = archive.covering(next);
-        if (seal.finals().length() + seal.pages().length() > 0 && archive.windowOf(seal) >= next) {
+        if (seal.finals().lengthBytes() + seal.pages().lengthBytes() > 0
+            && archive.windowOf(seal) >= next) {
           return archive.windowOf(seal);
         }
-        next = seal.until();
+        next = seal.untilMicros();
       } catch (DamagedException e) {
         throwUnlessRemoved(e);
       }
     }
-    return until;
+    return untilMicros;
   }
 
   /** A window's finals, in an empty block if it was idle. None if it is not in the stored range. */
   public Optional<ResultBlock> finals(long window) throws IOException {
     try {
-      return claimedFrom(window) > window || window >= until
+      return claimedFrom(window) > window || window >= untilMicros
           ? Optional.empty()
           : Optional.of(archive.finals(window));
     } catch (DamagedException e) {
@@ -99,7 +103,7 @@ public final class ArchiveReader implements Closeable {
     }
     try {
       for (PageView view : archive.pages(window, window + 1)) {
-        Page page = archive.load(view);
+        EventPage page = archive.load(view);
         for (int i = 0; i < view.count(); i++) {
           visitor.accept(page.event(i));
         }
@@ -114,24 +118,24 @@ public final class ArchiveReader implements Closeable {
   /** Reads the whole stored range, and says what is corrupt or missing. */
   public List<DamagedException> damage() throws IOException {
     List<DamagedException> found = new ArrayList<>();
-    for (long next = claimedFrom(from); next < until; next = claimedFrom(next)) {
+    for (long next = claimedFrom(fromMicros); next < untilMicros; next = claimedFrom(next)) {
       try {
         Seal seal = archive.covering(next);
         archive.verify(seal);
-        next = seal.until();
+        next = seal.untilMicros();
       } catch (DamagedException e) {
         if (!wasRemoved(e.window())) {
           found.add(e);
-          next = e.until();
+          next = e.untilMicros();
         }
       }
     }
     return found;
   }
 
-  /** The first window from {@code time} on that is neither removed nor in a gap. */
-  private long claimedFrom(long time) {
-    return gaps.skip(Math.max(from, time));
+  /** The first window from {@code timeMicros} on that is neither removed nor in a gap. */
+  private long claimedFrom(long timeMicros) {
+    return gaps.skip(Math.max(fromMicros, timeMicros));
   }
 
   private void throwUnlessRemoved(DamagedException damage) throws IOException {
@@ -144,10 +148,14 @@ public final class ArchiveReader implements Closeable {
   private boolean wasRemoved(long window) throws IOException {
     try (Archive now = opener.get()) {
       Seal last = now.last();
-      from = last == null ? from : Math.max(from, Math.min(last.oldest(), until));
-      boolean freed = last == null && hadSeals && now.sealedUntil() == Micros.BEGINNING;
-      for (Gaps.Range gap : freed ? List.of(new Gaps.Range(from, until)) : now.gaps().ranges()) {
-        gaps = gaps.with(gap.from(), gap.until());
+      fromMicros =
+          last == null
+              ? fromMicros
+              : Math.max(fromMicros, Math.min(last.oldestMicros(), untilMicros));
+      boolean freed = last == null && hadSeals && now.sealedUntilMicros() == Micros.BEGINNING;
+      for (ArchiveGaps.Range gap :
+          freed ? List.of(new ArchiveGaps.Range(fromMicros, untilMicros)) : now.gaps().ranges()) {
+        gaps = gaps.with(gap.fromMicros(), gap.untilMicros());
       }
     }
     return claimedFrom(window) > window;

@@ -6,7 +6,7 @@ import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Checksums;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,74 +21,77 @@ public final class ArchiveWriter implements Closeable {
   /** Small enough that one sync does not keep the lanes' syncs waiting for long. */
   private static final long SYNC_BYTES = 512 << 10;
 
-  private static final int MOST_GATHERED_BYTES = 900 << 10;
+  private static final int MAX_GATHERED_BYTES = 900 << 10;
 
   /** Left for the lanes, which can't wait as an archive can. */
   private static final long RESERVE_BYTES = 64 << 20;
 
   /** A seal that was written, and where its window's pages now lie. */
-  public record Written(List<Extent> pages, long syncedBefore) {}
+  public record Written(List<Extent> pages, long syncedBeforeMicros) {}
 
-  /** The windows that an excerpt has filled, and how far a window has come that it left open. */
-  public record Copied(List<Gaps.Range> filled, Excerpt.Resume resume) {}
+  /** The windows that a chunk has filled, and how far a window has come that it left open. */
+  public record Copied(List<ArchiveGaps.Range> filled, ArchiveChunk.Resume resume) {}
 
   private final Disk disk;
-  private final Segments segments;
+  private final ArchiveSegments segments;
   private final int partition;
-  private final Reach reach;
-  private final Writer gathered = new Writer();
-  private long until = Micros.BEGINNING;
-  private long oldest = Micros.BEGINNING;
-  private long syncedBefore = Micros.BEGINNING;
+  private final InfluenceBounds influence;
+  private final WireWriter gathered = new WireWriter();
+  private long untilMicros = Micros.BEGINNING;
+  private long oldestMicros = Micros.BEGINNING;
+  private long syncedBeforeMicros = Micros.BEGINNING;
   private long unsyncedBytes;
 
   /** Whether {@link #skipTo} has left a gap that no saved list has yet. */
   private boolean skipped;
 
   /** The list that the disk last refused, or null if it has taken one since. */
-  private Gaps refusedGaps;
+  private ArchiveGaps refusedGaps;
 
   /** The newest seal if it is one of the {@link IdleSeals}, and not yet in the index; else null. */
   private Seal openIdle;
 
-  private Excerpt.Resume copying = Excerpt.Resume.NONE;
-  private final Writer copiedPages = new Writer();
-  private long clearedBefore = Micros.BEGINNING;
+  private ArchiveChunk.Resume copying = ArchiveChunk.Resume.NONE;
+  private final WireWriter copiedPages = new WireWriter();
+  private long clearedBeforeMicros = Micros.BEGINNING;
 
   public ArchiveWriter(Disk disk, Settings settings, ArchiveFolder folder) {
     this.disk = disk;
-    this.segments = new Segments(disk, settings, folder);
+    this.segments = new ArchiveSegments(disk, settings, folder);
     this.partition = folder.partition();
-    this.reach = new Reach(settings);
+    this.influence = new InfluenceBounds(settings);
   }
 
-  /** Drops every seal that ends after {@code time}, and a torn tail. Writing goes on from there. */
-  public void cutAt(long time) throws IOException {
-    dropAfter(time);
-    SealedMark.lowerTo(segments, until);
+  /**
+   * Drops every seal that ends after {@code timeMicros}, and a torn tail. Writing goes on from
+   * there.
+   */
+  public void cutAt(long timeMicros) throws IOException {
+    dropAfter(timeMicros);
+    SealedMark.lowerTo(segments, untilMicros);
   }
 
-  private void dropAfter(long time) throws IOException {
-    Seal idle = IdleSeals.dropAfter(segments, time);
-    dropIndexedAfter(time);
-    openIdle = idle != null && idle.until() > until ? idle : null;
+  private void dropAfter(long timeMicros) throws IOException {
+    Seal idle = IdleSeals.dropAfter(segments, timeMicros);
+    dropIndexedAfter(timeMicros);
+    openIdle = idle != null && idle.untilMicros() > untilMicros ? idle : null;
     if (openIdle != null) {
-      until = idle.until();
-      syncedBefore = until;
+      untilMicros = idle.untilMicros();
+      syncedBeforeMicros = untilMicros;
     }
   }
 
-  private void dropIndexedAfter(long time) throws IOException {
-    until = Micros.BEGINNING;
-    syncedBefore = Micros.BEGINNING;
+  private void dropIndexedAfter(long timeMicros) throws IOException {
+    untilMicros = Micros.BEGINNING;
+    syncedBeforeMicros = Micros.BEGINNING;
     for (Long segment = segments.lastBefore(Long.MAX_VALUE);
         segment != null;
         segment = segments.lastBefore(segment)) {
-      List<Seal> seals = segment >= time ? List.of() : segments.seals(segment);
+      List<Seal> seals = segment >= timeMicros ? List.of() : segments.seals(segment);
       List<Seal> kept =
-          seals.stream().filter(seal -> seal != null && seal.until() <= time).toList();
+          seals.stream().filter(seal -> seal != null && seal.untilMicros() <= timeMicros).toList();
       if (!kept.isEmpty()) {
-        until = kept.stream().mapToLong(Seal::until).max().orElseThrow();
+        untilMicros = kept.stream().mapToLong(Seal::untilMicros).max().orElseThrow();
         long dataBytes = kept.stream().mapToLong(seal -> seal.pages().end()).max().orElseThrow();
         for (int i = 0; i < kept.size(); i++) {
           if (kept.get(i) != seals.get(i)) {
@@ -98,7 +101,7 @@ public final class ArchiveWriter implements Closeable {
           }
         }
         segments.index(segment).truncate((long) kept.size() * Seal.BYTES);
-        segments.data(segment).truncate(Math.min(dataBytes, segments.data(segment).size()));
+        segments.data(segment).truncate(Math.min(dataBytes, segments.data(segment).sizeBytes()));
         sync();
         return;
       }
@@ -106,15 +109,15 @@ public final class ArchiveWriter implements Closeable {
     }
   }
 
-  /** Leaves a gap: the next seal starts at {@code time}. Call it only right after a cut. */
-  public void skipTo(long time) {
-    until = time;
-    syncedBefore = time;
+  /** Leaves a gap: the next seal starts at {@code timeMicros}. Call it only right after a cut. */
+  public void skipTo(long timeMicros) {
+    untilMicros = timeMicros;
+    syncedBeforeMicros = timeMicros;
     skipped = true;
   }
 
   /** Returns false if the disk would not take the list. */
-  public boolean saveGaps(Gaps gaps) throws IOException {
+  public boolean saveGaps(ArchiveGaps gaps) throws IOException {
     try {
       GapsFile.write(segments, gaps);
       skipped = false;
@@ -128,30 +131,31 @@ public final class ArchiveWriter implements Closeable {
 
   /** Deletes the archive. An audit that is reading it sees a gap, and not damage. */
   public void deleteAll() throws IOException {
-    if (segments.first() != null || !IdleSeals.read(segments).isEmpty()) {
-      saveGaps(Gaps.NONE.with(Micros.BEGINNING, Micros.NEVER));
+    if (segments.firstMicros() != null || !IdleSeals.read(segments).isEmpty()) {
+      saveGaps(ArchiveGaps.NONE.with(Micros.BEGINNING, Micros.NEVER));
     }
     segments.deleteMark();
     dropAfter(Micros.BEGINNING);
-    GapsFile.write(segments, Gaps.NONE);
+    GapsFile.write(segments, ArchiveGaps.NONE);
   }
 
   /**
    * Stores and syncs windows from another archive. Returns null if the disk would not take them.
    */
-  public Copied copyIn(Excerpt excerpt) throws IOException {
-    List<Gaps.Range> filled = new ArrayList<>();
+  public Copied copyIn(ArchiveChunk chunk) throws IOException {
+    List<ArchiveGaps.Range> filled = new ArrayList<>();
     try {
       if (disk.freeBytes() < RESERVE_BYTES) {
         return null;
       }
-      for (Excerpt.Part part : excerpt.parts()) {
+      for (ArchiveChunk.Part part : chunk.parts()) {
         if (copyIn(part)) {
-          filled.add(new Gaps.Range(part.from(), part.start().window() + reach.window()));
+          filled.add(
+              new ArchiveGaps.Range(part.fromMicros(), part.start().window() + influence.window()));
         }
       }
       for (long segment :
-          excerpt.parts().stream()
+          chunk.parts().stream()
               .map(part -> segments.holding(part.start().window()))
               .distinct()
               .toList()) {
@@ -159,49 +163,51 @@ public final class ArchiveWriter implements Closeable {
         segments.index(segment).sync();
       }
     } catch (DiskUnavailableException full) {
-      copying = Excerpt.Resume.NONE;
+      copying = ArchiveChunk.Resume.NONE;
       return null;
     }
     return new Copied(filled, copying);
   }
 
   /** Returns whether the part's windows are now sealed. */
-  private boolean copyIn(Excerpt.Part part) throws IOException {
-    Excerpt.Resume start = part.start();
+  private boolean copyIn(ArchiveChunk.Part part) throws IOException {
+    ArchiveChunk.Resume start = part.start();
     long window = start.window();
     boolean follows = start.equals(copying);
-    copying = Excerpt.Resume.NONE;
+    copying = ArchiveChunk.Resume.NONE;
     if (start.pages() == 0) {
       copiedPages.clear();
     } else if (!follows) {
       return false;
     }
-    for (Excerpt.StoredPage page : part.pages()) {
+    for (ArchiveChunk.StoredPage page : part.pages()) {
       page.view().marks().rememberAll();
       page.view().write(write(window, page.bytes(), page.bytes().length), copiedPages);
     }
     if (part.finals() == null) {
       copying =
-          new Excerpt.Resume(window, start.listChecksum(), start.pages() + part.pages().size());
+          new ArchiveChunk.Resume(
+              window, start.listChecksum(), start.pages() + part.pages().size());
       return false;
     }
     Extent block = write(window, part.finals(), part.finals().length);
     Extent list = write(window, copiedPages.array(), copiedPages.size());
     index(
         new Seal(
-            part.from(),
-            window + reach.window(),
-            oldest,
+            part.fromMicros(),
+            window + influence.window(),
+            oldestMicros,
             Micros.BEGINNING,
-            syncedBefore,
+            syncedBeforeMicros,
             block,
             list));
     return true;
   }
 
   private void index(Seal seal) throws IOException {
-    Disk.File index = segments.index(segments.holding(seal.until() - 1));
-    index.write(index.size() / Seal.BYTES * Seal.BYTES, seal.toBytes(partition), 0, Seal.BYTES);
+    Disk.File index = segments.index(segments.holding(seal.untilMicros() - 1));
+    index.write(
+        index.sizeBytes() / Seal.BYTES * Seal.BYTES, seal.toBytes(partition), 0, Seal.BYTES);
   }
 
   /** Writes pages ahead of their windows' seals. Returns null if the disk would not take them. */
@@ -238,40 +244,43 @@ public final class ArchiveWriter implements Closeable {
    *
    * @throws IOException if a sync fails
    */
-  public Written seal(ResultBlock finals, List<PageView> pages, long oldest, long exactFrom)
+  public Written seal(
+      ResultBlock finals, List<PageView> pages, long oldestMicros, long exactFromMicros)
       throws IOException {
     // After a restart, a gap that is not listed would be taken for damage.
     if (skipped && refusedGaps != null && !saveGaps(refusedGaps)) {
       return null;
     }
-    this.oldest = oldest;
+    this.oldestMicros = oldestMicros;
     long segment = segments.holding(finals.window());
-    boolean rolls = until == Micros.BEGINNING || segment != segments.holding(until - 1);
+    boolean rolls = untilMicros == Micros.BEGINNING || segment != segments.holding(untilMicros - 1);
     boolean idle = finals.bytes().length == 0 && pages.isEmpty();
-    if ((rolls || idle) && syncedBefore < until) {
+    if ((rolls || idle) && syncedBeforeMicros < untilMicros) {
       sync();
       segments.close();
     }
     long expired =
-        segments.holding(Math.min(oldest, finals.window() + reach.window()) - reach.remembered());
+        segments.holding(
+            Math.min(oldestMicros, finals.window() + influence.window())
+                - influence.rememberedMicros());
     // Files are deleted only once a seal says so. That seal may use the reserve, as it frees more.
-    boolean freesRoom = oldest > Micros.BEGINNING && expired > clearedBefore;
+    boolean freesRoom = oldestMicros > Micros.BEGINNING && expired > clearedBeforeMicros;
     List<Extent> extents;
     try {
       if (idle) {
-        extendIdle(finals.window() + reach.window(), exactFrom);
+        extendIdle(finals.window() + influence.window(), exactFromMicros);
         extents = List.of();
       } else {
         if (!freesRoom) {
           requireRoom();
         }
         closeIdle();
-        extents = append(finals, pages, exactFrom);
+        extents = append(finals, pages, exactFromMicros);
       }
     } catch (DiskUnavailableException full) {
       return null;
     }
-    if (freesRoom || until - syncedBefore >= reach.storePeriod()) {
+    if (freesRoom || untilMicros - syncedBeforeMicros >= influence.storePeriodMicros()) {
       try {
         if (!idle) {
           sync();
@@ -281,61 +290,63 @@ public final class ArchiveWriter implements Closeable {
         // The seal is written, so this job must not be repeated. A later seal's job does the rest.
       }
     }
-    return new Written(extents, syncedBefore);
+    return new Written(extents, syncedBeforeMicros);
   }
 
   /**
    * All before it must have been synced. It needs no room, so it goes on while the disk is full.
    */
-  private void extendIdle(long end, long exactFrom) throws IOException {
-    if (openIdle != null && (openIdle.until() != until || openIdle.exactFrom() != exactFrom)) {
+  private void extendIdle(long endMicros, long exactFromMicros) throws IOException {
+    if (openIdle != null
+        && (openIdle.untilMicros() != untilMicros
+            || openIdle.exactFromMicros() != exactFromMicros)) {
       closeIdle();
     }
     Seal seal =
         new Seal(
-            openIdle == null ? until : openIdle.from(),
-            end,
-            oldest,
-            exactFrom,
-            until,
+            openIdle == null ? untilMicros : openIdle.fromMicros(),
+            endMicros,
+            oldestMicros,
+            exactFromMicros,
+            untilMicros,
             Extent.EMPTY,
             Extent.EMPTY);
     IdleSeals.write(segments, seal, partition);
-    SealedMark.write(segments, end);
+    SealedMark.write(segments, endMicros);
     openIdle = seal;
-    until = end;
-    syncedBefore = end;
+    untilMicros = endMicros;
+    syncedBeforeMicros = endMicros;
   }
 
   private void closeIdle() throws IOException {
     if (openIdle != null) {
       index(openIdle);
-      segments.index(segments.holding(openIdle.until() - 1)).sync();
+      segments.index(segments.holding(openIdle.untilMicros() - 1)).sync();
       openIdle = null;
     }
   }
 
-  private List<Extent> append(ResultBlock finals, List<PageView> pages, long exactFrom)
+  private List<Extent> append(ResultBlock finals, List<PageView> pages, long exactFromMicros)
       throws IOException {
     long window = finals.window();
     List<Extent> extents = write(pages);
-    Writer list = new Writer();
+    WireWriter list = new WireWriter();
     for (int i = 0; i < pages.size(); i++) {
       pages.get(i).write(extents.get(i), list);
     }
     Extent block = write(window, finals.bytes(), finals.bytes().length);
     Seal seal =
         new Seal(
-            until,
-            window + reach.window(),
-            oldest,
-            exactFrom,
-            syncedBefore,
+            untilMicros,
+            window + influence.window(),
+            oldestMicros,
+            exactFromMicros,
+            syncedBeforeMicros,
             block,
             write(window, list.array(), list.size()));
     index(seal);
-    SealedMark.write(segments, seal.until());
-    until = seal.until();
+    SealedMark.write(segments, seal.untilMicros());
+    untilMicros = seal.untilMicros();
 
     return extents;
   }
@@ -348,12 +359,12 @@ public final class ArchiveWriter implements Closeable {
     for (PageView view : pages) {
       Extent extent = view.extent();
       if (extent == null) {
-        if (segment != segments.holding(view.window()) || gathered.size() >= MOST_GATHERED_BYTES) {
+        if (segment != segments.holding(view.window()) || gathered.size() >= MAX_GATHERED_BYTES) {
           writeGathered(segment, end);
           segment = segments.holding(view.window());
-          end = segments.data(segment).size();
+          end = segments.data(segment).sizeBytes();
         }
-        Page page = view.page();
+        EventPage page = view.page();
         extent = new Extent(end, page.size(), Checksums.of(page.bytes(), 0, page.size()));
         gathered.raw(page.bytes(), 0, page.size());
         end = extent.end();
@@ -374,7 +385,7 @@ public final class ArchiveWriter implements Closeable {
 
   private Extent write(long window, byte[] bytes, int length) throws IOException {
     Disk.File data = segments.data(segments.holding(window));
-    long position = data.size();
+    long position = data.sizeBytes();
     if (length > 0) {
       data.writeOnce(position, bytes, 0, length);
     }
@@ -390,19 +401,21 @@ public final class ArchiveWriter implements Closeable {
   }
 
   private void sync() throws IOException {
-    long segment = segments.holding(until - 1);
+    long segment = segments.holding(untilMicros - 1);
     segments.data(segment).sync();
     segments.index(segment).sync();
-    syncedBefore = until;
+    syncedBeforeMicros = untilMicros;
     unsyncedBytes = 0;
   }
 
   private void clearBefore(long segment) throws IOException {
-    if (segment > clearedBefore) {
-      for (Long old = segments.first(); old != null && old < segment; old = segments.first()) {
+    if (segment > clearedBeforeMicros) {
+      for (Long old = segments.firstMicros();
+          old != null && old < segment;
+          old = segments.firstMicros()) {
         segments.delete(old);
       }
-      clearedBefore = segment;
+      clearedBeforeMicros = segment;
     }
   }
 

@@ -5,11 +5,11 @@ import java.io.IOException;
 /** A part of an archive is torn, corrupt or missing. */
 public final class DamagedException extends IOException {
   private final long window;
-  private final long until;
+  private final long untilMicros;
 
-  DamagedException(long window, long until, String message) {
+  DamagedException(long window, long untilMicros, String message) {
     super(message);
-    this.until = until;
+    this.untilMicros = untilMicros;
     this.window = window;
   }
 
@@ -19,7 +19,7 @@ public final class DamagedException extends IOException {
   }
 
   /** The end of the last window that is known to be affected. */
-  public long until() {
-    return until;
+  public long untilMicros() {
+    return untilMicros;
   }
 }

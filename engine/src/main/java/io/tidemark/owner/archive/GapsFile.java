@@ -3,7 +3,7 @@ package io.tidemark.owner.archive;
 import io.tidemark.host.Disk;
 import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 
 /**
@@ -13,35 +13,35 @@ import java.io.IOException;
  */
 final class GapsFile {
   private static final String NAME = "gaps";
-  private static final String DRAFT = "gaps.new";
-  private static final int MOST_BYTES = 1 << 20;
+  private static final String TEMPORARY_FILE = "gaps.new";
+  private static final int MAX_BYTES = 1 << 20;
 
   private GapsFile() {}
 
-  static Gaps read(Segments segments) throws IOException {
+  static ArchiveGaps read(ArchiveSegments segments) throws IOException {
     if (!segments.has(NAME)) {
-      return Gaps.NONE;
+      return ArchiveGaps.NONE;
     }
     Disk.File file = segments.file(NAME);
-    byte[] bytes = new byte[(int) Math.min(file.size(), MOST_BYTES)];
+    byte[] bytes = new byte[(int) Math.min(file.sizeBytes(), MAX_BYTES)];
     file.read(0, bytes, 0, bytes.length);
     try {
-      return Gaps.read(Checksums.verified(bytes));
+      return ArchiveGaps.read(Checksums.verified(bytes));
     } catch (MalformedException damaged) {
-      return Gaps.NONE;
+      return ArchiveGaps.NONE;
     }
   }
 
-  static void write(Segments segments, Gaps gaps) throws IOException {
+  static void write(ArchiveSegments segments, ArchiveGaps gaps) throws IOException {
     if (gaps.isEmpty()) {
-      segments.delete(DRAFT, NAME);
+      segments.delete(TEMPORARY_FILE, NAME);
       return;
     }
-    byte[] bytes = Checksums.prefixed(gaps.writeTo(new Writer()).toBytes()).toBytes();
-    Disk.File draft = segments.file(DRAFT);
+    byte[] bytes = Checksums.prefixed(gaps.writeTo(new WireWriter()).toBytes()).toBytes();
+    Disk.File draft = segments.file(TEMPORARY_FILE);
     draft.truncate(0);
     draft.write(0, bytes, 0, bytes.length);
     draft.sync();
-    segments.rename(DRAFT, NAME);
+    segments.rename(TEMPORARY_FILE, NAME);
   }
 }

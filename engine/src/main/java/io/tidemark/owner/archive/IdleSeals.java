@@ -17,31 +17,31 @@ final class IdleSeals {
 
   private IdleSeals() {}
 
-  static List<Seal> read(Segments segments) throws IOException {
+  static List<Seal> read(ArchiveSegments segments) throws IOException {
     return slots(segments).stream().filter(seal -> seal != null).toList();
   }
 
   /** Writes and syncs a seal, in place of a broken one or else of the older one. */
-  static void write(Segments segments, Seal seal, int partition) throws IOException {
+  static void write(ArchiveSegments segments, Seal seal, int partition) throws IOException {
     List<Seal> slots = slots(segments);
     int slot =
         slots.contains(null)
             ? slots.indexOf(null)
-            : slots.get(0).until() < slots.get(1).until() ? 0 : 1;
+            : slots.get(0).untilMicros() < slots.get(1).untilMicros() ? 0 : 1;
     Disk.File file = segments.file(NAME);
     file.write((long) slot * Seal.BYTES, seal.toBytes(partition), 0, Seal.BYTES);
     file.sync();
   }
 
   /** Drops the seals that end after a time, and returns the newest of the others, or null. */
-  static Seal dropAfter(Segments segments, long time) throws IOException {
+  static Seal dropAfter(ArchiveSegments segments, long timeMicros) throws IOException {
     Seal newest = null;
     List<Seal> slots = slots(segments);
     for (int slot = 0; slot < SLOTS; slot++) {
       Seal seal = slots.get(slot);
-      if (seal != null && seal.until() > time) {
+      if (seal != null && seal.untilMicros() > timeMicros) {
         segments.file(NAME).write((long) slot * Seal.BYTES, new byte[Seal.BYTES], 0, Seal.BYTES);
-      } else if (seal != null && (newest == null || seal.until() > newest.until())) {
+      } else if (seal != null && (newest == null || seal.untilMicros() > newest.untilMicros())) {
         newest = seal;
       }
     }
@@ -54,11 +54,11 @@ final class IdleSeals {
   }
 
   /** Each slot's seal, or null. */
-  private static List<Seal> slots(Segments segments) throws IOException {
+  private static List<Seal> slots(ArchiveSegments segments) throws IOException {
     byte[] bytes = new byte[0];
     if (segments.has(NAME)) {
       Disk.File file = segments.file(NAME);
-      bytes = new byte[(int) Math.min(file.size(), SLOTS * Seal.BYTES)];
+      bytes = new byte[(int) Math.min(file.sizeBytes(), SLOTS * Seal.BYTES)];
       file.read(0, bytes, 0, bytes.length);
     }
     List<Seal> slots = new ArrayList<>();

@@ -1,8 +1,8 @@
 package io.tidemark.owner.archive;
 
 import io.tidemark.time.Stamp;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 
 /**
  * A page as a job sees it: its first {@code count} copies, whose stamps all lie between {@code
@@ -10,7 +10,7 @@ import io.tidemark.wire.Writer;
  *
  * @param window the one that holds each copy's {@code earliest}
  * @param lastEarliest the highest {@code earliest}
- * @param narrowest the least uncertainty
+ * @param narrowestMicros the least uncertainty
  * @param page null if it is only on the disk
  * @param extent null if it is only in memory
  */
@@ -20,28 +20,29 @@ public record PageView(
     long earliest,
     long latest,
     long lastEarliest,
-    long narrowest,
-    Marks marks,
-    Page page,
+    long narrowestMicros,
+    CopyFlags marks,
+    EventPage page,
     Extent extent) {
-  public boolean overlaps(long from, long to) {
-    return earliest <= to && latest >= from;
+  public boolean overlaps(long fromMicros, long toMicros) {
+    return earliest <= toMicros && latest >= fromMicros;
   }
 
   /** False only if no stamp's midpoint is in this closed range. */
-  public boolean hasMidpoints(long from, long to) {
-    return earliest + narrowest / 2 <= to && Stamp.midpoint(lastEarliest, latest) >= from;
+  public boolean hasMidpoints(long fromMicros, long toMicros) {
+    return earliest + narrowestMicros / 2 <= toMicros
+        && Stamp.midpoint(lastEarliest, latest) >= fromMicros;
   }
 
-  void write(Extent at, Writer out) {
+  void write(Extent at, WireWriter out) {
     out.varint(count).zigzag(earliest - window).zigzag(latest - window);
-    out.zigzag(lastEarliest - window).zigzag(narrowest);
+    out.zigzag(lastEarliest - window).zigzag(narrowestMicros);
     marks.write(count, out);
     at.write(out);
   }
 
-  static PageView read(long window, Reader in) {
-    int count = in.below(Page.MOST_EVENTS + 1);
+  static PageView read(long window, WireReader in) {
+    int count = in.below(EventPage.MAX_EVENTS + 1);
     return new PageView(
         window,
         count,
@@ -49,7 +50,7 @@ public record PageView(
         window + in.zigzag(),
         window + in.zigzag(),
         in.zigzag(),
-        Marks.read(count, in),
+        CopyFlags.read(count, in),
         null,
         Extent.read(in));
   }

@@ -2,8 +2,8 @@ package io.tidemark.owner.archive;
 
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Checksums;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.Arrays;
 
@@ -17,29 +17,29 @@ final class SealedMark {
 
   private SealedMark() {}
 
-  static long read(Segments segments) throws IOException {
-    if (!segments.hasMark() || segments.mark().size() < BYTES) {
+  static long read(ArchiveSegments segments) throws IOException {
+    if (!segments.hasMark() || segments.mark().sizeBytes() < BYTES) {
       return Micros.BEGINNING;
     }
     byte[] bytes = new byte[BYTES];
     segments.mark().read(0, bytes, 0, BYTES);
-    long until = new Reader(bytes, Integer.BYTES, Long.BYTES).int64();
+    long until = new WireReader(bytes, Integer.BYTES, Long.BYTES).int64();
     return Micros.isTime(until) && Arrays.equals(bytes, toBytes(until)) ? until : Micros.BEGINNING;
   }
 
-  static void write(Segments segments, long until) throws IOException {
-    segments.mark().write(0, toBytes(until), 0, BYTES);
+  static void write(ArchiveSegments segments, long untilMicros) throws IOException {
+    segments.mark().write(0, toBytes(untilMicros), 0, BYTES);
   }
 
   /** For an archive that is about to go on from an earlier place. It takes no room on the disk. */
-  static void lowerTo(Segments segments, long until) throws IOException {
-    if (read(segments) > until) {
-      write(segments, until);
+  static void lowerTo(ArchiveSegments segments, long untilMicros) throws IOException {
+    if (read(segments) > untilMicros) {
+      write(segments, untilMicros);
     }
   }
 
-  private static byte[] toBytes(long until) {
-    Writer out = new Writer(BYTES).int32(VERSION).int64(until);
+  private static byte[] toBytes(long untilMicros) {
+    WireWriter out = new WireWriter(BYTES).int32(VERSION).int64(untilMicros);
     return out.int32(Checksums.of(out.array(), 0, out.size())).toBytes();
   }
 }

@@ -4,10 +4,10 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.join.PairList;
-import io.tidemark.join.Roster;
+import io.tidemark.join.SortedEvents;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
-import io.tidemark.owner.archive.Page;
+import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.time.Micros;
 import java.nio.charset.StandardCharsets;
@@ -25,9 +25,9 @@ public final class KeyJoin {
   private final Archive archive;
   private final byte[] key;
   private final int keyHash;
-  private final Devices devices;
-  private final Roster authorizations = new Roster();
-  private final Roster signals = new Roster();
+  private final JoinGroups devices;
+  private final SortedEvents authorizations = new SortedEvents();
+  private final SortedEvents signals = new SortedEvents();
   private long firstEarliest = Micros.NEVER;
   private long lastLatest = Micros.BEGINNING;
 
@@ -36,21 +36,24 @@ public final class KeyJoin {
     this.archive = archive;
     this.key = key.getBytes(StandardCharsets.UTF_8);
     this.keyHash = (int) archive.hash().of(key);
-    this.devices = new Devices(settings, archive.hash());
+    this.devices = new JoinGroups(settings, archive.hash());
   }
 
   /** Joins the authorizations that are filed in a window. */
   public Joined ofWindow(long window, List<PageView> pages) throws DamagedException {
-    Filed chosen = Filed.in(window, settings).authorizations(null);
+    WindowEventFilter chosen = WindowEventFilter.in(window, settings).authorizations(null);
     return ofPart(chosen, Micros.BEGINNING, Micros.NEVER, pages);
   }
 
   /** Joins only the chosen ones whose {@code earliest} is in a closed range. */
-  Joined ofPart(Filed chosen, long from, long to, List<PageView> pages) throws DamagedException {
+  Joined ofPart(WindowEventFilter chosen, long fromMicros, long toMicros, List<PageView> pages)
+      throws DamagedException {
     List<PageView> signalsLeft = new ArrayList<>();
     for (PageView view : pages) {
-      if (view.earliest() <= to && view.lastEarliest() >= from && chosen.mayBeIn(view)) {
-        addPage(view, chosen, from, to);
+      if (view.earliest() <= toMicros
+          && view.lastEarliest() >= fromMicros
+          && chosen.mayBeIn(view)) {
+        addPage(view, chosen, fromMicros, toMicros);
       } else {
         signalsLeft.add(view);
       }
@@ -61,18 +64,21 @@ public final class KeyJoin {
   public Joined of(Event authorization, List<PageView> pages) throws DamagedException {
     EventWriter writer = new EventWriter(64);
     writer.add(authorization);
-    addAuthorization(Page.forReading(1, archive.hash()).decode(writer.toBytes(), 1), 0);
+    addAuthorization(EventPage.forReading(1, archive.hash()).decode(writer.toBytes(), 1), 0);
     return withSignalsOf(pages);
   }
 
   /** Most signals of a page with authorizations are needed too, so all are taken at once. */
-  private void addPage(PageView view, Filed chosen, long from, long to) throws DamagedException {
-    Page page = archive.load(view);
+  private void addPage(PageView view, WindowEventFilter chosen, long fromMicros, long toMicros)
+      throws DamagedException {
+    EventPage page = archive.load(view);
     for (int i = 0; i < view.count(); i++) {
       if (page.hasKey(i, keyHash, key) && view.marks().counts(i)) {
         if (page.signal(i) == 1) {
           add(signals, page, i);
-        } else if (page.earliest[i] >= from && page.earliest[i] <= to && chosen.takes(page, i)) {
+        } else if (page.earliest[i] >= fromMicros
+            && page.earliest[i] <= toMicros
+            && chosen.takes(page, i)) {
           addAuthorization(page, i);
         }
       }
@@ -80,11 +86,11 @@ public final class KeyJoin {
   }
 
   private Joined withSignalsOf(List<PageView> views) throws DamagedException {
-    long from = firstEarliest - settings.within();
-    long to = lastLatest + settings.within();
+    long from = firstEarliest - settings.withinMicros();
+    long to = lastLatest + settings.withinMicros();
     for (PageView view : views) {
       if (view.overlaps(from, to)) {
-        Page page = archive.load(view);
+        EventPage page = archive.load(view);
         for (int i = 0; i < view.count(); i++) {
           if (page.hasKey(i, keyHash, key)
               && page.signal(i) == 1
@@ -97,18 +103,19 @@ public final class KeyJoin {
       }
     }
     return new Joined(
-        new PairList(settings.within(), authorizations, signals, devices.groups(1)), lastLatest);
+        new PairList(settings.withinMicros(), authorizations, signals, devices.groups(1)),
+        lastLatest);
   }
 
-  private void addAuthorization(Page page, int i) {
+  private void addAuthorization(EventPage page, int i) {
     add(authorizations, page, i);
     firstEarliest = Math.min(firstEarliest, page.earliest[i]);
     lastLatest = Math.max(lastLatest, page.latest[i]);
   }
 
-  private void add(Roster roster, Page page, int i) {
+  private void add(SortedEvents sorted, EventPage page, int i) {
     byte[] id = page.id(i);
-    roster.add(
+    sorted.add(
         devices.group(0, page, i),
         page.earliest[i],
         page.latest[i],

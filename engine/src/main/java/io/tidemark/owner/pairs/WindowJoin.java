@@ -5,9 +5,9 @@ import io.tidemark.host.TableHash;
 import io.tidemark.join.Join;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
-import io.tidemark.owner.archive.Page;
+import io.tidemark.owner.archive.EventPage;
+import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.archive.PageView;
-import io.tidemark.owner.archive.Scope;
 import io.tidemark.time.Micros;
 import io.tidemark.window.WindowTotals;
 import java.util.List;
@@ -18,10 +18,10 @@ public final class WindowJoin {
   private final TableHash hash;
   private int[] chosen = new int[0];
   private Join join;
-  private Devices devices;
+  private JoinGroups devices;
   private WindowTotals totals;
-  private long reachFrom;
-  private long reachTo;
+  private long reachFromMicros;
+  private long reachToMicros;
 
   public WindowJoin(Settings settings, TableHash hash) {
     this.hash = hash;
@@ -29,17 +29,17 @@ public final class WindowJoin {
   }
 
   /** {@code totals} must not change meanwhile. The result is valid until the next call. */
-  public WindowTotals.PairWriter count(WindowTotals totals, Scope scope, Archive archive)
+  public WindowTotals.PairWriter count(WindowTotals totals, PageScope scope, Archive archive)
       throws DamagedException {
     reset(totals);
     List<PageView> views = scope.pages(archive);
     for (PageView view : views) {
-      if (view.overlaps(totals.start(), totals.start() + settings.window() - 1)) {
+      if (view.overlaps(totals.startMicros(), totals.startMicros() + settings.windowMicros() - 1)) {
         addAuthorizations(view, archive.load(view));
       }
     }
     for (PageView view : views) {
-      if (view.overlaps(reachFrom, reachTo)) {
+      if (view.overlaps(reachFromMicros, reachToMicros)) {
         addSignals(view, archive.load(view));
       }
     }
@@ -50,22 +50,22 @@ public final class WindowJoin {
 
   private void reset(WindowTotals totals) {
     if (join == null || join.isOversized()) {
-      join = new Join(settings.within());
-      devices = new Devices(settings, hash);
+      join = new Join(settings.withinMicros());
+      devices = new JoinGroups(settings, hash);
     }
     join.reset(totals.keys().size());
     devices.clear();
     this.totals = totals;
-    reachFrom = Micros.NEVER;
-    reachTo = Micros.BEGINNING;
+    reachFromMicros = Micros.NEVER;
+    reachToMicros = Micros.BEGINNING;
   }
 
-  private void addAuthorizations(PageView view, Page page) {
-    long start = totals.start();
-    long end = start + settings.window();
+  private void addAuthorizations(PageView view, EventPage page) {
+    long start = totals.startMicros();
+    long end = start + settings.windowMicros();
     for (int n = 0, count = choose(view, page, 0); n < count; n++) {
       int i = chosen[n];
-      long midpoint = page.midpoint(i);
+      long midpoint = page.midpointMicros(i);
       int row = midpoint >= start && midpoint < end ? row(view, page, i) : -1;
       if (row >= 0) {
         join.addAuthorization(
@@ -74,17 +74,19 @@ public final class WindowJoin {
             page.earliest[i],
             page.latest[i],
             devices.hash(page, i));
-        reachFrom = Math.min(reachFrom, page.earliest[i] - settings.within());
-        reachTo = Math.max(reachTo, page.latest[i] + settings.within());
+        reachFromMicros = Math.min(reachFromMicros, page.earliest[i] - settings.withinMicros());
+        reachToMicros = Math.max(reachToMicros, page.latest[i] + settings.withinMicros());
       }
     }
   }
 
-  private void addSignals(PageView view, Page page) {
+  private void addSignals(PageView view, EventPage page) {
     for (int n = 0, count = choose(view, page, 1); n < count; n++) {
       int i = chosen[n];
       int row =
-          page.latest[i] >= reachFrom && page.earliest[i] <= reachTo ? row(view, page, i) : -1;
+          page.latest[i] >= reachFromMicros && page.earliest[i] <= reachToMicros
+              ? row(view, page, i)
+              : -1;
       if (row >= 0) {
         join.addSignal(
             row,
@@ -97,7 +99,7 @@ public final class WindowJoin {
   }
 
   /** Lists the counted events of one kind without branching on it: the kinds come in no pattern. */
-  private int choose(PageView view, Page page, int signal) {
+  private int choose(PageView view, EventPage page, int signal) {
     if (chosen.length < view.count()) {
       chosen = new int[page.capacity()];
     }
@@ -111,8 +113,8 @@ public final class WindowJoin {
     return count;
   }
 
-  private int row(PageView view, Page page, int i) {
-    return view.page() != null && view.window() == totals.start()
+  private int row(PageView view, EventPage page, int i) {
+    return view.page() != null && view.window() == totals.startMicros()
         ? page.rows[i]
         : totals.keys().find(page.keyHashes[i], page.bytes(), page.keyOffset(i), page.keyLength(i));
   }

@@ -3,12 +3,12 @@ package io.tidemark.server.runtime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cluster.Layout;
-import io.tidemark.fuzz.Target;
+import io.tidemark.fuzz.FuzzTarget;
 import java.nio.file.Path;
 import java.util.List;
 
 /** A cluster file, and the layout of whatever cluster it describes. */
-public final class ClusterFiles implements Target {
+public final class ClusterFiles implements FuzzTarget {
   public static final String SOUND =
       """
       format = 1

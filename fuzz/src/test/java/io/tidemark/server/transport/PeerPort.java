@@ -6,21 +6,21 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tidemark.cluster.Layout;
+import io.tidemark.fuzz.FuzzTarget;
 import io.tidemark.fuzz.LoggedFailures;
-import io.tidemark.fuzz.Target;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Network;
-import io.tidemark.server.limits.Capacity;
+import io.tidemark.server.limits.ClientCapacity;
 import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.ClusterFiles;
 import io.tidemark.server.runtime.CurrentLayout;
-import io.tidemark.server.runtime.Halt;
+import io.tidemark.server.runtime.HaltHandler;
 import io.tidemark.server.runtime.NettyLoop;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.security.Tls;
 import io.tidemark.time.Loop;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
 
@@ -28,7 +28,7 @@ import java.util.List;
  * Frames and the handshake. An input's first byte says how many bytes arrive at a time. If it is
  * odd, the rest is a hello that gets a sound frame; if not, the rest is the raw stream.
  */
-public final class PeerPort implements Target {
+public final class PeerPort implements FuzzTarget {
   private final ClusterFile file = ClusterFiles.parse(ClusterFiles.SOUND);
 
   @Override
@@ -39,8 +39,10 @@ public final class PeerPort implements Target {
     byte[] rest = Arrays.copyOfRange(input, 1, input.length);
     byte[] stream = input[0] % 2 == 0 ? rest : framed(rest);
     EmbeddedChannel channel = new EmbeddedChannel();
-    new ClientLimits(Capacity.of(0, 1_024)).admitPeer(channel);
-    channel.pipeline().addLast(new Connection(network(0, channel), channel, Connection.UNKNOWN));
+    new ClientLimits(ClientCapacity.of(0, 1_024)).admitPeer(channel);
+    channel
+        .pipeline()
+        .addLast(new PeerConnection(network(0, channel), channel, PeerConnection.UNKNOWN));
     int step = 1 + (input[0] & 0xFF);
     for (int at = 0; at < stream.length && channel.isOpen(); at += step) {
       channel.writeInbound(Unpooled.wrappedBuffer(stream, at, Math.min(step, stream.length - at)));
@@ -52,18 +54,18 @@ public final class PeerPort implements Target {
   public List<byte[]> seeds() {
     byte[] hello = network(1, new EmbeddedChannel()).handshake().hello(0).encode();
     return List.of(
-        new Writer().int8(255).raw(hello).toBytes(),
-        new Writer().int8(4).raw(framed(hello)).raw(framed(new byte[] {1, 2, 3})).toBytes());
+        new WireWriter().int8(255).raw(hello).toBytes(),
+        new WireWriter().int8(4).raw(framed(hello)).raw(framed(new byte[] {1, 2, 3})).toBytes());
   }
 
   /** A peer that has been let in may announce a message of the largest size. */
   @Override
   public long allowanceBytes() {
-    return Target.super.allowanceBytes() + Network.MAX_MESSAGE_BYTES;
+    return FuzzTarget.super.allowanceBytes() + Network.MAX_MESSAGE_BYTES;
   }
 
   private PeerNetwork network(int self, Channel channel) {
-    Halt halt =
+    HaltHandler halt =
         (reason, cause) -> LoggedFailures.note(cause instanceof SetupException ? null : cause);
     Loop loop = new NettyLoop(channel.eventLoop(), halt);
     var layout = new CurrentLayout(new Layout(file.cluster()));
@@ -84,7 +86,7 @@ public final class PeerPort implements Target {
 
   private static byte[] framed(byte[] message) {
     ByteBuf frame = Unpooled.buffer();
-    Frames.write(message, frame);
+    PeerFrameCodec.write(message, frame);
     return ByteBufUtil.getBytes(frame);
   }
 }

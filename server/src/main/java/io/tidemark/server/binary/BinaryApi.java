@@ -7,7 +7,7 @@ import io.tidemark.binary.Frame;
 import io.tidemark.server.runtime.NodeContext;
 import java.util.Objects;
 
-/** The binary protocol's front door. */
+/** The binary protocol's entry point. */
 public final class BinaryApi {
   /** A connection's first four bytes, as {@code ByteBuf.getInt} reads them. */
   public static final int MAGIC = Frame.MAGIC;
@@ -19,11 +19,11 @@ public final class BinaryApi {
 
   /** Serves a connection whose first bytes, still unread, are {@link #MAGIC}. */
   public static void install(ChannelPipeline pipeline, NodeContext node) {
-    Peer client = new Peer(pipeline.channel());
+    ClientChannel client = new ClientChannel(pipeline.channel());
     // A node's connections share one scheduler, which lives as long as its listening socket.
     Attribute<CallScheduler> shared =
         Objects.requireNonNullElse(pipeline.channel().parent(), pipeline.channel()).attr(SCHEDULER);
     shared.setIfAbsent(new CallScheduler(node.host().loop()));
-    pipeline.addLast(new Session(node, client, shared.get()));
+    pipeline.addLast(new BinarySession(node, client, shared.get()));
   }
 }

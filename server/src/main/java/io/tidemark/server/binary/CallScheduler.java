@@ -40,10 +40,10 @@ final class CallScheduler {
   }
 
   private void runSlice() {
-    long end = loop.now() + SLICE_MICROS;
+    long end = loop.nowMicros() + SLICE_MICROS;
     for (Runnable call; (call = next()) != null; ) {
       call.run();
-      if (loop.now() >= end) {
+      if (loop.nowMicros() >= end) {
         // Unlike a task, a timer lets the loop read its sockets first.
         loop.schedule(0, this::runSlice);
         return;

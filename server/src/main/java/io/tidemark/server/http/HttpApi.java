@@ -1,21 +1,21 @@
 package io.tidemark.server.http;
 
-import static io.tidemark.server.runtime.Right.ADMINISTER;
-import static io.tidemark.server.runtime.Right.HOLD;
-import static io.tidemark.server.runtime.Right.READ;
-import static io.tidemark.server.runtime.Right.SEND;
+import static io.tidemark.server.runtime.Permission.ADMINISTER;
+import static io.tidemark.server.runtime.Permission.HOLD;
+import static io.tidemark.server.runtime.Permission.READ;
+import static io.tidemark.server.runtime.Permission.SEND;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.util.AttributeKey;
-import io.tidemark.server.http.call.Engine;
+import io.tidemark.server.http.call.EngineGateway;
+import io.tidemark.server.http.connection.AccessControl;
 import io.tidemark.server.http.connection.BoundedHeaders;
-import io.tidemark.server.http.connection.Guard;
 import io.tidemark.server.http.connection.HttpConnection;
-import io.tidemark.server.http.connection.Route;
-import io.tidemark.server.http.connection.Router;
+import io.tidemark.server.http.connection.HttpRoute;
+import io.tidemark.server.http.connection.HttpRouter;
 import io.tidemark.server.http.ingest.IngestCalls;
 import io.tidemark.server.http.operate.AdminCalls;
 import io.tidemark.server.http.operate.MemberCalls;
@@ -24,7 +24,7 @@ import io.tidemark.server.http.operate.StatusCalls;
 import io.tidemark.server.http.operate.TimeToFinal;
 import io.tidemark.server.http.operate.WebFiles;
 import io.tidemark.server.http.read.ReadCalls;
-import io.tidemark.server.http.read.ResultStream;
+import io.tidemark.server.http.read.ResultEventStream;
 import io.tidemark.server.runtime.NodeContext;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -35,8 +35,9 @@ import java.util.Objects;
  * describes them.
  */
 public final class HttpApi {
-  private static final AttributeKey<Router> ROUTER = AttributeKey.valueOf(HttpApi.class, "router");
-  private static final int LONGEST_HEAD = 16 << 10;
+  private static final AttributeKey<HttpRouter> ROUTER =
+      AttributeKey.valueOf(HttpApi.class, "router");
+  private static final int MAX_HEAD_BYTES = 16 << 10;
 
   private HttpApi() {}
 
@@ -44,8 +45,8 @@ public final class HttpApi {
   public static void install(ChannelPipeline pipeline, NodeContext node) {
     HttpDecoderConfig limits =
         new HttpDecoderConfig()
-            .setMaxInitialLineLength(LONGEST_HEAD)
-            .setMaxHeaderSize(LONGEST_HEAD)
+            .setMaxInitialLineLength(MAX_HEAD_BYTES)
+            .setMaxHeaderSize(MAX_HEAD_BYTES)
             .setHeadersFactory(BoundedHeaders.FACTORY)
             .setTrailersFactory(BoundedHeaders.FACTORY)
             .setMaxChunkSize(1 << 20);
@@ -56,20 +57,22 @@ public final class HttpApi {
   }
 
   /** A node's connections share one router, which lives as long as its listening socket. */
-  private static Router routerOf(Channel listener, NodeContext node) {
+  private static HttpRouter routerOf(Channel listener, NodeContext node) {
     synchronized (listener.attr(ROUTER)) {
       if (listener.attr(ROUTER).get() == null) {
         boolean loopbackOnly =
             listener.localAddress() instanceof InetSocketAddress address
                 && address.getAddress().isLoopbackAddress();
-        listener.attr(ROUTER).set(new Router(routes(node), new Guard(node, loopbackOnly)));
+        listener
+            .attr(ROUTER)
+            .set(new HttpRouter(routes(node), new AccessControl(node, loopbackOnly)));
       }
       return listener.attr(ROUTER).get();
     }
   }
 
-  private static List<Route> routes(NodeContext node) {
-    Engine engine = new Engine(node);
+  private static List<HttpRoute> routes(NodeContext node) {
+    EngineGateway engine = new EngineGateway(node);
     TimeToFinal timeToFinal = new TimeToFinal(engine);
     IngestCalls ingest = new IngestCalls(engine);
     ReadCalls read = new ReadCalls(engine);
@@ -77,37 +80,40 @@ public final class HttpApi {
     AdminCalls admin = new AdminCalls(node);
     MemberCalls members = new MemberCalls(node, engine);
     return List.of(
-        Route.of("POST /v1/events", SEND, ingest::events).withLargeBody(),
-        Route.of("PUT /v1/holds/{name}", HOLD, ingest::placeHold),
-        Route.of("DELETE /v1/holds/{name}", HOLD, ingest::liftHold),
-        Route.of("GET /v1/windows/{window}?wait&local", READ, read::window),
-        Route.of("GET /v1/windows/{window}/keys/{key}?wait&local", READ, read::result),
-        Route.of(
+        HttpRoute.of("POST /v1/events", SEND, ingest::events).withLargeBody(),
+        HttpRoute.of("PUT /v1/holds/{name}", HOLD, ingest::placeHold),
+        HttpRoute.of("DELETE /v1/holds/{name}", HOLD, ingest::liftHold),
+        HttpRoute.of("GET /v1/windows/{window}?wait&local", READ, read::window),
+        HttpRoute.of("GET /v1/windows/{window}/keys/{key}?wait&local", READ, read::result),
+        HttpRoute.of(
             "GET /v1/windows/{window}/keys/{key}/pairs?wait&local&limit&grade&cursor&authorization",
             READ,
             read::pairs),
-        Route.of("GET /v1/windows/{window}/keys/{key}/events?wait&local&limit", READ, read::events),
-        Route.of("GET /v1/keys/{key}/events/{id}?wait&local&kind&sent", READ, read::event),
-        Route.of("GET /v1/busiest?limit", READ, read::busiest),
-        Route.of(
-            "GET /v1/results?from&key&provisional", READ, call -> ResultStream.open(engine, call)),
-        Route.of("GET /v1/status", READ, status::status),
-        Route.of("GET /v1/cluster", READ, status::cluster),
-        Route.of("GET /metrics", READ, new Metrics(node, engine, timeToFinal)::scrape),
-        Route.open("GET /healthz", status::health),
-        Route.open("GET /readyz", status::readiness),
-        Route.of("GET /v1/members", READ, members::list),
-        Route.of("POST /v1/members/add", ADMINISTER, members::add),
-        Route.of("POST /v1/members/remove", ADMINISTER, members::remove),
-        Route.of("POST /v1/members/gone", ADMINISTER, members::declareGone),
-        Route.of("PUT /v1/nodes/{name}/address", ADMINISTER, admin::move),
-        Route.of("POST /v1/nodes/{name}/faults/{fault}", ADMINISTER, admin::passOn),
-        Route.of("POST /v1/clock/accept", ADMINISTER, status::acceptClockJump),
-        Route.of("POST /v1/faults/clock", ADMINISTER, admin::clock),
-        Route.of("POST /v1/faults/cut", ADMINISTER, admin::cut),
-        Route.of("POST /v1/faults/slow", ADMINISTER, admin::slow),
-        Route.open("GET /", call -> WebFiles.get("index.html")),
-        Route.open("GET /openapi.yaml", call -> WebFiles.get("openapi.yaml")),
-        Route.open("GET /page/{file}", call -> WebFiles.get(call.name("file"))));
+        HttpRoute.of(
+            "GET /v1/windows/{window}/keys/{key}/events?wait&local&limit", READ, read::events),
+        HttpRoute.of("GET /v1/keys/{key}/events/{id}?wait&local&kind&sent", READ, read::event),
+        HttpRoute.of("GET /v1/busiest?limit", READ, read::busiest),
+        HttpRoute.of(
+            "GET /v1/results?from&key&provisional",
+            READ,
+            call -> ResultEventStream.open(engine, call)),
+        HttpRoute.of("GET /v1/status", READ, status::status),
+        HttpRoute.of("GET /v1/cluster", READ, status::cluster),
+        HttpRoute.of("GET /metrics", READ, new Metrics(node, engine, timeToFinal)::scrape),
+        HttpRoute.open("GET /healthz", status::health),
+        HttpRoute.open("GET /readyz", status::readiness),
+        HttpRoute.of("GET /v1/members", READ, members::list),
+        HttpRoute.of("POST /v1/members/add", ADMINISTER, members::add),
+        HttpRoute.of("POST /v1/members/remove", ADMINISTER, members::remove),
+        HttpRoute.of("POST /v1/members/gone", ADMINISTER, members::declareGone),
+        HttpRoute.of("PUT /v1/nodes/{name}/address", ADMINISTER, admin::move),
+        HttpRoute.of("POST /v1/nodes/{name}/faults/{fault}", ADMINISTER, admin::passOn),
+        HttpRoute.of("POST /v1/clock/accept", ADMINISTER, status::acceptClockJump),
+        HttpRoute.of("POST /v1/faults/clock", ADMINISTER, admin::clock),
+        HttpRoute.of("POST /v1/faults/cut", ADMINISTER, admin::cut),
+        HttpRoute.of("POST /v1/faults/slow", ADMINISTER, admin::slow),
+        HttpRoute.open("GET /", call -> WebFiles.get("index.html")),
+        HttpRoute.open("GET /openapi.yaml", call -> WebFiles.get("openapi.yaml")),
+        HttpRoute.open("GET /page/{file}", call -> WebFiles.get(call.name("file"))));
   }
 }

@@ -2,15 +2,15 @@ package io.tidemark.server.launch;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.ReplacedException;
-import io.tidemark.node.Shutdown;
+import io.tidemark.node.GracefulShutdown;
 import io.tidemark.server.http.read.ReadCalls;
-import io.tidemark.server.limits.Capacity;
+import io.tidemark.server.limits.ClientCapacity;
 import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.ClusterFile;
-import io.tidemark.server.runtime.CutFile;
+import io.tidemark.server.runtime.NetworkCutFile;
 import io.tidemark.server.runtime.RemovalMark;
 import io.tidemark.server.runtime.SetupException;
-import io.tidemark.server.runtime.Threads;
+import io.tidemark.server.runtime.SharedThreads;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -39,9 +39,9 @@ public final class NodeProcess {
   private static final int REFUSED = 78;
 
   /** Once starting is over, and not on a machine that is crowded with processes. */
-  private static final int REHEARSE_AFTER_SECONDS = 5;
+  private static final int WARM_UP_AFTER_SECONDS = 5;
 
-  private static final int MOST_REHEARSING = 16;
+  private static final int MAX_WARMING_UP = 16;
 
   private final Path config;
   private final List<RunningNode> nodes = new CopyOnWriteArrayList<>();
@@ -73,16 +73,17 @@ public final class NodeProcess {
 
   private void start(List<String> names, boolean insecure) {
     ClusterFile file = ClusterFile.read(config);
-    var threads = new Threads(names.size());
-    var limits = new ClientLimits(Capacity.ofThisProcess()).tickOn(threads.nextHttpLoop());
+    var threads = new SharedThreads(names.size());
+    var limits = new ClientLimits(ClientCapacity.ofThisProcess()).tickOn(threads.nextHttpLoop());
     var shared =
-        new Neighbourhood(
+        new ProcessContext(
             file, new Layout(file.cluster()), threads, limits, names.size(), insecure);
     notRemoved.set(names.size());
     for (String name : names) {
       // Side by side, since a node may have to wait for another of this process to tell it its
       // place.
-      CompletableFuture.supplyAsync(() -> Identity.find(shared, name), shared.threads().blocking())
+      CompletableFuture.supplyAsync(
+              () -> NodeIdentity.find(shared, name), shared.threads().blocking())
           .thenCompose(identity -> start(shared, name, identity))
           .exceptionally(
               failure -> {
@@ -96,18 +97,18 @@ public final class NodeProcess {
     if (file.simulated()) {
       shared
           .threads()
-          .chores()
+          .background()
           .scheduleWithFixedDelay(() -> followCut(nodes), 500, 500, TimeUnit.MILLISECONDS);
     }
-    if (Integer.getInteger("tidemark.processes", 1) <= MOST_REHEARSING) {
+    if (Integer.getInteger("tidemark.processes", 1) <= MAX_WARMING_UP) {
       CompletableFuture.runAsync(
-          ReadCalls::rehearsePairs,
+          ReadCalls::warmUpPairs,
           CompletableFuture.delayedExecutor(
-              REHEARSE_AFTER_SECONDS, TimeUnit.SECONDS, shared.threads().blocking()));
+              WARM_UP_AFTER_SECONDS, TimeUnit.SECONDS, shared.threads().blocking()));
     }
   }
 
-  private CompletableFuture<?> start(Neighbourhood shared, String name, Identity identity) {
+  private CompletableFuture<?> start(ProcessContext shared, String name, NodeIdentity identity) {
     if (identity.isRemoved()) {
       identity.entry().data().toFile().mkdirs();
       removed(shared.file(), name);
@@ -140,7 +141,8 @@ public final class NodeProcess {
   private void shutDown() {
     CompletableFuture.allOf(
             nodes.stream().map(RunningNode::shutDown).toArray(CompletableFuture<?>[]::new))
-        .completeOnTimeout(null, Shutdown.LIMIT_MICROS + Micros.SECOND, TimeUnit.MICROSECONDS)
+        .completeOnTimeout(
+            null, GracefulShutdown.LIMIT_MICROS + Micros.SECOND, TimeUnit.MICROSECONDS)
         .join();
     LOG.info("Stopped, as asked.");
     Runtime.getRuntime().halt(0);
@@ -162,7 +164,7 @@ public final class NodeProcess {
 
   private void followCut(List<RunningNode> followers) {
     try {
-      CutFile.Cut cut = new CutFile(config.getParent()).read();
+      NetworkCutFile.Cut cut = new NetworkCutFile(config.getParent()).read();
       followers.forEach(node -> node.follow(cut));
     } catch (IOException e) {
       LOG.warn("Can't read which nodes are cut off: {}", e.toString());

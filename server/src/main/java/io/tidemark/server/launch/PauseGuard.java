@@ -13,26 +13,26 @@ import java.util.function.LongSupplier;
  */
 final class PauseGuard {
   /** Connections accepted this soon after a pause were made during it. */
-  private static final long BACKLOG = 250 * Micros.MILLI;
+  private static final long BACKLOG_MICROS = 250 * Micros.MILLI;
 
   private final LongSupplier monotonic;
-  private final long horizon;
-  private volatile long lastBeat;
-  private volatile long staleBefore = Long.MIN_VALUE;
+  private final long horizonMicros;
+  private volatile long lastBeatMicros;
+  private volatile long staleBeforeMicros = Long.MIN_VALUE;
 
-  PauseGuard(LongSupplier monotonic, long horizon) {
+  PauseGuard(LongSupplier monotonic, long horizonMicros) {
     this.monotonic = monotonic;
-    this.horizon = horizon;
-    lastBeat = monotonic.getAsLong();
+    this.horizonMicros = horizonMicros;
+    lastBeatMicros = monotonic.getAsLong();
   }
 
   /** Call it several times in each horizon. */
   void beat() {
     long now = monotonic.getAsLong();
-    if (now - lastBeat > horizon) {
-      staleBefore = now + BACKLOG;
+    if (now - lastBeatMicros > horizonMicros) {
+      staleBeforeMicros = now + BACKLOG_MICROS;
     }
-    lastBeat = now;
+    lastBeatMicros = now;
   }
 
   /** For the head of a new connection's pipeline. */
@@ -42,7 +42,8 @@ final class PauseGuard {
       @Override
       public void channelRead(ChannelHandlerContext context, Object bytes) {
         // A read may come before the first beat after the pause.
-        if (monotonic.getAsLong() - lastBeat > horizon || accepted < staleBefore) {
+        if (monotonic.getAsLong() - lastBeatMicros > horizonMicros
+            || accepted < staleBeforeMicros) {
           ((ByteBuf) bytes).release();
           context.close();
         } else {

@@ -4,33 +4,33 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.tidemark.clock.SimulatedClock;
 import io.tidemark.host.ClockSource;
 import io.tidemark.host.Counters;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
+import io.tidemark.host.SimulatedClock;
 import io.tidemark.lane.store.UnusableFolderException;
 import io.tidemark.node.Node;
-import io.tidemark.node.Service;
+import io.tidemark.node.NodeService;
 import io.tidemark.server.limits.ClientLimits;
-import io.tidemark.server.runtime.Address;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.ChronyClock;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.CurrentLayout;
-import io.tidemark.server.runtime.CutFile;
 import io.tidemark.server.runtime.FaultControls;
 import io.tidemark.server.runtime.FolderDisk;
-import io.tidemark.server.runtime.Halt;
+import io.tidemark.server.runtime.HaltHandler;
+import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.NettyLoop;
+import io.tidemark.server.runtime.NetworkCutFile;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.NodeEntry;
-import io.tidemark.server.runtime.Notice;
+import io.tidemark.server.runtime.PipelineEvent;
 import io.tidemark.server.runtime.SetupException;
+import io.tidemark.server.runtime.SharedThreads;
 import io.tidemark.server.runtime.Sockets;
 import io.tidemark.server.runtime.SystemTime;
-import io.tidemark.server.runtime.Threads;
 import io.tidemark.server.security.Tls;
 import io.tidemark.server.security.Tokens;
 import io.tidemark.server.transport.AddressBook;
@@ -56,9 +56,9 @@ final class RunningNode implements NodeContext {
   private static final Logger LOG = LoggerFactory.getLogger("Node");
 
   /** A process that was just killed holds its lock and ports for a moment. */
-  private static final Duration LOCK_PATIENCE = Duration.ofSeconds(3);
+  private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(3);
 
-  private final Neighbourhood shared;
+  private final ProcessContext shared;
   private final ClusterFile file;
   private final int self;
   private final String name;
@@ -81,14 +81,14 @@ final class RunningNode implements NodeContext {
   private String followedCut = "";
   private Set<Integer> followedVictims = Set.of();
 
-  RunningNode(Neighbourhood shared, Identity identity, Halt haltProcess) {
+  RunningNode(ProcessContext shared, NodeIdentity identity, HaltHandler haltProcess) {
     this.shared = shared;
     self = identity.self();
     file = shared.file();
     name = identity.layout().cluster().name(self);
     entry = identity.entry();
     // What a removed node had under way may fail, since its folder may be deleted.
-    Halt halt =
+    HaltHandler halt =
         (reason, cause) -> {
           if (!removed.isDone()) {
             haltProcess.halt(reason, cause);
@@ -100,7 +100,7 @@ final class RunningNode implements NodeContext {
     var counters = new Counters();
     var disk = new FolderDisk(entry.data(), new DiskErrorLog(name, counters));
     folderLock = lock(disk, entry.data());
-    Threads threads = shared.threads();
+    SharedThreads threads = shared.threads();
     EventLoop thread = threads.nextNodeLoop();
     var layout = new CurrentLayout(identity.layout());
     loop = new NettyLoop(thread, halt);
@@ -145,7 +145,7 @@ final class RunningNode implements NodeContext {
     } else {
       LOG.info("{}: Handing its work over, to shut down.", name);
       clientListener.close();
-      tellClients(Notice.SHUTTING_DOWN);
+      tellClients(PipelineEvent.SHUTTING_DOWN);
       host.loop().execute(() -> engine.shutDown(() -> done.complete(null)));
     }
     return done;
@@ -157,7 +157,7 @@ final class RunningNode implements NodeContext {
   }
 
   /** Applies a simulated cut if it is new, or names a node that has joined since. */
-  synchronized void follow(CutFile.Cut cut) {
+  synchronized void follow(NetworkCutFile.Cut cut) {
     Set<Integer> victims =
         cut.victims().stream()
             .map(host.layout().cluster()::numberOf)
@@ -171,7 +171,7 @@ final class RunningNode implements NodeContext {
   }
 
   private void membersChanged() {
-    tellClients(Notice.MEMBERS_CHANGED);
+    tellClients(PipelineEvent.MEMBERS_CHANGED);
     if (!host.layout().isMember(self)) {
       loop.execute(this::stop);
     }
@@ -192,7 +192,7 @@ final class RunningNode implements NodeContext {
     }
   }
 
-  private void tellClients(Notice notice) {
+  private void tellClients(PipelineEvent notice) {
     clients.forEach(client -> client.pipeline().fireUserEventTriggered(notice));
   }
 
@@ -202,7 +202,7 @@ final class RunningNode implements NodeContext {
   }
 
   @Override
-  public Service service() {
+  public NodeService service() {
     return engine;
   }
 
@@ -233,7 +233,7 @@ final class RunningNode implements NodeContext {
 
   @Override
   public void moved(int node, String peerAddress, String clientAddress) {
-    network.moved(node, Address.parse(peerAddress), Address.parse(clientAddress));
+    network.moved(node, HostPort.parse(peerAddress), HostPort.parse(clientAddress));
   }
 
   private CompletableFuture<Channel> open() {
@@ -242,14 +242,14 @@ final class RunningNode implements NodeContext {
       network.deliverTo(node::receive);
       network.reportLostConnectionsTo(node::connectionLost);
       network.showLayoutsTo(node::learn);
-      network.tellRivals(node.lanes()::incarnationNotices);
+      network.tellDuplicates(node.lanes()::incarnationNotices);
       engine = node;
     } catch (IOException | DiskUnavailableException | UnusableFolderException e) {
       String reason = e instanceof IOException ? e.toString() : e.getMessage();
       throw new SetupException("Refusing to start from " + entry.data() + ". " + reason, e);
     }
-    long horizon = file.cluster().settings().horizon();
-    var guard = new PauseGuard(host.loop()::now, horizon);
+    long horizon = file.cluster().settings().horizonMicros();
+    var guard = new PauseGuard(host.loop()::nowMicros, horizon);
     host.loop().every(Math.min(horizon / 8, 250 * Micros.MILLI), guard::beat);
     return Sockets.listen(
         setup.thread(),
@@ -261,7 +261,7 @@ final class RunningNode implements NodeContext {
           clients.add(channel);
           channel.pipeline().addLast(guard.watch());
           setup.tls().acceptClient(channel);
-          channel.pipeline().addLast(new FrontDoor(this, shared.threads()));
+          channel.pipeline().addLast(new ProtocolSniffer(this, shared.threads()));
         });
   }
 
@@ -269,18 +269,18 @@ final class RunningNode implements NodeContext {
     if (simulated != null) {
       return simulated.start(SystemTime::micros);
     }
-    if (file.clockBound() > 0) {
-      return SystemTime.within(file.clockBound());
+    if (file.clockBoundMicros() > 0) {
+      return SystemTime.within(file.clockBoundMicros());
     }
     var chrony = new ChronyClock();
-    shared.threads().chores().scheduleWithFixedDelay(chrony::poll, 0, 1, TimeUnit.SECONDS);
+    shared.threads().background().scheduleWithFixedDelay(chrony::poll, 0, 1, TimeUnit.SECONDS);
     return chrony;
   }
 
-  private InetSocketAddress bindAddress(Address advertised) {
+  private InetSocketAddress bindAddress(HostPort advertised) {
     String listen = entry.listen();
     InetSocketAddress address =
-        (listen == null ? advertised : new Address(listen, advertised.port())).resolve();
+        (listen == null ? advertised : new HostPort(listen, advertised.port())).resolve();
     if (address.isUnresolved()) {
       throw new SetupException(
           "Can't find the host "
@@ -300,7 +300,7 @@ final class RunningNode implements NodeContext {
 
   private static Closeable lock(FolderDisk disk, Path folder) {
     try {
-      for (long deadline = System.nanoTime() + LOCK_PATIENCE.toNanos();
+      for (long deadline = System.nanoTime() + LOCK_TIMEOUT.toNanos();
           System.nanoTime() < deadline;
           LockSupport.parkNanos(20_000_000)) {
         Closeable lock = disk.lock();

@@ -10,7 +10,7 @@ import io.tidemark.host.TableHash;
 import io.tidemark.host.Tuning;
 import io.tidemark.host.Worker;
 import io.tidemark.server.runtime.CurrentLayout;
-import io.tidemark.server.runtime.Halt;
+import io.tidemark.server.runtime.HaltHandler;
 import io.tidemark.server.runtime.NettyLoop;
 import io.tidemark.server.runtime.PoolWorker;
 import io.tidemark.server.transport.PeerSetup;
@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
 
 /** The real world, as one node's engine sees it. */
 final class ServerHost implements Host {
-  private final Neighbourhood shared;
+  private final ProcessContext shared;
   private final int self;
   private final Loop loop;
   private final Map<Integer, NettyLoop> ownerLoops = new ConcurrentHashMap<>();
@@ -31,13 +31,14 @@ final class ServerHost implements Host {
   private final Disk disk;
   private final ClockSource clock;
   private final Counters counters;
-  private final Halt halt;
+  private final HaltHandler halt;
   private final TableHash tableHash = new TableHash(new SecureRandom().nextLong());
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
   private final CurrentLayout layout;
 
-  ServerHost(Neighbourhood shared, PeerSetup setup, Network network, Disk disk, ClockSource clock) {
+  ServerHost(
+      ProcessContext shared, PeerSetup setup, Network network, Disk disk, ClockSource clock) {
     this.shared = shared;
     layout = setup.layout();
     this.network = network;

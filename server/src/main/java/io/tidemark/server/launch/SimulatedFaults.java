@@ -1,8 +1,8 @@
 package io.tidemark.server.launch;
 
-import io.tidemark.clock.SimulatedClock;
+import io.tidemark.host.SimulatedClock;
 import io.tidemark.server.runtime.FaultControls;
-import io.tidemark.server.runtime.Security;
+import io.tidemark.server.runtime.SecurityConfig;
 import io.tidemark.server.security.Credentials;
 import io.tidemark.server.transport.Impairments;
 import io.tidemark.time.Micros;
@@ -12,7 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A simulated node's clock and network, ready to be broken. Each fault is logged. */
-record SimulatedFaults(String name, SimulatedClock clock, Impairments network, Security security)
+record SimulatedFaults(
+    String name, SimulatedClock clock, Impairments network, SecurityConfig security)
     implements FaultControls {
   private static final Logger LOG = LoggerFactory.getLogger("Fault");
 

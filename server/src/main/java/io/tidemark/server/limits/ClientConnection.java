@@ -28,11 +28,11 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   // These three are guarded by the limits.
   final long[] held = new long[Resource.COUNT];
-  Account account;
+  ClientAccount account;
   boolean evicted;
 
   volatile long waitingSinceTick;
-  volatile Wait wait = Wait.FIRST_REQUEST;
+  volatile ClientDeadline wait = ClientDeadline.FIRST_REQUEST;
 
   ClientConnection(ClientLimits limits, Channel channel) {
     this.limits = limits;
@@ -64,14 +64,14 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** Starts the client's time afresh. Only on the channel's thread. */
-  public void await(Wait next) {
+  public void await(ClientDeadline next) {
     bodyBytes = 0;
     waitingSinceTick = limits.ticks();
     wait = next;
   }
 
   /** The same, but a wait of this kind that has already begun goes on. */
-  public void keepAwaiting(Wait next) {
+  public void keepAwaiting(ClientDeadline next) {
     if (wait != next) {
       await(next);
     }
@@ -84,11 +84,11 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
-    if (wait == Wait.NEXT_REQUEST) {
-      await(Wait.HEADERS);
-    } else if (wait == Wait.BODY
+    if (wait == ClientDeadline.NEXT_REQUEST) {
+      await(ClientDeadline.HEADERS);
+    } else if (wait == ClientDeadline.BODY
         && (bodyBytes += ((ByteBuf) bytes).readableBytes()) >= PROGRESS_BYTES) {
-      await(Wait.BODY);
+      await(ClientDeadline.BODY);
     }
     context.fireChannelRead(bytes);
   }
@@ -99,10 +99,10 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   /** Whether the client has the next move. Between requests, it has only if none is under way. */
   boolean isWaitingForClient() {
-    Wait now = wait;
+    ClientDeadline now = wait;
     return now.isBetweenRequests()
         ? held(Resource.REQUEST_BYTES) + held(Resource.QUERIES) == 0
-        : now != Wait.NOTHING;
+        : now != ClientDeadline.NOTHING;
   }
 
   /** Closes the socket itself, since TLS would wait for the client to read its last words. */

@@ -21,12 +21,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Shares a process's {@link Capacity} among its clients, and closes connections that miss a
+ * Shares a process's {@link ClientCapacity} among its clients, and closes connections that miss a
  * deadline. Any thread may call it.
  *
  * <p>When a resource runs out, room is made by closing connections that hold some of it, in the
- * order of {@link Standing}; if there is none to close, the request is refused. A token that has
- * reached its share can displace only its own connections, and a stranger only strangers. So a
+ * order of {@link EvictionRank}; if there is none to close, the request is refused. A token that
+ * has reached its share can displace only its own connections, and a stranger only strangers. So a
  * flood competes with itself.
  */
 public final class ClientLimits {
@@ -46,7 +46,7 @@ public final class ClientLimits {
   static final LimitException OVER = new LimitException(Kind.TIMED_OUT, "The call is over.");
 
   /** Who gives way first. */
-  private enum Standing {
+  private enum EvictionRank {
     STRANGER,
     /** Idle, or slow to send or to read, for a second or more. */
     STALLED,
@@ -63,27 +63,29 @@ public final class ClientLimits {
       Map<Label, Long> held,
       Map<Label, Long> refusals,
       Map<Label, Long> evictions,
-      Map<Wait, Long> timeouts) {}
+      Map<ClientDeadline, Long> timeouts) {}
 
-  private final Capacity capacity;
+  private final ClientCapacity capacity;
   private final long[] held = new long[Resource.COUNT];
-  private final Map<Object, Account> accounts = new HashMap<>();
+  private final Map<Object, ClientAccount> accounts = new HashMap<>();
   private final Set<ClientConnection> open = new LinkedHashSet<>();
   private final Map<Resource, Set<ClientConnection>> holders = new EnumMap<>(Resource.class);
   private final Map<Label, Long> refusals = new HashMap<>();
   private final Map<Label, Long> evictions = new HashMap<>();
-  private final Map<Wait, Long> timeouts = new EnumMap<>(Wait.class);
+  private final Map<ClientDeadline, Long> timeouts = new EnumMap<>(ClientDeadline.class);
   private volatile long ticks;
   private long nextWarningTick;
 
-  public ClientLimits(Capacity capacity) {
+  public ClientLimits(ClientCapacity capacity) {
     this.capacity = capacity;
     for (Resource resource : RESOURCES) {
       holders.put(resource, new LinkedHashSet<>());
       refusals.put(new Label(resource, Caller.STRANGER.name()), 0L);
       evictions.put(new Label(resource, Caller.STRANGER.name()), 0L);
     }
-    Arrays.stream(Wait.values()).filter(Wait::hasDeadline).forEach(wait -> timeouts.put(wait, 0L));
+    Arrays.stream(ClientDeadline.values())
+        .filter(ClientDeadline::hasDeadline)
+        .forEach(wait -> timeouts.put(wait, 0L));
   }
 
   /** Starts to enforce the deadlines. */
@@ -92,7 +94,7 @@ public final class ClientLimits {
     return this;
   }
 
-  public Capacity capacity() {
+  public ClientCapacity capacity() {
     return capacity;
   }
 
@@ -121,7 +123,7 @@ public final class ClientLimits {
   }
 
   private synchronized void enter(ClientConnection connection, Object network, Resource socket) {
-    Account account = accountOf(network, Caller.STRANGER);
+    ClientAccount account = accountOf(network, Caller.STRANGER);
     if (open.size() >= capacity.sockets() + CLOSING_SOCKETS) {
       throw refuse(account, socket, Kind.NODE_FULL);
     }
@@ -148,7 +150,7 @@ public final class ClientLimits {
     if (caller.isStranger() || caller.equals(connection.account.caller)) {
       return;
     }
-    Account account = accountOf(caller, caller);
+    ClientAccount account = accountOf(caller, caller);
     makeRoom(connection, account, Resource.CONNECTIONS, 1);
     giveBackSocket(connection);
     for (int i = 0; i < Resource.COUNT; i++) {
@@ -163,7 +165,7 @@ public final class ClientLimits {
   /** Gives back its socket. Its leases are given back by those who do the work. */
   synchronized void forget(ClientConnection connection) {
     if (open.remove(connection)) {
-      connection.wait = Wait.NOTHING;
+      connection.wait = ClientDeadline.NOTHING;
       giveBackSocket(connection);
       leave(connection);
     }
@@ -182,7 +184,7 @@ public final class ClientLimits {
     ticks++;
     List<ClientConnection> late = new ArrayList<>();
     for (ClientConnection connection : open) {
-      Wait wait = connection.wait;
+      ClientDeadline wait = connection.wait;
       if (!connection.evicted
           && wait.hasDeadline()
           && ticks - connection.waitingSinceTick > (long) wait.seconds * TICKS_PER_SECOND) {
@@ -191,7 +193,7 @@ public final class ClientLimits {
       }
     }
     for (ClientConnection connection : late) {
-      Wait wait = connection.wait;
+      ClientDeadline wait = connection.wait;
       String detail = "The client took over %d s to %s.".formatted(wait.seconds, wait.task);
       evict(connection, new LimitException(Kind.TIMED_OUT, detail));
     }
@@ -212,7 +214,8 @@ public final class ClientLimits {
     makeRoom(asker, asker.account, resource, amount);
   }
 
-  private void makeRoom(ClientConnection asker, Account account, Resource resource, long amount) {
+  private void makeRoom(
+      ClientConnection asker, ClientAccount account, Resource resource, long amount) {
     while (true) {
       boolean nodeFull = held[resource.ordinal()] + amount > capacity.total(resource);
       boolean tokenFull =
@@ -231,15 +234,19 @@ public final class ClientLimits {
   }
 
   private ClientConnection chooseVictim(
-      ClientConnection asker, Account account, Resource resource, long amount, boolean ownOnly) {
+      ClientConnection asker,
+      ClientAccount account,
+      Resource resource,
+      long amount,
+      boolean ownOnly) {
     Comparator<ClientConnection> amongEquals =
         Comparator.<ClientConnection>comparingLong(each -> -each.account.held(resource))
             .thenComparingLong(each -> each.waitingSinceTick);
     ClientConnection victim = null;
-    Standing lowest = Standing.SAFE;
+    EvictionRank lowest = EvictionRank.SAFE;
     for (ClientConnection holder : holders.get(resource)) {
       if (holder != asker && (!ownOnly || holder.account == account)) {
-        Standing standing = standingOf(holder, account, resource, amount);
+        EvictionRank standing = standingOf(holder, account, resource, amount);
         if (standing.compareTo(lowest) < 0
             || standing == lowest && victim != null && amongEquals.compare(holder, victim) < 0) {
           victim = holder;
@@ -250,19 +257,19 @@ public final class ClientLimits {
     return victim;
   }
 
-  private Standing standingOf(
-      ClientConnection holder, Account asking, Resource resource, long amount) {
+  private EvictionRank standingOf(
+      ClientConnection holder, ClientAccount asking, Resource resource, long amount) {
     if (holder.account.caller.isStranger()) {
-      return Standing.STRANGER;
+      return EvictionRank.STRANGER;
     } else if (asking.caller.isStranger()) {
-      return Standing.SAFE;
+      return EvictionRank.SAFE;
     } else if (holder.isWaitingForClient()
         && ticks - holder.waitingSinceTick > STALLED_AFTER_TICKS) {
-      return Standing.STALLED;
+      return EvictionRank.STALLED;
     }
     return holder.account.held(resource) > asking.held(resource) + amount
-        ? Standing.OVER_FAIR_SHARE
-        : Standing.SAFE;
+        ? EvictionRank.OVER_FAIR_SHARE
+        : EvictionRank.SAFE;
   }
 
   /** All that it holds counts as free at once, and it can take no more. */
@@ -291,12 +298,12 @@ public final class ClientLimits {
     }
   }
 
-  private Account accountOf(Object key, Caller caller) {
-    Account known = accounts.get(key);
-    return known != null ? known : new Account(key, caller);
+  private ClientAccount accountOf(Object key, Caller caller) {
+    ClientAccount known = accounts.get(key);
+    return known != null ? known : new ClientAccount(key, caller);
   }
 
-  private void join(ClientConnection connection, Account account) {
+  private void join(ClientConnection connection, ClientAccount account) {
     accounts.put(account.key, account);
     account.connections++;
     connection.account = account;
@@ -304,29 +311,30 @@ public final class ClientLimits {
 
   /** There are few tokens, and their accounts stay. There is no end of addresses. */
   private void leave(ClientConnection connection) {
-    Account account = connection.account;
+    ClientAccount account = connection.account;
     if (--account.connections == 0 && account.caller.isStranger()) {
       accounts.remove(account.key);
     }
   }
 
   /** Without tokens all callers are one, which may have everything. Strangers give way anyway. */
-  private static boolean hasShare(Account account) {
+  private static boolean hasShare(ClientAccount account) {
     return !account.caller.isStranger() && !account.caller.equals(Caller.ANYONE);
   }
 
-  private long shareOf(Account account, Resource resource) {
+  private long shareOf(ClientAccount account, Resource resource) {
     return hasShare(account) ? capacity.tokenShare(resource) : capacity.total(resource);
   }
 
-  private LimitException refuse(Account account, Resource resource, Kind kind) {
+  private LimitException refuse(ClientAccount account, Resource resource, Kind kind) {
     refusals.merge(new Label(resource, account.caller.name()), 1L, Long::sum);
     String remedy =
         kind == Kind.TOO_LARGE ? "Ask for less at a time." : "Try again, or try another node.";
     return explain(account, resource, kind, remedy);
   }
 
-  private LimitException explain(Account account, Resource resource, Kind kind, String outcome) {
+  private LimitException explain(
+      ClientAccount account, Resource resource, Kind kind, String outcome) {
     String limit =
         (kind == Kind.NODE_FULL ? capacity.total(resource) : shareOf(account, resource))
             + " "

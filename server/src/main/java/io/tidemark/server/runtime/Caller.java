@@ -7,18 +7,18 @@ import java.util.Set;
  *
  * @param name the token's name in the cluster file
  */
-public record Caller(String name, Set<Right> rights) {
+public record Caller(String name, Set<Permission> permissions) {
   /** Has shown no token, or an unknown one, to a cluster that has tokens. */
   public static final Caller STRANGER = new Caller("(stranger)", Set.of());
 
   /** Every caller of a cluster that runs without credentials. */
-  public static final Caller ANYONE = new Caller("(no token)", Set.of(Right.values()));
+  public static final Caller ANYONE = new Caller("(no token)", Set.of(Permission.values()));
 
-  public boolean may(Right right) {
-    return rights.contains(right);
+  public boolean may(Permission permission) {
+    return permissions.contains(permission);
   }
 
   public boolean isStranger() {
-    return rights.isEmpty();
+    return permissions.isEmpty();
   }
 }

@@ -25,7 +25,7 @@ public final class ChronyClock implements ClockSource {
   /** The columns of {@code chronyc -c tracking}. */
   private static final int OFFSET = 4, ROOT_DELAY = 10, ROOT_DISPERSION = 11, LEAP_STATUS = 13;
 
-  private record Sample(long systemTime, long monotonic, long bound) {}
+  private record Sample(long systemTimeMicros, long monotonicMicros, long boundMicros) {}
 
   private final List<String> command;
   private volatile Sample sample;
@@ -58,10 +58,10 @@ public final class ChronyClock implements ClockSource {
       return null;
     }
     long now = SystemTime.micros();
-    long elapsed = System.nanoTime() / 1_000 - last.monotonic;
+    long elapsed = System.nanoTime() / 1_000 - last.monotonicMicros;
     // If somebody has set the system clock since the poll, it may be wrong by that much more.
-    long stepped = Math.abs(now - last.systemTime - elapsed);
-    long bound = last.bound + stepped + elapsed * DRIFT_PPM / 1_000_000 + 1;
+    long stepped = Math.abs(now - last.systemTimeMicros - elapsed);
+    long bound = last.boundMicros + stepped + elapsed * DRIFT_PPM / 1_000_000 + 1;
     return new Stamp(now - bound, now + bound);
   }
 
@@ -76,7 +76,7 @@ public final class ChronyClock implements ClockSource {
     long systemTime = SystemTime.micros();
     long monotonic = System.nanoTime() / 1_000;
     try {
-      sample = new Sample(systemTime, monotonic, bound(ask()));
+      sample = new Sample(systemTime, monotonic, boundMicros(ask()));
       trouble = null;
     } catch (IOException e) {
       if (!e.getMessage().equals(trouble)) {
@@ -104,13 +104,13 @@ public final class ChronyClock implements ClockSource {
                   LOG.warn(
                       "This node does not narrow its clock's interval, because {}. Set 'maxslewrate {}' for chronyd, and restart it.",
                       why,
-                      ChronySlewRate.MOST_PPM),
+                      ChronySlewRate.MAX_PPM),
               () -> slewsGently = true);
     }
   }
 
   /** As chrony's manual has it: the offset, plus the root dispersion, plus half the root delay. */
-  static long bound(String tracking) throws IOException {
+  static long boundMicros(String tracking) throws IOException {
     String[] columns = tracking.split(",");
     if (columns.length <= LEAP_STATUS) {
       throw new IOException("chronyc said '" + tracking + "'");

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  */
 final class ChronySlewRate {
   /** With 100 ppm for an error in the frequency, this makes the 500 that the engine allows for. */
-  static final int MOST_PPM = 400;
+  static final int MAX_PPM = 400;
 
   private static final double DEFAULT_PPM = 83_333.333;
   private static final Set<String> OPTIONS_WITH_VALUE =
@@ -46,7 +46,7 @@ final class ChronySlewRate {
     for (ProcessHandle daemon : daemons) {
       try {
         double ppm = ppmOf(daemon);
-        if (!(ppm <= MOST_PPM)) {
+        if (!(ppm <= MAX_PPM)) {
           return Optional.of("chronyd may slew the clock by " + Math.round(ppm) + " ppm");
         }
       } catch (IOException | NumberFormatException e) {

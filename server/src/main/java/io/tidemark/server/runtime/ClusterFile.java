@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * @param nodes an entry for each founder, and then for each of {@code joined}
  * @param simulated whether nodes offer fault controls
  * @param wan whether nodes delay their traffic by the regions' round trips
- * @param clockBound the half-width that real clocks declare; 0 asks chrony
+ * @param clockBoundMicros the half-width that real clocks declare; 0 asks chrony
  * @param security null for a cluster without TLS and tokens
  */
 public record ClusterFile(
@@ -38,8 +38,8 @@ public record ClusterFile(
     List<NodeEntry> nodes,
     boolean simulated,
     boolean wan,
-    long clockBound,
-    Security security) {
+    long clockBoundMicros,
+    SecurityConfig security) {
   /** Its name in a folder that {@code up} or {@code init} made. */
   public static final String NAME = "cluster.toml";
 
@@ -52,9 +52,9 @@ public record ClusterFile(
       List<NodeEntry> nodes,
       boolean simulated,
       boolean wan,
-      long clockBound,
-      Security security) {
-    this(id, cluster, List.of(), Set.of(), nodes, simulated, wan, clockBound, security);
+      long clockBoundMicros,
+      SecurityConfig security) {
+    this(id, cluster, List.of(), Set.of(), nodes, simulated, wan, clockBoundMicros, security);
   }
 
   /** Paths in the file are relative to its folder. Fails by {@link SetupException}. */
@@ -107,14 +107,15 @@ public record ClusterFile(
         Stream.concat(nodes.stream(), Stream.of(entry)).toList(),
         simulated,
         wan,
-        clockBound,
+        clockBoundMicros,
         security);
   }
 
   public ClusterFile withRemoved(Collection<String> names) {
     Set<String> all = new TreeSet<>(removed);
     all.addAll(names);
-    return new ClusterFile(id, cluster, joined, all, nodes, simulated, wan, clockBound, security);
+    return new ClusterFile(
+        id, cluster, joined, all, nodes, simulated, wan, clockBoundMicros, security);
   }
 
   /** Where a node that the file does not list keeps its data: beside the first founder's. */

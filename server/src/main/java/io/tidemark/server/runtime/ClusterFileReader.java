@@ -134,8 +134,8 @@ final class ClusterFileReader {
       throw node.bad("clock", simulated ? "is missing" : "needs simulated = true");
     }
     return new NodeEntry(
-        Address.parse(node.text("peer")),
-        Address.parse(node.text("client")),
+        HostPort.parse(node.text("peer")),
+        HostPort.parse(node.text("client")),
         node.text("listen", null),
         folder.resolve(node.text("data")).normalize(),
         simulated
@@ -160,9 +160,9 @@ final class ClusterFileReader {
   }
 
   private static void requireDistinctAddresses(List<NodeEntry> nodes) {
-    Set<Address> seen = new HashSet<>();
+    Set<HostPort> seen = new HashSet<>();
     for (NodeEntry node : nodes) {
-      for (Address address : List.of(node.peer(), node.client())) {
+      for (HostPort address : List.of(node.peer(), node.client())) {
         if (!seen.add(address)) {
           throw new IllegalArgumentException(
               address + " is used twice. Each node needs two ports of its own.");
@@ -171,30 +171,30 @@ final class ClusterFileReader {
     }
   }
 
-  private static Security security(TomlTable table, Path folder) {
-    List<Security.Token> tokens = new ArrayList<>();
+  private static SecurityConfig security(TomlTable table, Path folder) {
+    List<SecurityConfig.Token> tokens = new ArrayList<>();
     for (TomlTable entry : table.tables("token", "name", "sha256", "rights")) {
-      Security.Token token = token(entry);
+      SecurityConfig.Token token = token(entry);
       if (tokens.stream().anyMatch(other -> other.sha256().equalsIgnoreCase(token.sha256()))) {
         throw entry.bad("sha256", "is that of an earlier token; list all its rights in one place");
       }
       tokens.add(token);
     }
-    return new Security(folder.resolve(table.text("certificates")).normalize(), tokens);
+    return new SecurityConfig(folder.resolve(table.text("certificates")).normalize(), tokens);
   }
 
-  private static Security.Token token(TomlTable token) {
+  private static SecurityConfig.Token token(TomlTable token) {
     if (!token.text("sha256").matches("[0-9a-fA-F]{64}")) {
       throw token.bad("sha256", "must be 64 hexadecimal digits");
     }
-    Set<Right> rights = EnumSet.noneOf(Right.class);
+    Set<Permission> permissions = EnumSet.noneOf(Permission.class);
     for (JsonNode right : token.list("rights")) {
       if (!right.asText().matches("send|read|hold|administer")) {
         throw token.bad(
             "rights", "has " + right + "; the rights are send, read, hold and administer");
       }
-      rights.add(Right.valueOf(right.asText().toUpperCase(Locale.ROOT)));
+      permissions.add(Permission.valueOf(right.asText().toUpperCase(Locale.ROOT)));
     }
-    return new Security.Token(token.text("name"), token.text("sha256"), rights);
+    return new SecurityConfig.Token(token.text("name"), token.text("sha256"), permissions);
   }
 }

@@ -47,23 +47,23 @@ final class ClusterFileWriter {
     if (!file.removed().isEmpty()) {
       put("removed", List.copyOf(file.removed()));
     }
-    if (file.clockBound() > 0) {
-      put("clock_bound", Micros.format(file.clockBound()));
+    if (file.clockBoundMicros() > 0) {
+      put("clock_bound", Micros.format(file.clockBoundMicros()));
     }
   }
 
-  private void security(Security security) {
+  private void security(SecurityConfig security) {
     section("[security]");
     put("certificates", security.folder());
-    for (Security.Token token : security.tokens()) {
+    for (SecurityConfig.Token token : security.tokens()) {
       section("[[security.token]]");
       put("name", token.name());
       put("sha256", token.sha256());
       put(
           "rights",
-          token.rights().stream()
+          token.permissions().stream()
               .sorted()
-              .map(right -> right.name().toLowerCase(Locale.ROOT))
+              .map(permission -> permission.name().toLowerCase(Locale.ROOT))
               .toList());
     }
   }
@@ -100,10 +100,10 @@ final class ClusterFileWriter {
           Locale.ROOT,
           "{ offset_us = %d, bound_us = %d, drift_ppm = %d, max_offset_us = %d, drift_from_us = %d }",
           clock.offset(),
-          clock.bound(),
+          clock.boundMicros(),
           clock.driftPpm(),
           clock.maxOffset(),
-          clock.driftFrom());
+          clock.driftFromMicros());
     }
     // Relative paths let the whole folder be moved or copied.
     Object shown =

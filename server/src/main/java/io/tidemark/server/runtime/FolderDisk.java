@@ -87,7 +87,7 @@ public final class FolderDisk implements Disk {
     try {
       return new OpenFile(file, FileChannel.open(file, StandardOpenOption.READ), calls);
     } catch (NoSuchFileException gone) {
-      return new GoneFile(file);
+      return new DeletedFile(file);
     }
   }
 

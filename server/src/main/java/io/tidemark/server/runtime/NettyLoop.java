@@ -9,16 +9,16 @@ import java.util.concurrent.TimeUnit;
 /** A {@link Loop} on one of Netty's threads, which would only log an exception and go on. */
 public final class NettyLoop implements Loop {
   private final EventExecutor thread;
-  private final Halt halt;
+  private final HaltHandler halt;
   private volatile boolean stopped;
 
-  public NettyLoop(EventExecutor thread, Halt halt) {
+  public NettyLoop(EventExecutor thread, HaltHandler halt) {
     this.thread = thread;
     this.halt = halt;
   }
 
   @Override
-  public long now() {
+  public long nowMicros() {
     return System.nanoTime() / 1_000;
   }
 

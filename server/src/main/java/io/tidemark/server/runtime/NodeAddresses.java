@@ -3,7 +3,7 @@ package io.tidemark.server.runtime;
 import java.util.Map;
 
 /** Where a node is reached. A node that joins has these among the details of its change. */
-public record NodeAddresses(Address peer, Address client) {
+public record NodeAddresses(HostPort peer, HostPort client) {
   public Map<String, String> toDetails() {
     return Map.of("peer", peer.toString(), "client", client.toString());
   }
@@ -11,7 +11,7 @@ public record NodeAddresses(Address peer, Address client) {
   /** Fails by {@link IllegalArgumentException} if they are not what {@link #toDetails} gives. */
   public static NodeAddresses of(Map<String, String> details) {
     return new NodeAddresses(
-        Address.parse(details.getOrDefault("peer", "")),
-        Address.parse(details.getOrDefault("client", "")));
+        HostPort.parse(details.getOrDefault("peer", "")),
+        HostPort.parse(details.getOrDefault("client", "")));
   }
 }

@@ -1,15 +1,15 @@
 package io.tidemark.server.runtime;
 
 import io.tidemark.host.Host;
-import io.tidemark.node.Service;
+import io.tidemark.node.NodeService;
 import io.tidemark.server.limits.ClientLimits;
 
-/** A running node, as its HTTP and binary front doors see it. */
+/** A running node, as its HTTP and binary endpoints see it. */
 public interface NodeContext {
   Host host();
 
   /** Only on {@code host().loop()}. */
-  Service service();
+  NodeService service();
 
   /** Where clients reach a node, such as {@code http://127.0.0.1:7400}. Both protocols use it. */
   String clientAddress(int node);

@@ -11,7 +11,7 @@ import java.nio.file.Path;
  * @param simulatedClock null for the real clock
  */
 public record NodeEntry(
-    Address peer, Address client, String listen, Path data, ClockSpec simulatedClock) {
+    HostPort peer, HostPort client, String listen, Path data, ClockSpec simulatedClock) {
   public NodeAddresses addresses() {
     return new NodeAddresses(peer, client);
   }

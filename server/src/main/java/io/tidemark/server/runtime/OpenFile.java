@@ -23,7 +23,7 @@ final class OpenFile implements Disk.File {
   private static final int BLOCK_BYTES = 4096;
 
   /** For less, a request of its own costs more than the cache does. */
-  private static final int LEAST_DIRECT_BYTES = 64 << 10;
+  private static final int MIN_DIRECT_BYTES = 64 << 10;
 
   private static final int DIRECT_BUFFER_BYTES = 1 << 20;
 
@@ -45,7 +45,7 @@ final class OpenFile implements Disk.File {
   }
 
   @Override
-  public long size() throws IOException {
+  public long sizeBytes() throws IOException {
     return calls.get(channel::size);
   }
 
@@ -76,7 +76,7 @@ final class OpenFile implements Disk.File {
   /** Whole blocks go straight to the disk, and the ragged ends through the cache. */
   @Override
   public void writeOnce(long position, byte[] from, int offset, int length) throws IOException {
-    if (length < LEAST_DIRECT_BYTES) {
+    if (length < MIN_DIRECT_BYTES) {
       write(position, from, offset, length);
       return;
     }

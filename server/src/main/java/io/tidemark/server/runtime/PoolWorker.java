@@ -19,9 +19,9 @@ public final class PoolWorker implements Worker {
   private final String name;
   private final Executor pool;
   private final Loop replyOn;
-  private final Halt halt;
+  private final HaltHandler halt;
 
-  public PoolWorker(String name, Executor pool, Loop replyOn, Halt halt) {
+  public PoolWorker(String name, Executor pool, Loop replyOn, HaltHandler halt) {
     this.name = name;
     this.pool = pool;
     this.replyOn = replyOn;

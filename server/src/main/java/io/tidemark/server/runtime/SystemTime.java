@@ -15,10 +15,10 @@ public final class SystemTime {
   }
 
   /** A clock that takes the operator's word for its error. */
-  public static ClockSource within(long bound) {
+  public static ClockSource within(long boundMicros) {
     return () -> {
       long now = micros();
-      return new Stamp(now - bound, now + bound);
+      return new Stamp(now - boundMicros, now + boundMicros);
     };
   }
 }

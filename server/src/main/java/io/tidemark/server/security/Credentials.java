@@ -2,8 +2,8 @@ package io.tidemark.server.security;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.server.runtime.NodeEntry;
-import io.tidemark.server.runtime.Right;
-import io.tidemark.server.runtime.Security;
+import io.tidemark.server.runtime.Permission;
+import io.tidemark.server.runtime.SecurityConfig;
 import io.tidemark.server.runtime.SetupException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,22 +31,23 @@ public final class Credentials {
   }
 
   /** Makes an authority, a certificate for each node, and a token for each right. */
-  public Security create(Cluster cluster, List<NodeEntry> nodes) throws IOException {
-    List<Security.Token> tokens = new ArrayList<>();
-    for (Right right : Right.values()) {
+  public SecurityConfig create(Cluster cluster, List<NodeEntry> nodes) throws IOException {
+    List<SecurityConfig.Token> tokens = new ArrayList<>();
+    for (Permission permission : Permission.values()) {
       String token = Tokens.generate();
-      writeSecret(tokenFile(right), token + "\n");
-      Set<Right> rights =
-          switch (right) {
-            case ADMINISTER -> EnumSet.allOf(Right.class);
-            case HOLD -> EnumSet.of(Right.SEND, Right.HOLD);
-            default -> EnumSet.of(right);
+      writeSecret(tokenFile(permission), token + "\n");
+      Set<Permission> permissions =
+          switch (permission) {
+            case ADMINISTER -> EnumSet.allOf(Permission.class);
+            case HOLD -> EnumSet.of(Permission.SEND, Permission.HOLD);
+            default -> EnumSet.of(permission);
           };
       tokens.add(
-          new Security.Token(nameOf(right), HexFormat.of().formatHex(Tokens.hash(token)), rights));
+          new SecurityConfig.Token(
+              nameOf(permission), HexFormat.of().formatHex(Tokens.hash(token)), permissions));
     }
-    var security = new Security(folder.resolve("tls"), tokens);
-    Authority authority = Authority.create(security);
+    var security = new SecurityConfig(folder.resolve("tls"), tokens);
+    CertificateAuthority authority = CertificateAuthority.create(security);
     for (int node = 0; node < nodes.size(); node++) {
       authority.issue(cluster.name(node), nodes.get(node).client().host());
     }
@@ -54,15 +55,15 @@ public final class Credentials {
   }
 
   /** The token to hold may also send, and the one to administer has every right. */
-  public Path tokenFile(Right right) {
-    return folder.resolve("tokens").resolve(nameOf(right) + ".token");
+  public Path tokenFile(Permission permission) {
+    return folder.resolve("tokens").resolve(nameOf(permission) + ".token");
   }
 
-  public String token(Right right) {
+  public String token(Permission permission) {
     try {
-      return Files.readString(tokenFile(right)).strip();
+      return Files.readString(tokenFile(permission)).strip();
     } catch (IOException e) {
-      throw new SetupException("Can't read the token " + tokenFile(right) + ".", e);
+      throw new SetupException("Can't read the token " + tokenFile(permission) + ".", e);
     }
   }
 
@@ -92,7 +93,7 @@ public final class Credentials {
     Files.writeString(path, text);
   }
 
-  private static String nameOf(Right right) {
-    return right.name().toLowerCase(Locale.ROOT);
+  private static String nameOf(Permission permission) {
+    return permission.name().toLowerCase(Locale.ROOT);
   }
 }

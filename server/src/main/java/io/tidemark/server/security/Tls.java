@@ -6,7 +6,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.tidemark.server.runtime.Security;
+import io.tidemark.server.runtime.SecurityConfig;
 import io.tidemark.server.runtime.SetupException;
 import java.io.File;
 import java.security.cert.X509Certificate;
@@ -42,7 +42,7 @@ public final class Tls {
     this.serving = serving;
   }
 
-  public static Tls of(Security security, String node) {
+  public static Tls of(SecurityConfig security, String node) {
     if (security == null) {
       return NONE;
     }

@@ -1,7 +1,7 @@
 package io.tidemark.server.security;
 
 import io.tidemark.server.runtime.Caller;
-import io.tidemark.server.runtime.Security;
+import io.tidemark.server.runtime.SecurityConfig;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -25,14 +25,14 @@ public final class Tokens {
   }
 
   /** Lets in only the listed tokens, and so nobody if there are none. */
-  public static Tokens of(Security security) {
+  public static Tokens of(SecurityConfig security) {
     return new Tokens(
         security.tokens().stream()
             .map(
                 token ->
                     new Known(
                         HexFormat.of().parseHex(token.sha256()),
-                        new Caller(token.name(), token.rights())))
+                        new Caller(token.name(), token.permissions())))
             .toList(),
         Caller.STRANGER);
   }

@@ -1,9 +1,9 @@
 package io.tidemark.server.transport;
 
-import io.tidemark.server.runtime.Address;
 import io.tidemark.server.runtime.AtomicFile;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.CurrentLayout;
+import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.NodeAddresses;
 import io.tidemark.server.runtime.NodeEntry;
 import java.io.IOException;
@@ -26,7 +26,7 @@ public final class AddressBook {
   private static final String HEADER = "tidemark addresses 1";
 
   /** A node that was listed at {@code listedPeer} is now at {@code now}. */
-  private record Move(Address listedPeer, NodeAddresses now) {}
+  private record Move(HostPort listedPeer, NodeAddresses now) {}
 
   private final ClusterFile file;
   private final CurrentLayout layout;
@@ -39,7 +39,7 @@ public final class AddressBook {
   private final Map<String, Move> moves = new ConcurrentHashMap<>();
 
   /** Where a node that has moved more than once was before its last move. */
-  private final Map<Integer, Address> formerPeers = new ConcurrentHashMap<>();
+  private final Map<Integer, HostPort> formerPeers = new ConcurrentHashMap<>();
 
   public AddressBook(ClusterFile file, CurrentLayout layout, int self, Executor blocking) {
     this.file = file;
@@ -57,7 +57,7 @@ public final class AddressBook {
     }
   }
 
-  public Address peer(int node) {
+  public HostPort peer(int node) {
     return place(node).peer();
   }
 
@@ -65,16 +65,16 @@ public final class AddressBook {
    * Where to try next, after so many failures. A replaced process that woke for a moment may have
    * drawn this node back to its address, so the address before that gets every other try.
    */
-  Address peerToDial(int node, int failures) {
+  HostPort peerToDial(int node, int failures) {
     return failures % 2 == 0 ? peer(node) : formerPeers.getOrDefault(node, peer(node));
   }
 
-  public Address client(int node) {
+  public HostPort client(int node) {
     return place(node).client();
   }
 
   /** Returns whether this is news. A node's own address is always the one that it started with. */
-  public boolean move(int node, Address peer, Address client) {
+  public boolean move(int node, HostPort peer, HostPort client) {
     var place = new NodeAddresses(peer, client);
     if (node == self || place.equals(place(node))) {
       return false;
@@ -111,8 +111,8 @@ public final class AddressBook {
     if (words.length == 4 && !words[0].equals(name(self))) {
       var move =
           new Move(
-              Address.parse(words[1]),
-              new NodeAddresses(Address.parse(words[2]), Address.parse(words[3])));
+              HostPort.parse(words[1]),
+              new NodeAddresses(HostPort.parse(words[2]), HostPort.parse(words[3])));
       if (file.entry(words[0]).map(entry -> entry.peer().equals(move.listedPeer)).orElse(true)) {
         moves.put(words[0], move);
       }

@@ -8,26 +8,28 @@ import java.util.Map;
 
 /** Wakes links when their delayed messages are due. Links that are due together share a timer. */
 final class DelayLine {
-  private static final long TICK = 500;
+  private static final long TICK_MICROS = 500;
 
   private final Loop loop;
-  private final Map<Long, List<Link>> waiting = new HashMap<>();
+  private final Map<Long, List<PeerLink>> waiting = new HashMap<>();
 
   DelayLine(Loop loop) {
     this.loop = loop;
   }
 
   /** To the nearest tick, so that the mean delay stays true. */
-  static long round(long time) {
-    return Math.floorDiv(time + TICK / 2, TICK) * TICK;
+  static long round(long timeMicros) {
+    return Math.floorDiv(timeMicros + TICK_MICROS / 2, TICK_MICROS) * TICK_MICROS;
   }
 
-  void add(Link link, long now, long due) {
-    List<Link> links = waiting.get(due);
+  void add(PeerLink link, long nowMicros, long dueMicros) {
+    List<PeerLink> links = waiting.get(dueMicros);
     if (links == null) {
       links = new ArrayList<>();
-      waiting.put(due, links);
-      loop.schedule(due - now, () -> waiting.remove(due).forEach(ready -> ready.release(due)));
+      waiting.put(dueMicros, links);
+      loop.schedule(
+          dueMicros - nowMicros,
+          () -> waiting.remove(dueMicros).forEach(ready -> ready.release(dueMicros)));
     }
     links.add(link);
   }

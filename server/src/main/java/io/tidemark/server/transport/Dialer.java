@@ -4,7 +4,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.util.NetUtil;
-import io.tidemark.server.runtime.Address;
+import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.Sockets;
 import io.tidemark.time.Micros;
 import java.net.InetSocketAddress;
@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
 /** Makes a node's outgoing connections. */
 final class Dialer {
   private static final Logger LOG = LoggerFactory.getLogger(Dialer.class);
-  private static final long LEAST_PAUSE = 100 * Micros.MILLI;
-  private static final long LONGEST_PAUSE = Micros.SECOND;
+  private static final long MIN_PAUSE_MICROS = 100 * Micros.MILLI;
+  private static final long MAX_PAUSE_MICROS = Micros.SECOND;
 
   private final PeerNetwork network;
   private final PeerSetup setup;
@@ -31,7 +31,7 @@ final class Dialer {
 
   /** The link hears later that it is established, or that the dial has failed. */
   void dial(int peer, int failures) {
-    Address address = setup.addresses().peerToDial(peer, failures);
+    HostPort address = setup.addresses().peerToDial(peer, failures);
     if (NetUtil.isValidIpV4Address(address.host())) {
       connect(peer, address.resolve());
     } else {
@@ -41,8 +41,8 @@ final class Dialer {
   }
 
   /** How long to wait after a failure. It grows when many peers are away, as in a cold start. */
-  long pause() {
-    return Math.min(LONGEST_PAUSE, LEAST_PAUSE * Math.max(1, unreachable / 4));
+  long pauseMicros() {
+    return Math.min(MAX_PAUSE_MICROS, MIN_PAUSE_MICROS * Math.max(1, unreachable / 4));
   }
 
   void reachabilityChanged(int peer, boolean reachable, boolean newsworthy) {
@@ -59,15 +59,16 @@ final class Dialer {
 
   private void connect(int peer, InetSocketAddress address) {
     if (address.isUnresolved()) {
-      network.complain("Can't find the host " + address.getHostString() + ".");
+      network.warnRateLimited("Can't find the host " + address.getHostString() + ".");
       network.link(peer).dialFailed();
       return;
     }
     // Shorter than TCP's first retry, so that the end of a partition is noticed quickly.
-    int patience = (int) (250 + 2 * setup.cluster().roundTrip(setup.self(), peer) / Micros.MILLI);
+    int timeout =
+        (int) (250 + 2 * setup.cluster().roundTripMicros(setup.self(), peer) / Micros.MILLI);
     bootstrap
         .clone()
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, patience)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeout)
         .handler(Sockets.initializer(channel -> setUp(channel, peer)))
         .connect(address)
         .addListener(
@@ -80,6 +81,6 @@ final class Dialer {
 
   private void setUp(Channel channel, int peer) {
     setup.tls().dialPeer(channel);
-    channel.pipeline().addLast(new Connection(network, channel, peer));
+    channel.pipeline().addLast(new PeerConnection(network, channel, peer));
   }
 }

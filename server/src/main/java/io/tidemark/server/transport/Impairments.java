@@ -6,7 +6,7 @@ import java.util.Set;
 public final class Impairments {
   private final PeerSetup setup;
   private volatile Set<Integer> victims = Set.of();
-  private volatile long slowness;
+  private volatile long slownessMicros;
 
   Impairments(PeerSetup setup) {
     this.setup = setup;
@@ -18,7 +18,7 @@ public final class Impairments {
   }
 
   public void slow(long micros) {
-    slowness = micros;
+    slownessMicros = micros;
   }
 
   boolean blocks(int peer) {
@@ -27,6 +27,7 @@ public final class Impairments {
   }
 
   long delayTo(int peer) {
-    return slowness + (setup.file().wan() ? setup.cluster().roundTrip(setup.self(), peer) / 2 : 0);
+    return slownessMicros
+        + (setup.file().wan() ? setup.cluster().roundTripMicros(setup.self(), peer) / 2 : 0);
   }
 }

@@ -7,8 +7,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.tidemark.cluster.Layout;
-import io.tidemark.server.runtime.Address;
 import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.Sockets;
 import io.tidemark.server.security.Tls;
 import io.tidemark.wire.MalformedException;
@@ -21,29 +21,29 @@ import java.util.concurrent.TimeUnit;
  * its disk: it can't talk to its peers in the usual way, since it does not know its own number yet.
  */
 public final class LayoutRequest extends ChannelInboundHandlerAdapter {
-  private static final int PATIENCE_MILLIS = 3_000;
+  private static final int TIMEOUT_MILLIS = 3_000;
 
   private final ClusterFile file;
   private final Tls tls;
-  private final Hello ours;
-  private final Frames frames = new Frames(Hello.MAX_BYTES);
+  private final PeerHello ours;
+  private final PeerFrameCodec frames = new PeerFrameCodec(PeerHello.MAX_BYTES);
   private final CompletableFuture<Layout> answer = new CompletableFuture<>();
   private boolean greeted;
 
   private LayoutRequest(ClusterFile file, Tls tls, String self, int peer) {
     this.file = file;
     this.tls = tls;
-    Address theirs = file.node(peer).peer();
+    HostPort theirs = file.node(peer).peer();
     // The sender's own addresses mean nothing in a greeting without a layout.
     ours =
-        new Hello(
+        new PeerHello(
             file.id(),
             self,
             file.listed().name(peer),
-            Hello.termsOf(file.cluster()),
+            PeerHello.termsOf(file.cluster()),
             false,
             false,
-            Hello.NO_LAYOUT,
+            PeerHello.NO_LAYOUT,
             theirs,
             theirs,
             theirs);
@@ -74,14 +74,14 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
         });
     return request
         .answer
-        .orTimeout(PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+        .orTimeout(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
         .whenComplete((layout, failure) -> connecting.channel().close());
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
     ByteBuf frame = context.alloc().buffer();
-    Frames.write(ours.encode(), frame);
+    PeerFrameCodec.write(ours.encode(), frame);
     context.writeAndFlush(frame);
   }
 
@@ -91,9 +91,9 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
     try {
       for (byte[] message; !answer.isDone() && (message = frames.read(bytes)) != null; ) {
         if (greeted) {
-          answer.complete(Hello.withHistory(new Layout(file.cluster()), message));
+          answer.complete(PeerHello.withHistory(new Layout(file.cluster()), message));
         } else {
-          check(Hello.decode(message), context.channel());
+          check(PeerHello.decode(message), context.channel());
         }
       }
     } finally {
@@ -101,7 +101,7 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void check(Hello theirs, Channel channel) {
+  private void check(PeerHello theirs, Channel channel) {
     if (!theirs.clusterId().equals(file.id())
         || !theirs.from().equals(ours.to())
         || !tls.proves(channel, theirs.from())) {
@@ -109,10 +109,10 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
     }
     String difference = theirs.differenceFrom(ours.terms());
     if (difference != null && theirs.settled()) {
-      throw Handshake.refusal(difference);
+      throw PeerHandshake.refusal(difference);
     }
     greeted = true;
-    frames.raiseLimit(Hello.MAX_HISTORY_BYTES);
+    frames.raiseLimit(PeerHello.MAX_HISTORY_BYTES);
   }
 
   @Override

@@ -12,69 +12,71 @@ final class Outbox {
   /** Beyond this, here or in the socket's queue, messages are dropped. */
   static final int LIMIT_BYTES = 32 << 20;
 
-  private static final int LEAST_PARCEL_BYTES = 1 << 10;
+  private static final int MIN_BATCH_BYTES = 1 << 10;
 
-  private static final class Parcel {
+  private static final class Batch {
     final ByteBuf bytes;
-    long due;
+    long dueMicros;
 
-    Parcel(int capacity) {
-      bytes = ByteBufAllocator.DEFAULT.directBuffer(capacity);
+    Batch(int capacityBytes) {
+      bytes = ByteBufAllocator.DEFAULT.directBuffer(capacityBytes);
     }
   }
 
-  private final List<Parcel> open = new ArrayList<>(2);
-  private final Queue<Parcel> sealed = new ArrayDeque<>(4);
-  private long size;
-  private long lastDue = Long.MIN_VALUE;
+  private final List<Batch> open = new ArrayList<>(2);
+  private final Queue<Batch> sealed = new ArrayDeque<>(4);
+  private long sizeBytes;
+  private long lastDueMicros = Long.MIN_VALUE;
 
   boolean full() {
-    return size > LIMIT_BYTES;
+    return sizeBytes > LIMIT_BYTES;
   }
 
-  long size() {
-    return size;
+  long sizeBytes() {
+    return sizeBytes;
   }
 
   boolean isEmpty() {
-    return size == 0;
+    return sizeBytes == 0;
   }
 
   /** Returns whether this is the first message since {@link #seal}. */
   boolean add(byte[] message) {
-    int length = Frames.HEADER_BYTES + message.length;
+    int length = PeerFrameCodec.HEADER_BYTES + message.length;
     boolean first = open.isEmpty();
     if (first || open.get(open.size() - 1).bytes.writableBytes() < length) {
-      open.add(new Parcel(Math.max(length, LEAST_PARCEL_BYTES)));
+      open.add(new Batch(Math.max(length, MIN_BATCH_BYTES)));
     }
-    Frames.write(message, open.get(open.size() - 1).bytes);
-    size += length;
+    PeerFrameCodec.write(message, open.get(open.size() - 1).bytes);
+    sizeBytes += length;
     return first;
   }
 
-  /** Lets this turn's messages go at {@code due}, but not before earlier ones. Returns when. */
-  long seal(long due) {
-    lastDue = Math.max(lastDue, due);
-    for (Parcel parcel : open) {
-      parcel.due = lastDue;
-      sealed.add(parcel);
+  /**
+   * Lets this turn's messages go at {@code dueMicros}, but not before earlier ones. Returns when.
+   */
+  long seal(long dueMicros) {
+    lastDueMicros = Math.max(lastDueMicros, dueMicros);
+    for (Batch batch : open) {
+      batch.dueMicros = lastDueMicros;
+      sealed.add(batch);
     }
     open.clear();
-    return lastDue;
+    return lastDueMicros;
   }
 
   /** The next bytes that are due, which the caller must release, or null. */
-  ByteBuf take(long now) {
-    if (sealed.isEmpty() || sealed.peek().due > now) {
+  ByteBuf take(long nowMicros) {
+    if (sealed.isEmpty() || sealed.peek().dueMicros > nowMicros) {
       return null;
     }
     ByteBuf bytes = sealed.remove().bytes;
-    size -= bytes.readableBytes();
+    sizeBytes -= bytes.readableBytes();
     return bytes;
   }
 
-  void dropDue(long now) {
-    for (ByteBuf bytes; (bytes = take(now)) != null; ) {
+  void dropDue(long nowMicros) {
+    for (ByteBuf bytes; (bytes = take(nowMicros)) != null; ) {
       bytes.release();
     }
   }

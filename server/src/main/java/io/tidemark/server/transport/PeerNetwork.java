@@ -8,7 +8,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Network;
 import io.tidemark.server.limits.ClientLimits;
-import io.tidemark.server.runtime.Address;
+import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.Sockets;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
@@ -36,24 +36,24 @@ public final class PeerNetwork implements Network {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
-  private static final long BETWEEN_COMPLAINTS = 5 * Micros.SECOND;
+  private static final long WARNING_INTERVAL_MICROS = 5 * Micros.SECOND;
 
   private final PeerSetup setup;
   private final Loop loop;
   private final Counters counters;
-  private final List<Link> links = new ArrayList<>();
-  private final List<Link> unflushed = new ArrayList<>();
-  private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+  private final List<PeerLink> links = new ArrayList<>();
+  private final List<PeerLink> unflushed = new ArrayList<>();
+  private final Set<PeerConnection> connections = ConcurrentHashMap.newKeySet();
   private final Impairments impairments;
   private final DelayLine delayLine;
   private final Dialer dialer;
-  private final Handshake handshake;
+  private final PeerHandshake handshake;
   private Receiver receiver = (from, message) -> {};
   private IntConsumer onConnectionLost = peer -> {};
   private Consumer<Layout> learner;
   private Channel listener;
-  private IntFunction<List<byte[]>> rivalNotices = node -> List.of();
-  private long nextComplaint = Long.MIN_VALUE;
+  private IntFunction<List<byte[]>> duplicateNotices = node -> List.of();
+  private long nextWarningAtMicros = Long.MIN_VALUE;
 
   /** For a node whose cluster file does not change while it runs. */
   public PeerNetwork(PeerSetup setup) {
@@ -65,7 +65,7 @@ public final class PeerNetwork implements Network {
     impairments = new Impairments(setup);
     delayLine = new DelayLine(loop);
     dialer = new Dialer(this, setup);
-    handshake = new Handshake(this, setup);
+    handshake = new PeerHandshake(this, setup);
   }
 
   /**
@@ -77,7 +77,7 @@ public final class PeerNetwork implements Network {
         .thenComposeAsync(
             listening -> {
               listener = listening;
-              loop.every(Micros.SECOND, () -> connections.forEach(Connection::age));
+              loop.every(Micros.SECOND, () -> connections.forEach(PeerConnection::age));
               return handshake.begin();
             },
             loop::execute);
@@ -104,8 +104,8 @@ public final class PeerNetwork implements Network {
    * Gives the messages for a process that is turned away because another runs under its name. Only
    * the engine knows which of the two is the newer.
    */
-  public void tellRivals(IntFunction<List<byte[]>> notices) {
-    rivalNotices = notices;
+  public void tellDuplicates(IntFunction<List<byte[]>> notices) {
+    duplicateNotices = notices;
   }
 
   /** Closes the port and every connection, for a node that stops while its process goes on. */
@@ -128,7 +128,7 @@ public final class PeerNetwork implements Network {
   }
 
   /** For any thread. */
-  public void moved(int node, Address peer, Address client) {
+  public void moved(int node, HostPort peer, HostPort client) {
     if (setup.addresses().move(node, peer, client)) {
       loop.execute(() -> link(node).disconnect());
     }
@@ -143,7 +143,7 @@ public final class PeerNetwork implements Network {
     if (to == setup.self()) {
       loop.execute(() -> deliver(to, message));
     } else if (talksTo(to) && link(to).send(message)) {
-      count(to, Frames.HEADER_BYTES + message.length, payloadBytes);
+      count(to, PeerFrameCodec.HEADER_BYTES + message.length, payloadBytes);
     }
   }
 
@@ -160,16 +160,16 @@ public final class PeerNetwork implements Network {
     return dialer;
   }
 
-  Handshake handshake() {
+  PeerHandshake handshake() {
     return handshake;
   }
 
-  Link link(int peer) {
+  PeerLink link(int peer) {
     while (links.size() <= peer) {
       links.add(null);
     }
     if (links.get(peer) == null) {
-      links.set(peer, new Link(this, loop, peer));
+      links.set(peer, new PeerLink(this, loop, peer));
     }
     return links.get(peer);
   }
@@ -178,16 +178,16 @@ public final class PeerNetwork implements Network {
     return setup.layout().get().isMember(peer);
   }
 
-  List<byte[]> noticesForRivalOf(int peer) {
-    return talksTo(peer) ? rivalNotices.apply(peer) : List.of();
+  List<byte[]> noticesForDuplicateOf(int peer) {
+    return talksTo(peer) ? duplicateNotices.apply(peer) : List.of();
   }
 
   byte[] history() {
-    return Hello.encodeHistory(setup.layout().get());
+    return PeerHello.encodeHistory(setup.layout().get());
   }
 
   void learn(byte[] history) {
-    Layout newer = Hello.withHistory(setup.layout().get(), history);
+    Layout newer = PeerHello.withHistory(setup.layout().get(), history);
     try {
       learner.accept(newer);
     } catch (Throwable bug) {
@@ -201,7 +201,7 @@ public final class PeerNetwork implements Network {
 
   /** One that still runs dials again, and learns from the greeting that it has been removed. */
   private void dropRemovedPeers() {
-    links.stream().filter(link -> link != null && !isMember(link.peer())).forEach(Link::retire);
+    links.stream().filter(link -> link != null && !isMember(link.peer())).forEach(PeerLink::retire);
   }
 
   void count(int peer, int frameBytes, int payloadBytes) {
@@ -215,7 +215,7 @@ public final class PeerNetwork implements Network {
   }
 
   /** After all that the loop already has to do, so that one system call carries many messages. */
-  void flushSoon(Link link) {
+  void flushSoon(PeerLink link) {
     if (unflushed.isEmpty()) {
       loop.execute(this::flush);
     }
@@ -230,7 +230,8 @@ public final class PeerNetwork implements Network {
       receiver.receive(from, message);
     } catch (MalformedException e) {
       counters.add(Counter.MALFORMED_MESSAGES, 1);
-      complain("Can't read a message from " + setup.cluster().name(from) + ". " + e.getMessage());
+      warnRateLimited(
+          "Can't read a message from " + setup.cluster().name(from) + ". " + e.getMessage());
     } catch (Throwable bug) {
       setup.halt().halt("A message from " + setup.cluster().name(from) + " broke the node.", bug);
     }
@@ -243,18 +244,18 @@ public final class PeerNetwork implements Network {
     }
   }
 
-  void opened(Connection connection) {
+  void opened(PeerConnection connection) {
     connections.add(connection);
   }
 
-  void closed(Connection connection) {
+  void closed(PeerConnection connection) {
     connections.remove(connection);
   }
 
   void failed(Channel channel, Throwable cause) {
     if (cause instanceof MalformedException || cause instanceof DecoderException) {
       counters.add(Counter.MALFORMED_MESSAGES, 1);
-      complain(
+      warnRateLimited(
           "Closed the connection with "
               + channel.remoteAddress()
               + " on the peer port. "
@@ -265,9 +266,9 @@ public final class PeerNetwork implements Network {
   }
 
   /** Whoever causes a complaint will try again and again, so most are not logged. */
-  void complain(String text) {
-    if (loop.now() >= nextComplaint) {
-      nextComplaint = loop.now() + BETWEEN_COMPLAINTS;
+  void warnRateLimited(String text) {
+    if (loop.nowMicros() >= nextWarningAtMicros) {
+      nextWarningAtMicros = loop.nowMicros() + WARNING_INTERVAL_MICROS;
       LOG.warn("{}: {}", setup.name(), text.substring(0, Math.min(text.length(), 300)));
     }
   }
@@ -277,13 +278,13 @@ public final class PeerNetwork implements Network {
       return;
     }
     setup.tls().acceptPeer(channel);
-    channel.pipeline().addLast(new Connection(this, channel, Connection.UNKNOWN));
+    channel.pipeline().addLast(new PeerConnection(this, channel, PeerConnection.UNKNOWN));
   }
 
   private void flush() {
-    long now = loop.now();
+    long now = loop.nowMicros();
     for (int i = 0; i < unflushed.size(); i++) {
-      Link link = unflushed.get(i);
+      PeerLink link = unflushed.get(i);
       long delay = impairments.delayTo(link.peer());
       long due = link.seal(delay == 0 ? now : DelayLine.round(now + delay));
       if (due <= now) {

@@ -5,7 +5,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.host.Counters;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.CurrentLayout;
-import io.tidemark.server.runtime.Halt;
+import io.tidemark.server.runtime.HaltHandler;
 import io.tidemark.server.security.Tls;
 import io.tidemark.time.Loop;
 import java.util.concurrent.Executor;
@@ -26,7 +26,7 @@ public record PeerSetup(
     Tls tls,
     AddressBook addresses,
     Counters counters,
-    Halt halt) {
+    HaltHandler halt) {
   Cluster cluster() {
     return layout.get().cluster();
   }

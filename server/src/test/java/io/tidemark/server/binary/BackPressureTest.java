@@ -15,20 +15,20 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.host.Host;
-import io.tidemark.node.Service;
+import io.tidemark.node.NodeService;
 import io.tidemark.query.Answer;
-import io.tidemark.query.Asker;
 import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
+import io.tidemark.query.QuerySender;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
-import io.tidemark.server.limits.Capacity;
+import io.tidemark.server.limits.ClientCapacity;
 import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireWriter;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -51,17 +51,17 @@ class BackPressureTest {
 
   @BeforeEach
   void greet() {
-    new ClientLimits(Capacity.of(2L << 30, 65_536)).admitClient(channel);
+    new ClientLimits(ClientCapacity.of(2L << 30, 65_536)).admitClient(channel);
     BinaryApi.install(channel.pipeline(), node());
     channel.writeInbound(Unpooled.copyInt(BinaryApi.MAGIC));
-    send(Frame.HELLO, new Writer().varint(Frame.VERSION).optional(null));
+    send(Frame.HELLO, new WireWriter().varint(Frame.VERSION).optional(null));
     channel.releaseOutbound();
   }
 
   @Test
   void readingStopsWhileTooManyEventsWaitForReceipts() {
     while (channel.config().isAutoRead() && submitted.size() < 100) {
-      send(Frame.SUBMIT, new Writer().raw(new byte[MEBIBYTE]));
+      send(Frame.SUBMIT, new WireWriter().raw(new byte[MEBIBYTE]));
     }
     assertThat(submitted).hasSize(16);
 
@@ -105,18 +105,20 @@ class BackPressureTest {
 
   private void ask(int times) {
     for (int i = 0; i < times; i++) {
-      send(Frame.ASK, QueryCodec.write(new Writer().varint(0).varint(0), new Query.Window(0, 0)));
+      send(
+          Frame.ASK,
+          QueryCodec.write(new WireWriter().varint(0).varint(0), new Query.Window(0, 0)));
     }
   }
 
-  private void send(Frame type, Writer body) {
+  private void send(Frame type, WireWriter body) {
     channel.writeInbound(
         Unpooled.wrappedBuffer(type.header(lastCall++, body.size()), body.toBytes()));
   }
 
   @SuppressWarnings("unchecked")
   private NodeContext node() {
-    Asker asker =
+    QuerySender querySender =
         (node, query, wait, reply) -> {
           asked.add(reply);
           return () -> asked.remove(reply);
@@ -130,16 +132,16 @@ class BackPressureTest {
                   ((Runnable) args[0]).run();
                   return null;
                 },
-                "now",
+                "nowMicros",
                 args -> 0L,
                 "schedule",
                 args -> Cancellable.NOTHING));
-    Service service =
+    NodeService service =
         fake(
-            Service.class,
+            NodeService.class,
             Map.of(
-                "asker",
-                args -> asker,
+                "querySender",
+                args -> querySender,
                 "submit",
                 args -> {
                   submitted.add((Consumer<Receipts>) args[3]);

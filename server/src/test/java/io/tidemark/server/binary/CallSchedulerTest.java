@@ -38,7 +38,7 @@ class CallSchedulerTest implements Loop {
   }
 
   @Override
-  public long now() {
+  public long nowMicros() {
     return (long) CALL_MICROS * served.size();
   }
 

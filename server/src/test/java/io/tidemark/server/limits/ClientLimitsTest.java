@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tidemark.server.limits.LimitException.Kind;
 import io.tidemark.server.runtime.Caller;
-import io.tidemark.server.runtime.Right;
+import io.tidemark.server.runtime.Permission;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.List;
@@ -16,13 +16,13 @@ import org.junit.jupiter.api.Test;
 
 /** Who is refused and who gives way, whatever the protocol. */
 class ClientLimitsTest {
-  private static final Caller GREEDY = new Caller("greedy", Set.of(Right.READ));
-  private static final Caller MODEST = new Caller("modest", Set.of(Right.READ));
-  private static final Caller THIRD = new Caller("third", Set.of(Right.READ));
+  private static final Caller GREEDY = new Caller("greedy", Set.of(Permission.READ));
+  private static final Caller MODEST = new Caller("modest", Set.of(Permission.READ));
+  private static final Caller THIRD = new Caller("third", Set.of(Permission.READ));
 
   private final ClientLimits limits =
       new ClientLimits(
-          Capacity.of(0, 1 << 20)
+          ClientCapacity.of(0, 1 << 20)
               .with(Resource.UNAUTHENTICATED_CONNECTIONS, 4)
               .with(Resource.CONNECTIONS, 8)
               .with(Resource.REPLY_BYTES, 100));
@@ -30,8 +30,8 @@ class ClientLimitsTest {
   @Test
   void clientsGetHalfOfTheFilesAndUnderHalfOfTheHeap() {
     for (long heap : List.of(2L << 30, 30L << 30)) {
-      assertThat(Capacity.of(heap, 2_048).sockets()).isEqualTo(1_024);
-      Capacity capacity = Capacity.of(heap, 1 << 20);
+      assertThat(ClientCapacity.of(heap, 2_048).sockets()).isEqualTo(1_024);
+      ClientCapacity capacity = ClientCapacity.of(heap, 1 << 20);
       long bytes =
           capacity.sockets() * (64 << 10)
               + capacity.total(Resource.REQUEST_BYTES)
@@ -70,12 +70,12 @@ class ClientLimitsTest {
   @Test
   void aTokenAtItsShareDisplacesItsIdleConnectionsAndNobodyElses() {
     EmbeddedChannel other = connectAs(MODEST);
-    ClientConnection.of(other).await(Wait.NEXT_REQUEST);
+    ClientConnection.of(other).await(ClientDeadline.NEXT_REQUEST);
     List<EmbeddedChannel> own = Stream.generate(() -> connectAs(GREEDY)).limit(6).toList();
     pass(2);
     assertRefused(() -> connectAs(GREEDY), Kind.TOKEN_FULL);
 
-    ClientConnection.of(own.get(3)).await(Wait.NEXT_REQUEST);
+    ClientConnection.of(own.get(3)).await(ClientDeadline.NEXT_REQUEST);
     assertRefused(() -> connectAs(GREEDY), Kind.TOKEN_FULL);
     pass(2);
     connectAs(GREEDY);
@@ -152,7 +152,7 @@ class ClientLimitsTest {
   private EmbeddedChannel connectAs(Caller caller) {
     EmbeddedChannel channel = connectFrom("10.0.0.9");
     ClientConnection.of(channel).identify(caller);
-    ClientConnection.of(channel).await(Wait.NOTHING);
+    ClientConnection.of(channel).await(ClientDeadline.NOTHING);
     return channel;
   }
 

@@ -16,21 +16,21 @@ import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
-import io.tidemark.node.Service;
+import io.tidemark.node.NodeService;
 import io.tidemark.query.Answer;
-import io.tidemark.query.Asker;
 import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
+import io.tidemark.query.QuerySender;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.server.binary.BinaryApi;
 import io.tidemark.server.http.HttpApi;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.NodeContext;
-import io.tidemark.server.runtime.Right;
+import io.tidemark.server.runtime.Permission;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireWriter;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +49,7 @@ class ProtocolLimitsTest {
 
   private final ClientLimits limits =
       new ClientLimits(
-          Capacity.of(0, 1 << 20)
+          ClientCapacity.of(0, 1 << 20)
               .with(Resource.CONNECTIONS, 4)
               .with(Resource.STREAMS, 2)
               .with(Resource.QUERIES, 40)
@@ -87,8 +87,8 @@ class ProtocolLimitsTest {
     assertThat(List.of(output(first), output(later))).allMatch(r -> r.startsWith("HTTP/1.1 408"));
     assertThat(first.isOpen() || later.isOpen()).isFalse();
     assertThat(limits.usage().timeouts())
-        .containsEntry(Wait.FIRST_REQUEST, 1L)
-        .containsEntry(Wait.HEADERS, 1L);
+        .containsEntry(ClientDeadline.FIRST_REQUEST, 1L)
+        .containsEntry(ClientDeadline.HEADERS, 1L);
   }
 
   @Test
@@ -151,13 +151,13 @@ class ProtocolLimitsTest {
     assertThat(output(http(unfinished)))
         .startsWith("HTTP/1.1 429")
         .contains("token 't'", "\"retry\":true");
-    send(same, Frame.SUBMIT, new Writer().raw(new byte[3 * MEBIBYTE / 2]));
+    send(same, Frame.SUBMIT, new WireWriter().raw(new byte[3 * MEBIBYTE / 2]));
     assertThat(output(same)).contains("token 't'", "memory for requests");
-    send(binary("other"), Frame.SUBMIT, new Writer().raw(new byte[3 * MEBIBYTE / 2]));
+    send(binary("other"), Frame.SUBMIT, new WireWriter().raw(new byte[3 * MEBIBYTE / 2]));
     assertThat(submitted).hasSize(1);
 
     pass(2);
-    send(same, Frame.SUBMIT, new Writer().raw(new byte[3 * MEBIBYTE / 2]));
+    send(same, Frame.SUBMIT, new WireWriter().raw(new byte[3 * MEBIBYTE / 2]));
     assertThat(submitted).hasSize(2);
     assertThat(output(stalled)).startsWith("HTTP/1.1 429").contains("give way");
   }
@@ -167,8 +167,8 @@ class ProtocolLimitsTest {
     EmbeddedChannel client = binary("t");
     ownReceipts = 60_000;
 
-    send(client, Frame.SUBMIT, new Writer());
-    send(client, Frame.SUBMIT, new Writer());
+    send(client, Frame.SUBMIT, new WireWriter());
+    send(client, Frame.SUBMIT, new WireWriter());
 
     assertThat(submitted).hasSize(1);
     assertThat(output(client)).contains("memory for requests");
@@ -263,7 +263,7 @@ class ProtocolLimitsTest {
     EmbeddedChannel channel = accept();
     BinaryApi.install(channel.pipeline(), node);
     channel.writeInbound(Unpooled.copyInt(BinaryApi.MAGIC));
-    send(channel, Frame.HELLO, new Writer().varint(Frame.VERSION).optional(token));
+    send(channel, Frame.HELLO, new WireWriter().varint(Frame.VERSION).optional(token));
     return channel;
   }
 
@@ -289,11 +289,11 @@ class ProtocolLimitsTest {
       send(
           channel,
           Frame.ASK,
-          QueryCodec.write(new Writer().varint(0).varint(0), new Query.Window(0, 0)));
+          QueryCodec.write(new WireWriter().varint(0).varint(0), new Query.Window(0, 0)));
     }
   }
 
-  private void send(EmbeddedChannel channel, Frame type, Writer body) {
+  private void send(EmbeddedChannel channel, Frame type, WireWriter body) {
     channel.writeInbound(
         Unpooled.wrappedBuffer(type.header(lastCall++, body.size()), body.toBytes()));
   }
@@ -315,7 +315,7 @@ class ProtocolLimitsTest {
   @SuppressWarnings("unchecked")
   private NodeContext node() {
     Layout layout = new Layout(Cluster.standard(1, Settings.DEFAULTS));
-    Asker asker =
+    QuerySender querySender =
         (owner, query, wait, reply) -> {
           asked.add(reply);
           return () -> asked.remove(reply);
@@ -329,18 +329,18 @@ class ProtocolLimitsTest {
                   ((Runnable) args[0]).run();
                   return null;
                 },
-                "now",
+                "nowMicros",
                 args -> 0L,
                 "every",
                 args -> Cancellable.NOTHING,
                 "schedule",
                 args -> Cancellable.NOTHING));
-    Service service =
+    NodeService service =
         fake(
-            Service.class,
+            NodeService.class,
             Map.of(
-                "asker",
-                args -> asker,
+                "querySender",
+                args -> querySender,
                 "submit",
                 args -> {
                   submitted.add((Consumer<Receipts>) args[3]);
@@ -367,7 +367,7 @@ class ProtocolLimitsTest {
                 args ->
                     args[0] == null
                         ? Caller.STRANGER
-                        : new Caller((String) args[0], Set.of(Right.values()))));
+                        : new Caller((String) args[0], Set.of(Permission.values()))));
   }
 
   /** What is not listed gives null. */

@@ -35,8 +35,8 @@ class ChronyClockTest {
     String tracking =
         "A9FEA97B,169.254.169.123,4,1700000000.1,-0.000250000,0.0,0.0,1.5,0.0,0.02,0.004000000,0.001000000,16.1,";
 
-    assertThat(ChronyClock.bound(tracking + "Normal")).isEqualTo(250 + 1_000 + 2_000);
-    assertThatThrownBy(() -> ChronyClock.bound(tracking + "Not synchronised"))
+    assertThat(ChronyClock.boundMicros(tracking + "Normal")).isEqualTo(250 + 1_000 + 2_000);
+    assertThatThrownBy(() -> ChronyClock.boundMicros(tracking + "Not synchronised"))
         .hasMessageContaining("not synchronised");
   }
 

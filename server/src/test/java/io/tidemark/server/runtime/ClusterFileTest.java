@@ -37,15 +37,17 @@ class ClusterFileTest {
   void whatIsWrittenIsReadBack() throws IOException {
     var node =
         new NodeEntry(
-            Address.parse("[::1]:1"),
-            Address.parse("https://b:2"),
+            HostPort.parse("[::1]:1"),
+            HostPort.parse("https://b:2"),
             "0.0.0.0",
             folder.resolve("d \"1\""),
             new ClockSpec(-5, 7, -50, 6, 1_799_070_000_123_456L));
     var security =
-        new Security(
+        new SecurityConfig(
             folder.resolve("tls"),
-            List.of(new Security.Token("t", "ab".repeat(32), Set.of(Right.READ, Right.SEND))));
+            List.of(
+                new SecurityConfig.Token(
+                    "t", "ab".repeat(32), Set.of(Permission.READ, Permission.SEND))));
     Cluster cluster = Cluster.standard(1, Settings.of(Map.of("grace", "3s", "signal_kind", "tap")));
     var file = new ClusterFile("id", cluster, List.of(node), true, true, 50_000, security);
 

@@ -55,14 +55,14 @@ class FolderDiskTest {
       for (int length : new int[] {1 << 17, 70_001, 5, 3_000_000, 65_536, 4_095, 1 << 20, 99_999}) {
         file.writeOnce(end, written, end, length);
         end += length;
-        assertThat(file.size()).isGreaterThanOrEqualTo(end);
+        assertThat(file.sizeBytes()).isGreaterThanOrEqualTo(end);
         file.read(0, read, 0, end);
         assertThat(Arrays.mismatch(read, 0, end, written, 0, end)).isEqualTo(-1);
         if (length < 4096) {
           file.write(end, new byte[200_000], 0, 200_000);
         }
       }
-      assertThat(file.size()).isEqualTo(end);
+      assertThat(file.sizeBytes()).isEqualTo(end);
     }
   }
 

@@ -13,8 +13,8 @@ class PoolWorkerTest {
   @Test
   void aJobThatTheDiskTurnedAwayIsRepeatedBeforeLaterJobs() throws Exception {
     List<String> ran = new CopyOnWriteArrayList<>();
-    try (var threads = new Threads(1)) {
-      Halt halt = (reason, cause) -> ran.add(reason);
+    try (var threads = new SharedThreads(1)) {
+      HaltHandler halt = (reason, cause) -> ran.add(reason);
       var worker =
           new PoolWorker(
               "journal", Runnable::run, new NettyLoop(threads.nextNodeLoop(), halt), halt);
@@ -35,8 +35,8 @@ class PoolWorkerTest {
   void aFailedSyncHaltsTheNodeAndNoLaterJobRuns() throws Exception {
     var halted = new CompletableFuture<String>();
     List<Integer> ran = new CopyOnWriteArrayList<>();
-    try (var threads = new Threads(1)) {
-      Halt halt = (reason, cause) -> halted.complete(reason);
+    try (var threads = new SharedThreads(1)) {
+      HaltHandler halt = (reason, cause) -> halted.complete(reason);
       var worker =
           new PoolWorker(
               "journal", Runnable::run, new NettyLoop(threads.nextNodeLoop(), halt), halt);

@@ -3,8 +3,8 @@ package io.tidemark.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNullPointerException;
 
-import io.tidemark.server.http.connection.Route;
-import io.tidemark.server.runtime.Security;
+import io.tidemark.server.http.connection.HttpRoute;
+import io.tidemark.server.runtime.SecurityConfig;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,11 +40,11 @@ class CredentialsTest {
   @Test
   void missingCredentialsOrAMissingRightLetNobodyIn() {
     assertThatNullPointerException().isThrownBy(() -> Tokens.of(null));
-    assertThatNullPointerException().isThrownBy(() -> Route.of("GET /x", null, call -> null));
+    assertThatNullPointerException().isThrownBy(() -> HttpRoute.of("GET /x", null, call -> null));
 
-    Tokens none = Tokens.of(new Security(folder, List.of()));
-    assertThat(none.caller(null).rights()).isEmpty();
-    assertThat(none.caller("").rights()).isEmpty();
+    Tokens none = Tokens.of(new SecurityConfig(folder, List.of()));
+    assertThat(none.caller(null).permissions()).isEmpty();
+    assertThat(none.caller("").permissions()).isEmpty();
   }
 
   private static boolean names(String subject) {
@@ -52,8 +52,8 @@ class CredentialsTest {
   }
 
   private List<Object> hostsOfCertificateFor(String host) throws Exception {
-    var security = new Security(folder, List.of());
-    Authority.create(security).issue("node", host);
+    var security = new SecurityConfig(folder, List.of());
+    CertificateAuthority.create(security).issue("node", host);
     try (InputStream pem = Files.newInputStream(security.certificate("node"))) {
       var issued =
           (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);

@@ -1,20 +1,20 @@
 package io.tidemark.server.transport;
 
-import static io.tidemark.server.transport.PeerRig.connect;
-import static io.tidemark.server.transport.PeerRig.until;
+import static io.tidemark.server.transport.PeerFixture.connect;
+import static io.tidemark.server.transport.PeerFixture.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.cluster.Change;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.NodeEntry;
-import io.tidemark.server.runtime.Threads;
+import io.tidemark.server.runtime.SharedThreads;
 import io.tidemark.server.security.Tls;
-import io.tidemark.server.transport.PeerRig.Peer;
+import io.tidemark.server.transport.PeerFixture.Peer;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.net.Socket;
@@ -34,26 +34,26 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PeerNetworkTest {
-  private PeerRig rig;
+  private PeerFixture fixture;
   private ClusterFile file;
 
   @BeforeEach
   void plan(@TempDir Path folder) throws IOException {
-    rig = new PeerRig(folder);
-    file = rig.file(3);
+    fixture = new PeerFixture(folder);
+    file = fixture.file(3);
   }
 
   @AfterEach
   void stop() {
-    rig.close();
+    fixture.close();
   }
 
   @Test
   void onlyBytesThatLeaveTheRegionCountAsCrossing() throws Exception {
-    ClusterFile seven = rig.file(7);
-    Peer a = rig.start(seven, 0);
-    Peer far = rig.start(seven, 1);
-    Peer near = rig.start(seven, 6);
+    ClusterFile seven = fixture.file(7);
+    Peer a = fixture.start(seven, 0);
+    Peer far = fixture.start(seven, 1);
+    Peer near = fixture.start(seven, 6);
     connect(a, 1, far);
     connect(a, 6, near);
     long before = a.counters.get(Counter.CROSS_REGION_BYTES_SENT);
@@ -68,8 +68,8 @@ class PeerNetworkTest {
 
   @Test
   void messagesOfAnySizeArriveInOrderOverOneConnection() throws Exception {
-    Peer a = rig.start(file, 0);
-    Peer b = rig.start(file, 1);
+    Peer a = fixture.start(file, 0);
+    Peer b = fixture.start(file, 1);
     connect(a, 1, b);
     connect(b, 0, a);
     until(() -> a.network.connections() == 1 && b.network.connections() == 1);
@@ -85,18 +85,19 @@ class PeerNetworkTest {
     }
     assertThat(a.next()).isEqualTo("0:to myself");
     assertThat(a.counters.get(Counter.GOSSIP_BYTES_SENT) - bytesBefore)
-        .isEqualTo(texts.stream().mapToInt(text -> text.length() + Frames.HEADER_BYTES).sum());
+        .isEqualTo(
+            texts.stream().mapToInt(text -> text.length() + PeerFrameCodec.HEADER_BYTES).sum());
   }
 
   @Test
   void aPeerThatRestartsIsReachedAgain() throws Exception {
-    Peer a = rig.start(file, 0);
-    Peer b = rig.start(file, 1);
+    Peer a = fixture.start(file, 0);
+    Peer b = fixture.start(file, 1);
     connect(a, 1, b);
 
     b.stop();
     a.send(1, "ping");
-    b = rig.start(file, 1);
+    b = fixture.start(file, 1);
     connect(a, 1, b);
 
     a.send(1, "again");
@@ -105,8 +106,8 @@ class PeerNetworkTest {
 
   @Test
   void theEndOfAPeersProcessIsReported() throws Exception {
-    Peer a = rig.start(file, 0);
-    Peer b = rig.start(file, 1);
+    Peer a = fixture.start(file, 0);
+    Peer b = fixture.start(file, 1);
     Set<Integer> lost = ConcurrentHashMap.newKeySet();
     a.network.reportLostConnectionsTo(lost::add);
     connect(b, 0, a);
@@ -119,8 +120,8 @@ class PeerNetworkTest {
 
   @Test
   void oneEndAloneKeepsACutInBothDirections() throws Exception {
-    Peer a = rig.start(file, 0);
-    Peer b = rig.start(file, 1);
+    Peer a = fixture.start(file, 0);
+    Peer b = fixture.start(file, 1);
     connect(a, 1, b);
     connect(b, 0, a);
 
@@ -136,13 +137,13 @@ class PeerNetworkTest {
     assertThat(a.received).doesNotContain("1:lost");
 
     a.network.impairments().cut(Set.of());
-    connect(rig.start(file, 1), 0, a);
+    connect(fixture.start(file, 1), 0, a);
   }
 
   @Test
   void aMessageDoesNotOvertakeASlowedOne() throws Exception {
-    Peer a = rig.start(file, 0);
-    Peer b = rig.start(file, 1);
+    Peer a = fixture.start(file, 0);
+    Peer b = fixture.start(file, 1);
     connect(b, 0, a);
     connect(a, 1, b);
     until(() -> a.network.connections() == 1);
@@ -163,9 +164,9 @@ class PeerNetworkTest {
   @Test
   void aNodeThatDiffersStopsItselfAndNobodyElseEvenIfItCameFirst() throws Exception {
     Cluster odd = Cluster.standard(3, Settings.of(Map.of("within", "20ms")));
-    Peer c = rig.start(new ClusterFile(file.id(), odd, file.nodes(), false, false, 1, null), 2);
-    Peer a = rig.start(file, 0);
-    Peer b = rig.start(file, 1);
+    Peer c = fixture.start(new ClusterFile(file.id(), odd, file.nodes(), false, false, 1, null), 2);
+    Peer a = fixture.start(file, 0);
+    Peer b = fixture.start(file, 1);
 
     assertThat(c.halted.get(60, TimeUnit.SECONDS)).contains("within is 20ms here, but 10ms on");
     connect(a, 1, b);
@@ -175,10 +176,10 @@ class PeerNetworkTest {
 
   @Test
   void peersLearnAndRememberAReplacementsAddress() throws Exception {
-    Peer a = rig.start(file, 0);
-    Peer b = rig.start(file, 1);
-    NodeEntry elsewhere = rig.entry("new-disk");
-    Peer replacement = rig.start(with(2, elsewhere), 2);
+    Peer a = fixture.start(file, 0);
+    Peer b = fixture.start(file, 1);
+    NodeEntry elsewhere = fixture.entry("new-disk");
+    Peer replacement = fixture.start(with(2, elsewhere), 2);
 
     connect(a, 2, replacement);
     connect(b, 2, replacement);
@@ -186,18 +187,18 @@ class PeerNetworkTest {
 
     assertThat(new AddressBook(file, a.layout, 0, Runnable::run).client(2))
         .isEqualTo(elsewhere.client());
-    NodeEntry edited = rig.entry("third-disk");
+    NodeEntry edited = fixture.entry("third-disk");
     assertThat(new AddressBook(with(2, edited), a.layout, 0, Runnable::run).peer(2))
         .isEqualTo(edited.peer());
   }
 
   @Test
   void aSecondProcessOfOneNameIsNotHeardButGetsTheEnginesNotice() throws Exception {
-    Peer a = rig.start(file, 0);
-    a.network.tellRivals(node -> List.of(("about " + node).getBytes(StandardCharsets.UTF_8)));
-    Peer running = rig.start(with(2, rig.entry("new-disk")), 2);
+    Peer a = fixture.start(file, 0);
+    a.network.tellDuplicates(node -> List.of(("about " + node).getBytes(StandardCharsets.UTF_8)));
+    Peer running = fixture.start(with(2, fixture.entry("new-disk")), 2);
     connect(running, 0, a);
-    Peer woken = rig.start(file, 2);
+    Peer woken = fixture.start(file, 2);
 
     until(
         () -> {
@@ -211,10 +212,10 @@ class PeerNetworkTest {
 
   @Test
   void aPeerThatWasDrawnBackToAnOldAddressFindsTheReplacementAgain() throws Exception {
-    Peer a = rig.start(file, 0);
-    NodeEntry elsewhere = rig.entry("new-disk");
-    rig.start(file, 1);
-    Peer replacement = rig.start(with(2, elsewhere), 2);
+    Peer a = fixture.start(file, 0);
+    NodeEntry elsewhere = fixture.entry("new-disk");
+    fixture.start(file, 1);
+    Peer replacement = fixture.start(with(2, elsewhere), 2);
     until(() -> a.addresses.peer(2).equals(elsewhere.peer()));
 
     a.network.moved(2, file.node(2).peer(), file.node(2).client());
@@ -225,8 +226,8 @@ class PeerNetworkTest {
 
   @Test
   void aNodeThatMissedAChangeLearnsItFromTheNewNodeAlone() throws Exception {
-    Peer old = rig.start(file, 0);
-    Peer joined = rig.start(file, withNewNode(), 3);
+    Peer old = fixture.start(file, 0);
+    Peer joined = fixture.start(file, withNewNode(), 3);
 
     connect(joined, 0, old);
     connect(old, 3, joined);
@@ -235,9 +236,9 @@ class PeerNetworkTest {
 
   @Test
   void aNodeWithNothingButTheFoundersFileIsToldItsPlace() throws Exception {
-    rig.start(file, withNewNode(), 0);
+    fixture.start(file, withNewNode(), 0);
 
-    try (var threads = new Threads(1)) {
+    try (var threads = new SharedThreads(1)) {
       Layout told = LayoutRequest.ask(file, Tls.NONE, "new", 0, threads.nextNodeLoop()).get();
       assertThat(told.cluster().numberOf("new")).isEqualTo(3);
     }
@@ -246,9 +247,9 @@ class PeerNetworkTest {
   @Test
   void aRemovedNodeIsToldSoAndNeverHeard() throws Exception {
     Layout before = withNewNode();
-    Layout after = before.after(new Proposal(2, 2, new Change.Leave(List.of(3))));
-    Peer member = rig.start(file, after, 0);
-    Peer removed = rig.start(file, before, 3);
+    Layout after = before.after(new Proposal(2, 2, new MemberChange.Leave(List.of(3))));
+    Peer member = fixture.start(file, after, 0);
+    Peer removed = fixture.start(file, before, 3);
 
     until(
         () -> {
@@ -263,12 +264,14 @@ class PeerNetworkTest {
 
   @Test
   void aRemovedNodeCannotPassOnChangesOfItsOwn() throws Exception {
-    Layout after = withNewNode().after(new Proposal(2, 2, new Change.Leave(List.of(3))));
-    var accomplice = new Change.Joiner("accomplice", 0, rig.entry("other").addresses().toDetails());
-    Peer member = rig.start(file, after, 0);
+    Layout after = withNewNode().after(new Proposal(2, 2, new MemberChange.Leave(List.of(3))));
+    var accomplice =
+        new MemberChange.Joiner("accomplice", 0, fixture.entry("other").addresses().toDetails());
+    Peer member = fixture.start(file, after, 0);
 
     Peer removed =
-        rig.start(file, after.after(new Proposal(3, 3, new Change.Join(List.of(accomplice)))), 3);
+        fixture.start(
+            file, after.after(new Proposal(3, 3, new MemberChange.Join(List.of(accomplice)))), 3);
 
     until(
         () -> {
@@ -281,20 +284,21 @@ class PeerNetworkTest {
   }
 
   private Layout withNewNode() {
-    var joiner = new Change.Joiner("new", 0, rig.entry("new").addresses().toDetails());
-    return new Layout(file.cluster()).after(new Proposal(1, 1, new Change.Join(List.of(joiner))));
+    var joiner = new MemberChange.Joiner("new", 0, fixture.entry("new").addresses().toDetails());
+    return new Layout(file.cluster())
+        .after(new Proposal(1, 1, new MemberChange.Join(List.of(joiner))));
   }
 
   @Test
   void noiseOnThePeerPortIsCountedAndHarmless() throws Exception {
-    Peer a = rig.start(file, 0);
+    Peer a = fixture.start(file, 0);
     try (var socket = new Socket("127.0.0.1", file.node(0).peer().port())) {
       socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
 
     assertThat(a.counters.get(Counter.MALFORMED_MESSAGES)).isEqualTo(1);
-    connect(rig.start(file, 1), 0, a);
+    connect(fixture.start(file, 1), 0, a);
   }
 
   private ClusterFile with(int node, NodeEntry entry) {

@@ -2,9 +2,9 @@ package io.tidemark.simulator.check;
 
 import io.tidemark.event.Event;
 import io.tidemark.event.EventCursor;
-import io.tidemark.lane.Entry;
 import io.tidemark.lane.Lane;
-import io.tidemark.lane.Sections;
+import io.tidemark.lane.LaneEntry;
+import io.tidemark.lane.PartitionSections;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 /** One lane's committed entries, as the first holder to commit each of them had it. */
 final class LaneHistory {
   private final int lane;
-  private final List<Entry> entries = new ArrayList<>();
+  private final List<LaneEntry> entries = new ArrayList<>();
   private final LongArrayList committedAt = new LongArrayList();
   private final List<int[]> committedBy = new ArrayList<>();
   private final List<Event> events = new ArrayList<>();
@@ -28,7 +28,7 @@ final class LaneHistory {
   private int[] holders = {};
 
   private long frontier = Micros.BEGINNING;
-  private long reach = Micros.BEGINNING;
+  private long reachMicros = Micros.BEGINNING;
 
   LaneHistory(int lane) {
     this.lane = lane;
@@ -58,7 +58,7 @@ final class LaneHistory {
     return entryNumbers.getOrDefault(copy, 0);
   }
 
-  Entry entry(int number) {
+  LaneEntry entry(int number) {
     return entries.get(number - 1);
   }
 
@@ -92,9 +92,9 @@ final class LaneHistory {
     return everHolders.stream();
   }
 
-  void committed(Lane copy, long now) {
+  void committed(Lane copy, long nowMicros) {
     while (committedAt.size() < copy.committed()) {
-      committedAt.add(now);
+      committedAt.add(nowMicros);
       committedBy.add(copy.holders());
     }
   }
@@ -105,7 +105,7 @@ final class LaneHistory {
   }
 
   /** Takes the next entry, or another holder's copy of an earlier one. True if it is the next. */
-  boolean read(int holder, long number, Entry entry) {
+  boolean read(int holder, long number, LaneEntry entry) {
     if (number > entries.size()) {
       add(entry);
       return true;
@@ -119,13 +119,13 @@ final class LaneHistory {
     return false;
   }
 
-  /** When a frontier of at least {@code time} was first committed, or {@code NEVER}. */
-  long passedAt(long time) {
+  /** When a frontier of at least {@code timeMicros} was first committed, or {@code NEVER}. */
+  long passedAt(long timeMicros) {
     int low = 0;
     int high = entries.size();
     while (low < high) {
       int middle = (low + high) / 2;
-      if (entries.get(middle).frontier() >= time) {
+      if (entries.get(middle).frontier() >= timeMicros) {
         high = middle;
       } else {
         low = middle + 1;
@@ -134,20 +134,20 @@ final class LaneHistory {
     return low < entries.size() ? committedAt.getLong(low) : Micros.NEVER;
   }
 
-  private void add(Entry entry) {
-    entries.add(new Entry(entry.bytes().clone()));
-    for (Sections sections = entry.sections(); sections.next(); ) {
+  private void add(LaneEntry entry) {
+    entries.add(new LaneEntry(entry.bytes().clone()));
+    for (PartitionSections sections = entry.sections(); sections.next(); ) {
       for (EventCursor cursor = sections.events(); cursor.next(); ) {
         Event event = cursor.toEvent();
         Promise.FRONTIER_KEPT.require(
             cursor.earliest() >= frontier, "lane %d saved %s behind %d", lane, event, frontier);
-        reach = Math.max(reach, cursor.earliest());
+        reachMicros = Math.max(reachMicros, cursor.earliest());
         events.add(event);
         entryNumbers.putIfAbsent(event, entries.size());
       }
     }
     Promise.FRONTIER_KEPT.require(
-        entry.frontier() >= frontier && entry.reach() >= reach,
+        entry.frontier() >= frontier && entry.reachMicros() >= reachMicros,
         "entry %d of lane %d lowers its frontier or reach",
         entries.size(),
         lane);

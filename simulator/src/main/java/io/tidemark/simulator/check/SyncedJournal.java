@@ -1,8 +1,8 @@
 package io.tidemark.simulator.check;
 
-import io.tidemark.lane.Entry;
+import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.store.JournalReader;
-import io.tidemark.simulator.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -38,7 +38,7 @@ final class SyncedJournal {
     this.disk = disk;
   }
 
-  boolean hasPacked(int lane, long number, Entry entry) {
+  boolean hasPacked(int lane, long number, LaneEntry entry) {
     try {
       return mayBePacked(entry) && has(readWhole(), lane, number, entry);
     } catch (IOException e) {
@@ -47,7 +47,7 @@ final class SyncedJournal {
   }
 
   /** A quick form of {@link #hasPacked}, which may miss an old entry but never finds more. */
-  boolean hasPackedLately(int lane, long number, Entry entry) {
+  boolean hasPackedLately(int lane, long number, LaneEntry entry) {
     try {
       return mayBePacked(entry) && has(readRecent(), lane, number, entry);
     } catch (IOException e) {
@@ -55,12 +55,12 @@ final class SyncedJournal {
     }
   }
 
-  private boolean mayBePacked(Entry entry) {
-    return entry.bytes().length <= Entry.HEADER_BYTES
+  private boolean mayBePacked(LaneEntry entry) {
+    return entry.bytes().length <= LaneEntry.HEADER_BYTES
         && disk.paths().stream().anyMatch(path -> path.endsWith(".idle"));
   }
 
-  private static boolean has(JournalReader reader, int lane, long number, Entry entry)
+  private static boolean has(JournalReader reader, int lane, long number, LaneEntry entry)
       throws IOException {
     JournalReader.Cursor cursor = reader.entries(lane, number - 1);
     return cursor.next()

@@ -4,10 +4,10 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.fault.Dice;
-import io.tidemark.simulator.world.Costs;
-import io.tidemark.simulator.world.World;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.simulator.fault.RandomDraws;
+import io.tidemark.testkit.world.CostModel;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,9 +16,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Producers whose events each stand for many (see {@link Costs}). Each sends to its own node, and
- * to the nearest other nodes while that one is down or refuses. Regions and partitions get the same
- * uneven shares of the events as under everyday.json.
+ * Producers whose events each stand for many (see {@link CostModel}). Each sends to its own node,
+ * and to the nearest other nodes while that one is down or refuses. Regions and partitions get the
+ * same uneven shares of the events as under everyday.json.
  */
 public final class HeavyLoad {
   /** With one event for each entry, the lanes send about as many messages as real ones do. */
@@ -31,41 +31,41 @@ public final class HeavyLoad {
   private static final double[] REGION_SHARES = {0.26, 0.16, 0.16, 0.16, 0.14, 0.12};
   private static final int KEYS_PER_NODE = 500;
 
-  private final Fleet fleet;
+  private final SimulatedCluster nodes;
   private final World world;
-  private final Dice dice;
+  private final RandomDraws draws;
   private final List<List<String>> keysByPartition;
   private long sent;
-  private long batchedUntil;
+  private long batchedUntilMicros;
 
-  public HeavyLoad(Fleet fleet, Dice dice) {
-    this.fleet = fleet;
-    this.world = fleet.world();
-    this.dice = dice;
+  public HeavyLoad(SimulatedCluster nodes, RandomDraws draws) {
+    this.nodes = nodes;
+    this.world = nodes.world();
+    this.draws = draws;
     Layout layout = world.layout();
     keysByPartition =
         Stream.<List<String>>generate(ArrayList::new).limit(layout.partitions()).toList();
-    for (int merchant = 0; merchant < KEYS_PER_NODE * fleet.size(); merchant++) {
+    for (int merchant = 0; merchant < KEYS_PER_NODE * nodes.size(); merchant++) {
       String key = "m" + merchant;
       keysByPartition.get(layout.partitionOf(key)).add(key);
     }
   }
 
   /** Until then, events are sent in batches: the same bytes, in fewer entries and messages. */
-  public void batchUntil(long time) {
-    batchedUntil = time;
+  public void batchUntil(long timeMicros) {
+    batchedUntilMicros = timeMicros;
   }
 
   /** Sends the next event of that node's producer. It is to be called once for each period. */
   public void sendNext(int node) {
-    int periods = world.now() < batchedUntil ? PERIODS_PER_BATCH : 1;
-    if ((world.now() / PERIOD_MICROS + node) % periods != 0) {
+    int periods = world.nowMicros() < batchedUntilMicros ? PERIODS_PER_BATCH : 1;
+    if ((world.nowMicros() / PERIOD_MICROS + node) % periods != 0) {
       return;
     }
     double mean =
         periods * REGION_SHARES[world.layout().cluster().region(node)] * REGION_SHARES.length;
     List<Event> batch =
-        Stream.generate(this::event).limit((long) (mean + dice.random().nextDouble())).toList();
+        Stream.generate(this::event).limit((long) (mean + draws.random().nextDouble())).toList();
     if (!batch.isEmpty()) {
       send(world.machine(node).isUp() ? node : nearOther(node), batch);
     }
@@ -76,17 +76,17 @@ public final class HeavyLoad {
    * because the check of one key's pairs takes time by the square of its events.
    */
   private Event event() {
-    long merchant = (dice.roughly(1, 2 * MERCHANTS) + 1) / 2;
-    String key = dice.pick(keysByPartition.get(world.layout().partitionOf("m" + merchant)));
-    String id = Long.toString(sent++, Character.MAX_RADIX) + Costs.FILLER;
+    long merchant = (draws.roughly(1, 2 * MERCHANTS) + 1) / 2;
+    String key = draws.pick(keysByPartition.get(world.layout().partitionOf("m" + merchant)));
+    String id = Long.toString(sent++, Character.MAX_RADIX) + CostModel.FILLER;
     Event event =
-        dice.oneIn(2) ? Event.signal(id, key) : Event.authorization(id, key, dice.below(20_000));
-    return event.withSent(world.now());
+        draws.oneIn(2) ? Event.signal(id, key) : Event.authorization(id, key, draws.below(20_000));
+    return event.withSent(world.nowMicros());
   }
 
   /** A node that can't take events refuses all of a batch. */
   private void send(int node, List<Event> batch) {
-    fleet.submit(
+    nodes.submit(
         node,
         batch,
         receipts -> {
@@ -104,7 +104,7 @@ public final class HeavyLoad {
         .boxed()
         .sorted(
             Comparator.comparingLong(
-                region -> cluster.regions().roundTrip(cluster.region(node), region)))
+                region -> cluster.regions().roundTripMicros(cluster.region(node), region)))
         .map(
             region ->
                 IntStream.of(world.layout().nodesIn(region))
@@ -112,7 +112,7 @@ public final class HeavyLoad {
                     .toArray())
         .filter(running -> running.length > 0)
         .findFirst()
-        .map(dice::pick)
+        .map(draws::pick)
         .orElse(node);
   }
 }

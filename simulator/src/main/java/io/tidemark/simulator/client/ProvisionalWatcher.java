@@ -9,8 +9,8 @@ import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.ResultCursor;
 import io.tidemark.result.Stage;
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.world.World;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -38,27 +38,28 @@ public final class ProvisionalWatcher implements Subscription.Listener {
    * Watches some keys from each of the {@code readers}, for a few seconds of the world's time.
    * Returns the lags in microseconds, in ascending order.
    */
-  public static long[] measure(Fleet fleet, int[] readers, int keysEach, IntSupplier anyNode) {
-    World world = fleet.world();
+  public static long[] measure(
+      SimulatedCluster nodes, int[] readers, int keysEach, IntSupplier anyNode) {
+    World world = nodes.world();
     LongList lagsMicros = new LongArrayList();
     long periodMicros = AUTHORIZATIONS * Micros.SECOND / 4;
     for (int i = 0; i < readers.length * keysEach; i++) {
       String key = "watched" + i;
       ProvisionalWatcher watcher = new ProvisionalWatcher(world, lagsMicros);
       new Subscription(
-          fleet.reads(readers[i % readers.length], true),
+          nodes.reads(readers[i % readers.length], true),
           new Interest(Stage.TOTALS_FINAL, KeyFilter.only(List.of(key)), true),
-          Position.at(world.layout().settings().windowOf(world.now())),
+          Position.at(world.layout().settings().windowOf(world.nowMicros())),
           watcher);
       for (int bit = 0; bit < AUTHORIZATIONS; bit++) {
         long delayMicros = world.random().nextLong(periodMicros);
-        watcher.sentAtMicros[bit] = world.now() + delayMicros;
+        watcher.sentAtMicros[bit] = world.nowMicros() + delayMicros;
         Event event = Event.authorization(key + "-" + bit, key, 1L << bit);
         world
             .loop()
             .schedule(
                 delayMicros,
-                () -> fleet.submit(anyNode.getAsInt(), List.of(event), receipts -> {}));
+                () -> nodes.submit(anyNode.getAsInt(), List.of(event), receipts -> {}));
       }
     }
     world.runFor(periodMicros + Micros.SECOND);
@@ -69,7 +70,7 @@ public final class ProvisionalWatcher implements Subscription.Listener {
   public void onProvisional(ResultBlock block, int owner) {
     for (ResultCursor result = block.cursor(); result.next(); ) {
       for (long fresh = result.sum() & ~seenAmounts; fresh != 0; fresh &= fresh - 1) {
-        lagsMicros.add(world.now() - sentAtMicros[Long.numberOfTrailingZeros(fresh)]);
+        lagsMicros.add(world.nowMicros() - sentAtMicros[Long.numberOfTrailingZeros(fresh)]);
       }
       seenAmounts |= result.sum();
     }

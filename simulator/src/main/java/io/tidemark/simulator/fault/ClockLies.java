@@ -1,12 +1,12 @@
 package io.tidemark.simulator.fault;
 
-import io.tidemark.clock.SimulatedClock;
-import io.tidemark.clock.Witnesses;
+import io.tidemark.clock.ClockWitnesses;
 import io.tidemark.cluster.Member;
-import io.tidemark.simulator.check.Excuses;
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.World;
+import io.tidemark.host.SimulatedClock;
+import io.tidemark.simulator.check.FaultAllowances;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -25,31 +25,31 @@ final class ClockLies {
   private static final long DAY = 24 * HOUR;
 
   /** A lie goes on misleading for as long as peers keep their samples of it. */
-  private static final long REMEMBERED = 7 * Micros.SECOND;
+  private static final long REMEMBERED_MICROS = 7 * Micros.SECOND;
 
-  private final Fleet fleet;
+  private final SimulatedCluster simulatedCluster;
   private final World world;
-  private final Excuses excuses;
-  private final Dice dice;
+  private final FaultAllowances allowances;
+  private final RandomDraws draws;
   private final List<Integer> lyingRegions = new ArrayList<>();
 
-  ClockLies(Fleet fleet, Dice dice) {
-    this.fleet = fleet;
-    this.world = fleet.world();
-    this.excuses = fleet.excuses();
-    this.dice = dice;
+  ClockLies(SimulatedCluster simulatedCluster, RandomDraws draws) {
+    this.simulatedCluster = simulatedCluster;
+    this.world = simulatedCluster.world();
+    this.allowances = simulatedCluster.allowances();
+    this.draws = draws;
   }
 
   /** The nodes all tell the same lie, or now and then each its own. */
   Runnable tell(int... nodes) {
-    Runnable mend = enlist(nodes);
+    Runnable repair = enlist(nodes);
     // A majority that jumps an hour stops all events, which leaves little of the run to check.
-    long furthest = areFew() || dice.oneIn(10) ? HOUR : 3 * Micros.SECOND;
-    IntConsumer shared = dice.oneIn(4) ? null : invent(furthest);
+    long furthest = areFew() || draws.oneIn(10) ? HOUR : 3 * Micros.SECOND;
+    IntConsumer shared = draws.oneIn(4) ? null : invent(furthest);
     for (int node : nodes) {
       (shared == null ? invent(furthest) : shared).accept(node);
     }
-    return mend;
+    return repair;
   }
 
   /**
@@ -57,30 +57,31 @@ final class ClockLies {
    * but grow as wide as they may, so that they can't see it.
    */
   Runnable runSlightlyFast(int node) {
-    long widest = world.layout().settings().maxUncertainty() / 2;
-    List<Machine> others = world.machines().stream().filter(one -> one.node() != node).toList();
+    long widest = world.layout().settings().maxUncertaintyMicros() / 2;
+    List<SimulatedMachine> others =
+        world.machines().stream().filter(one -> one.node() != node).toList();
     others.forEach(other -> other.clock().widen(widest));
-    long lead = dice.between(widest / 2, widest + 150 * Micros.MILLI);
-    jump(world.now() + lead - world.machine(node).clock().read().earliest()).accept(node);
-    Runnable mend = enlist(node);
+    long lead = draws.between(widest / 2, widest + 150 * Micros.MILLI);
+    jump(world.nowMicros() + lead - world.machine(node).clock().read().earliest()).accept(node);
+    Runnable repair = enlist(node);
     return () -> {
       others.forEach(other -> other.clock().reset());
-      mend.run();
+      repair.run();
     };
   }
 
   /** The clocks jump together by far more than a horizon, at once or in several steps. */
   Runnable leap(int... nodes) {
-    Runnable mend = enlist(nodes);
-    long horizon = world.layout().settings().horizon();
-    long step = dice.pick(List.of(365 * DAY, 365 * DAY, HOUR, -HOUR, horizon * 3 / 4));
+    Runnable repair = enlist(nodes);
+    long horizon = world.layout().settings().horizonMicros();
+    long step = draws.pick(List.of(365 * DAY, 365 * DAY, HOUR, -HOUR, horizon * 3 / 4));
     Runnable leap = () -> Arrays.stream(nodes).forEach(jump(step));
     leap.run();
     Cancellable again =
         step > 0 && step < horizon ? world.loop().every(Micros.SECOND, leap) : Cancellable.NOTHING;
     return () -> {
       again.cancel();
-      mend.run();
+      repair.run();
     };
   }
 
@@ -88,21 +89,21 @@ final class ClockLies {
    * Stops a virtual machine and its monotonic clock. Half the time its other clock wakes up stale
    * too, and is set a little later.
    */
-  Runnable suspend(Machine machine) {
-    long since = world.now();
-    boolean stale = dice.oneIn(2);
-    excuses.suspended();
-    Runnable mend = enlist(machine.node());
+  Runnable suspend(SimulatedMachine machine) {
+    long since = world.nowMicros();
+    boolean stale = draws.oneIn(2);
+    allowances.suspended();
+    Runnable repair = enlist(machine.node());
     if (!areFew()) {
-      excuses.timeMayBeLost();
+      allowances.timeMayBeLost();
     }
     machine.suspend();
     return () -> {
       if (stale) {
-        jump(since - world.now()).accept(machine.node());
+        jump(since - world.nowMicros()).accept(machine.node());
       }
       machine.resume();
-      world.loop().schedule(stale ? dice.between(0, 2 * Micros.SECOND) : 0, mend);
+      world.loop().schedule(stale ? draws.between(0, 2 * Micros.SECOND) : 0, repair);
     };
   }
 
@@ -111,30 +112,30 @@ final class ClockLies {
    * they can: they are tight, agree with each other, and are too slightly wrong to be caught.
    */
   Runnable collude(int node) {
-    Witnesses witnesses = Witnesses.of(world.layout(), node);
-    int count = witnesses.faults() + (dice.oneIn(4) ? 1 : 0);
+    ClockWitnesses witnesses = ClockWitnesses.of(world.layout(), node);
+    int count = witnesses.faults() + (draws.oneIn(4) ? 1 : 0);
     int[] liars = witnesses.nodes().stream().limit(count).mapToInt(liar -> liar).toArray();
-    long error = dice.pick(-1, 1) * dice.roughly(2 * Micros.MILLI, 150 * Micros.MILLI);
-    Runnable mend = enlist(liars);
+    long error = draws.pick(-1, 1) * draws.roughly(2 * Micros.MILLI, 150 * Micros.MILLI);
+    Runnable repair = enlist(liars);
     for (int liar : liars) {
       SimulatedClock clock = world.machine(liar).clock();
       clock.widen(0);
-      jump(world.now() + error - clock.read().earliest()).accept(liar);
+      jump(world.nowMicros() + error - clock.read().earliest()).accept(liar);
     }
-    return mend;
+    return repair;
   }
 
   /**
    * A time daemon slews a monotonic clock: within the assumed drift, or as chronyd does by default.
    */
-  Runnable slew(Machine machine) {
-    boolean gently = !dice.oneIn(3);
-    long rate = dice.pick(-1, 1) * (gently ? 399 : 83_333);
+  Runnable slew(SimulatedMachine machine) {
+    boolean gently = !draws.oneIn(3);
+    long rate = draws.pick(-1, 1) * (gently ? 399 : 83_333);
     LOG.info("Its monotonic clock is slewed by {} ppm", rate);
     if (!gently) {
       machine.monotonic().allowAnySlew();
-      excuses.clocksLie(Excuses.Liars.MINORITY);
-      excuses.slewedFast();
+      allowances.clocksLie(FaultAllowances.Liars.MINORITY);
+      allowances.slewedFast();
     }
     machine.monotonic().slew(rate, 200 * Micros.MILLI);
     return () -> machine.monotonic().slew(0, 0);
@@ -142,32 +143,33 @@ final class ClockLies {
 
   /** Every fault that is on now lasts for days, and so does the drift of every clock. */
   void letDaysPass() {
-    long micros = dice.roughly(HOUR, 10 * DAY);
+    long micros = draws.roughly(HOUR, 10 * DAY);
     LOG.info("{} hours pass", micros / HOUR);
     world.skip(micros);
-    fleet.clocksChanged();
+    simulatedCluster.clocksChanged();
   }
 
-  /** Counts these clocks as wrong, and returns what mends them. */
+  /** Counts these clocks as wrong, and returns what repairs them. */
   private Runnable enlist(int... nodes) {
     List<Integer> regions =
         Arrays.stream(nodes).map(world.layout().cluster()::region).boxed().toList();
     lyingRegions.addAll(regions);
-    excuses.clocksLie(areFew() ? Excuses.Liars.MINORITY : Excuses.Liars.MAJORITY);
-    excuses.mostClocksLieNow(!areFew());
-    fleet.clocksChanged();
+    allowances.clocksLie(
+        areFew() ? FaultAllowances.Liars.MINORITY : FaultAllowances.Liars.MAJORITY);
+    allowances.mostClocksLieNow(!areFew());
+    simulatedCluster.clocksChanged();
     return () -> {
       for (int node : nodes) {
         world.machine(node).clock().reset();
-        excuses.clockMended(node, world.now());
+        allowances.clockRepaired(node, world.nowMicros());
       }
       world
           .loop()
           .schedule(
-              REMEMBERED,
+              REMEMBERED_MICROS,
               () -> {
                 regions.forEach(lyingRegions::remove);
-                excuses.mostClocksLieNow(!areFew());
+                allowances.mostClocksLieNow(!areFew());
               });
     };
   }
@@ -176,12 +178,12 @@ final class ClockLies {
     return 2 * lyingRegions.stream().distinct().count() < regionCount();
   }
 
-  private IntConsumer invent(long furthest) {
-    long small = dice.roughly(10 * Micros.MILLI, 3 * Micros.SECOND);
-    long jump = dice.pick(List.of(furthest, -HOUR, small, -small));
-    int drift = dice.pick(500_000, -500_000, 50_000, -50_000);
-    long bound = dice.roughly(150 * Micros.MILLI, 10 * Micros.SECOND);
-    return switch (dice.below(6)) {
+  private IntConsumer invent(long furthestMicros) {
+    long small = draws.roughly(10 * Micros.MILLI, 3 * Micros.SECOND);
+    long jump = draws.pick(List.of(furthestMicros, -HOUR, small, -small));
+    int drift = draws.pick(500_000, -500_000, 50_000, -50_000);
+    long bound = draws.roughly(150 * Micros.MILLI, 10 * Micros.SECOND);
+    return switch (draws.below(6)) {
       case 0 -> lie("freezes", SimulatedClock::freeze);
       case 1 -> lie("drifts by " + drift + " ppm", clock -> clock.drift(drift));
       // A wider interval still holds the true time, so it excuses no stamp.
@@ -195,7 +197,7 @@ final class ClockLies {
   }
 
   private IntConsumer lie(String what, Consumer<SimulatedClock> how) {
-    return change(what, how).andThen(excuses::lied);
+    return change(what, how).andThen(allowances::lied);
   }
 
   private IntConsumer change(String what, Consumer<SimulatedClock> how) {

@@ -1,12 +1,12 @@
 package io.tidemark.simulator.fault;
 
 import io.tidemark.cluster.Layout;
-import io.tidemark.simulator.check.Excuses;
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.check.Ledger;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.SimulatedDisk;
-import io.tidemark.simulator.world.World;
+import io.tidemark.simulator.check.FaultAllowances;
+import io.tidemark.simulator.check.ReplicationChecker;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,21 +21,21 @@ import org.slf4j.LoggerFactory;
 final class DiskDamage {
   private static final Logger LOG = LoggerFactory.getLogger(DiskDamage.class);
 
-  private final Fleet fleet;
+  private final SimulatedCluster nodes;
   private final World world;
-  private final Excuses excuses;
-  private final Ledger ledger;
-  private final Power power;
-  private final Dice dice;
+  private final FaultAllowances allowances;
+  private final ReplicationChecker replication;
+  private final PowerFaults power;
+  private final RandomDraws draws;
   private final Map<Integer, List<SimulatedDisk>> backups = new HashMap<>();
 
-  DiskDamage(Fleet fleet, Power power, Dice dice) {
-    this.fleet = fleet;
-    this.world = fleet.world();
-    this.excuses = fleet.excuses();
-    this.ledger = fleet.ledger();
+  DiskDamage(SimulatedCluster nodes, PowerFaults power, RandomDraws draws) {
+    this.nodes = nodes;
+    this.world = nodes.world();
+    this.allowances = nodes.allowances();
+    this.replication = nodes.replication();
     this.power = power;
-    this.dice = dice;
+    this.draws = draws;
   }
 
   /** Every backup is kept for the whole run, whatever other disks are lost meanwhile. */
@@ -57,7 +57,7 @@ final class DiskDamage {
   /** Restores the node's latest backup, or one of any age. */
   Runnable rollBack(int node) {
     List<SimulatedDisk> taken = backupsOf(node);
-    return restore(node, dice.oneIn(2) ? taken.get(taken.size() - 1) : dice.pick(taken));
+    return restore(node, draws.oneIn(2) ? taken.get(taken.size() - 1) : draws.pick(taken));
   }
 
   Runnable restore(int node, SimulatedDisk backup) {
@@ -70,12 +70,12 @@ final class DiskDamage {
    */
   boolean replace(int node) {
     if (world.machine(node).isReplacedProcessAlive()
-        || !fleet.notReady(node).isEmpty()
+        || !nodes.notReady(node).isEmpty()
         || !mayDamage(node)) {
       return false;
     }
-    excuses.damaged(node);
-    power.stop(Machine::replace, node).run();
+    allowances.damaged(node);
+    power.stop(SimulatedMachine::replace, node).run();
     return true;
   }
 
@@ -86,19 +86,19 @@ final class DiskDamage {
   /** Under a running node, whose caches may hide it. So it counts as damaged until a restart. */
   void rot(int node) {
     if (mayDamage(node)) {
-      excuses.damaged(node);
+      allowances.damaged(node);
       flipBytes(node);
     }
   }
 
   private void flipBytes(int node) {
-    excuses.corrupted(node);
+    allowances.corrupted(node);
     SimulatedDisk disk = world.machine(node).disk();
-    for (int i = dice.pick(1, 1, 2, 10); i > 0 && !disk.paths().isEmpty(); i--) {
-      String path = dice.pick(disk.paths());
+    for (int i = draws.pick(1, 1, 2, 10); i > 0 && !disk.paths().isEmpty(); i--) {
+      String path = draws.pick(disk.paths());
       long size = disk.size(path);
       if (size > 0) {
-        long position = dice.oneIn(4) ? size - dice.roughly(1, size) : dice.between(0, size - 1);
+        long position = draws.oneIn(4) ? size - draws.roughly(1, size) : draws.between(0, size - 1);
         LOG.info("Corrupting byte {} of {} in {}", position, size, path);
         disk.corrupt(path, position);
       }
@@ -110,8 +110,8 @@ final class DiskDamage {
       LOG.info("Spared: its lanes have no disk to lose");
       return () -> {};
     }
-    Runnable restart = power.stop(Machine::crash, node);
-    excuses.damaged(node);
+    Runnable restart = power.stop(SimulatedMachine::crash, node);
+    allowances.damaged(node);
     harm.accept(world.machine(node).disk());
     return restart;
   }
@@ -120,9 +120,9 @@ final class DiskDamage {
     Layout layout = world.layout();
     return layout.cluster().size() > 1
         && IntStream.range(0, layout.cluster().size())
-            .mapToObj(ledger::everHolders)
+            .mapToObj(replication::everHolders)
             .filter(holders -> Arrays.stream(holders).anyMatch(holder -> holder == node))
             .flatMapToInt(Arrays::stream)
-            .noneMatch(holder -> holder != node && excuses.countsAsLost(holder));
+            .noneMatch(holder -> holder != node && allowances.countsAsLost(holder));
   }
 }

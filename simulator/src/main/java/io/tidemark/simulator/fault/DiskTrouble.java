@@ -1,12 +1,12 @@
 package io.tidemark.simulator.fault;
 
 import io.tidemark.host.Host;
-import io.tidemark.node.Status;
-import io.tidemark.simulator.check.Fleet;
+import io.tidemark.node.NodeStatus;
 import io.tidemark.simulator.check.Promise;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.SimulatedDisk;
-import io.tidemark.simulator.world.World;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.List;
@@ -21,22 +21,22 @@ final class DiskTrouble {
   private static final Logger LOG = LoggerFactory.getLogger(DiskTrouble.class);
   private static final long WATCH_MICROS = 100 * Micros.MILLI;
 
-  private final Fleet fleet;
+  private final SimulatedCluster nodes;
   private final World world;
-  private final Dice dice;
+  private final RandomDraws draws;
 
-  DiskTrouble(Fleet fleet, Dice dice) {
-    this.fleet = fleet;
-    this.world = fleet.world();
-    this.dice = dice;
+  DiskTrouble(SimulatedCluster nodes, RandomDraws draws) {
+    this.nodes = nodes;
+    this.world = nodes.world();
+    this.draws = draws;
   }
 
   /**
    * The time of a hang is counted in the process's own timers, so a pause does not count. The count
    * starts again after any break, however short.
    */
-  Runnable hang(Machine machine) {
-    SimulatedDisk.Hang how = dice.pick(List.of(SimulatedDisk.Hang.values()));
+  Runnable hang(SimulatedMachine machine) {
+    SimulatedDisk.Hang how = draws.pick(List.of(SimulatedDisk.Hang.values()));
     LOG.info("It hangs {}", how);
     machine.disk().hang(how);
     Host process = machine.host();
@@ -62,15 +62,15 @@ final class DiskTrouble {
   }
 
   private void requireGivenUp(int node) {
-    Status status = fleet.status(node);
+    NodeStatus status = nodes.status(node);
     Promise.HUNG_DISK_STEPS_ASIDE.require(
-        !status.ready() && status.lanes().stream().noneMatch(Status.LaneStatus::leads),
+        !status.ready() && status.lanes().stream().noneMatch(NodeStatus.LaneStatus::leads),
         "node %d is ready, or leads a lane, though its disk hangs",
         node);
   }
 
-  Runnable failReads(Machine machine) {
-    double rate = dice.pick(1, 10, 50, 100) / 100.0;
+  Runnable failReads(SimulatedMachine machine) {
+    double rate = draws.pick(1, 10, 50, 100) / 100.0;
     LOG.info("A share of {} of its reads fail", rate);
     machine.disk().failReads(rate);
     return () -> machine.disk().failReads(0);
@@ -78,20 +78,20 @@ final class DiskTrouble {
 
   /** Every disk stays full, perhaps to the last byte, and some nodes must start on theirs. */
   Runnable fillAll() {
-    long freeBytes = dice.oneIn(2) ? 0 : dice.roughly(1, 1 << 20);
+    long freeBytes = draws.oneIn(2) ? 0 : draws.roughly(1, 1 << 20);
     LOG.info("Every disk has {} bytes free", freeBytes);
-    for (Machine machine : world.machines()) {
+    for (SimulatedMachine machine : world.machines()) {
       machine.disk().fill(freeBytes);
-      if (dice.oneIn(2)) {
-        world.loop().schedule(dice.between(0, Micros.SECOND), machine::kill);
+      if (draws.oneIn(2)) {
+        world.loop().schedule(draws.between(0, Micros.SECOND), machine::kill);
       }
     }
-    return () -> world.machines().forEach(machine -> machine.disk().mend());
+    return () -> world.machines().forEach(machine -> machine.disk().repair());
   }
 
-  Runnable failSync(Machine machine) {
-    fleet.excuses().failedSync(machine.node());
+  Runnable failSync(SimulatedMachine machine) {
+    nodes.allowances().failedSync(machine.node());
     machine.disk().failNextSync();
-    return machine.disk()::mend;
+    return machine.disk()::repair;
   }
 }

@@ -1,9 +1,9 @@
 package io.tidemark.simulator.fault;
 
-import io.tidemark.simulator.check.Fleet;
 import io.tidemark.simulator.check.Promise;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.World;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -24,32 +24,37 @@ final class GoneDisks {
   private static final long TELL_AGAIN_MICROS = 500 * Micros.MILLI;
   private static final long RESUME_LIMIT_MICROS = 30 * Micros.SECOND;
 
-  private final Fleet fleet;
+  private final SimulatedCluster nodes;
   private final World world;
-  private final Power power;
+  private final PowerFaults power;
   private final DiskDamage damage;
-  private final Dice dice;
+  private final RandomDraws draws;
   private final LaneFaults lane;
   private final Runnable endOtherFaults;
   private final Set<Integer> gone = new TreeSet<>();
   private final List<Runnable> emptyStarts = new ArrayList<>();
 
-  GoneDisks(Fleet fleet, Power power, DiskDamage damage, Dice dice, Runnable endOtherFaults) {
-    this.fleet = fleet;
-    this.world = fleet.world();
+  GoneDisks(
+      SimulatedCluster nodes,
+      PowerFaults power,
+      DiskDamage damage,
+      RandomDraws draws,
+      Runnable endOtherFaults) {
+    this.nodes = nodes;
+    this.world = nodes.world();
     this.power = power;
     this.damage = damage;
-    this.dice = dice;
+    this.draws = draws;
     this.endOtherFaults = endOtherFaults;
-    lane = new LaneFaults(fleet, power, dice);
+    lane = new LaneFaults(nodes, power, draws);
   }
 
   /** One disk, for which the operator accepts no loss. The whole cluster may lose power as well. */
   void loseOne() {
     if (loseFirst(leaveOneHolderBehind())) {
-      if (dice.oneIn(4)) {
+      if (draws.oneIn(4)) {
         LOG.info("The power of all nodes is cut");
-        power.stop(Machine::crash, world.layout().members()).run();
+        power.stop(SimulatedMachine::crash, world.layout().members()).run();
       }
       tellForAWhile(false);
       endOtherFaults.run();
@@ -67,11 +72,11 @@ final class GoneDisks {
   void loseMajority() {
     List<Integer> oldVoters = leaveOneHolderBehind();
     if (loseFirst(oldVoters)) {
-      boolean atOnce = dice.oneIn(2);
+      boolean atOnce = draws.oneIn(2);
       for (int i = world.layout().settings().replicas() / 2; i > 0; i--) {
         if (!atOnce) {
           lane.awaitSwap();
-          world.runFor(dice.between(0, 2 * Micros.SECOND));
+          world.runFor(draws.between(0, 2 * Micros.SECOND));
         }
         loseAnother(lane.pickPresent(notGone(oldVoters)));
       }
@@ -80,7 +85,7 @@ final class GoneDisks {
       lane.bringAllBack();
       // Running nodes need most regions to check their clocks, and a forced lane needs its voters.
       int left = world.layout().members().length - gone.size();
-      if (left < world.layout().settings().replicas() || left <= gone.size() || dice.oneIn(3)) {
+      if (left < world.layout().settings().replicas() || left <= gone.size() || draws.oneIn(3)) {
         startEmpty();
         world.runFor(2 * Micros.SECOND);
       }
@@ -91,17 +96,17 @@ final class GoneDisks {
 
   /** Mostly cuts a holder off while the lane moves on. Returns the voters that it last knew of. */
   private List<Integer> leaveOneHolderBehind() {
-    if (dice.oneIn(4)) {
+    if (draws.oneIn(4)) {
       return lane.voters();
     }
-    if (!dice.oneIn(3)) {
-      lane.takeAway(dice.pick(lane.voters()), lane.anyAbsence());
+    if (!draws.oneIn(3)) {
+      lane.takeAway(draws.pick(lane.voters()), lane.anyAbsence());
       lane.awaitMomentInSwap();
     }
     List<Integer> oldVoters = lane.voters();
     lane.takeAway(lane.pickPresent(oldVoters), LaneFaults.Absence.CUT);
     lane.awaitSwap();
-    if (dice.oneIn(2)) {
+    if (draws.oneIn(2)) {
       lane.takeAway(lane.pickPresent(oldVoters), lane.anyAbsence());
       lane.awaitSwap();
     }
@@ -117,15 +122,15 @@ final class GoneDisks {
     if (!damage.mayDamage(node)) {
       return false;
     }
-    destroy(node, power.stop(Machine::crash, node));
+    destroy(node, power.stop(SimulatedMachine::crash, node));
     return true;
   }
 
   private void loseAnother(int node) {
-    Runnable start = power.stop(Machine::crash, node);
+    Runnable start = power.stop(SimulatedMachine::crash, node);
     // What it had sent is still on its way to the other disks.
     world.runFor(500 * Micros.MILLI);
-    if (fleet.ledger().survivesWithout(other -> other == node || gone.contains(other))) {
+    if (nodes.replication().survivesWithout(other -> other == node || gone.contains(other))) {
       destroy(node, start);
     } else {
       LOG.info("Node {} is spared, since it has the last copy of some entries", node);
@@ -135,21 +140,21 @@ final class GoneDisks {
 
   private void destroy(int node, Runnable start) {
     LOG.info("The disk of node {} is lost for good", node);
-    fleet.excuses().damaged(node);
+    nodes.allowances().damaged(node);
     world.machine(node).disk().wipe();
     gone.add(node);
     emptyStarts.add(start);
   }
 
   private void tellForAWhile(boolean acceptLoss) {
-    world.runFor(dice.roughly(10 * Micros.MILLI, 2 * Micros.SECOND));
+    world.runFor(draws.roughly(10 * Micros.MILLI, 2 * Micros.SECOND));
     Cancellable telling = keepTelling(acceptLoss);
-    world.runFor(dice.between(Micros.SECOND, 3 * Micros.SECOND));
+    world.runFor(draws.between(Micros.SECOND, 3 * Micros.SECOND));
     telling.cancel();
   }
 
   private void tellUntilFinalsResume(boolean acceptLoss) {
-    long since = world.now();
+    long since = world.nowMicros();
     Cancellable telling = keepTelling(acceptLoss);
     lane.await(() -> nodesWithFinalsBefore(since).isEmpty(), RESUME_LIMIT_MICROS);
     telling.cancel();
@@ -160,10 +165,10 @@ final class GoneDisks {
         nodesWithFinalsBefore(since));
   }
 
-  private List<String> nodesWithFinalsBefore(long time) {
+  private List<String> nodesWithFinalsBefore(long timeMicros) {
     return notGone(IntStream.of(world.layout().members()).boxed().toList()).stream()
-        .filter(node -> !world.machine(node).isUp() || fleet.status(node).frontier() < time)
-        .map(node -> node + ": " + fleet.notReady(node))
+        .filter(node -> !world.machine(node).isUp() || nodes.status(node).frontier() < timeMicros)
+        .map(node -> node + ": " + nodes.notReady(node))
         .toList();
   }
 
@@ -171,14 +176,14 @@ final class GoneDisks {
   private Cancellable keepTelling(boolean acceptLoss) {
     LOG.info("An operator declares {} gone, and accepts a loss: {}", gone, acceptLoss);
     if (acceptLoss) {
-      fleet.excuses().acceptLoss();
+      nodes.allowances().acceptLoss();
     }
     Set<Integer> named = Set.copyOf(gone);
     boolean[] stopped = {false};
     Runnable tell =
         () -> {
           for (int node : world.layout().members()) {
-            fleet.call(
+            nodes.call(
                 node,
                 service -> {
                   if (!stopped[0]) {

@@ -1,9 +1,9 @@
 package io.tidemark.simulator.fault;
 
-import io.tidemark.host.Topic;
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.World;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,32 +28,32 @@ final class LaneFaults {
   private static final long POLL_MICROS = 100 * Micros.MILLI;
   private static final long WHOLE_LIMIT_MICROS = 20 * Micros.SECOND;
 
-  private final Fleet fleet;
+  private final SimulatedCluster nodes;
   private final World world;
-  private final Power power;
-  private final Dice dice;
+  private final PowerFaults power;
+  private final RandomDraws draws;
   private final int lane;
   private final List<Runnable> returns = new ArrayList<>();
   private final List<Integer> absent = new ArrayList<>();
 
-  LaneFaults(Fleet fleet, Power power, Dice dice) {
-    this.fleet = fleet;
-    this.world = fleet.world();
+  LaneFaults(SimulatedCluster nodes, PowerFaults power, RandomDraws draws) {
+    this.nodes = nodes;
+    this.world = nodes.world();
     this.power = power;
-    this.dice = dice;
-    lane = dice.pick(world.layout().members());
+    this.draws = draws;
+    lane = draws.pick(world.layout().members());
     LOG.info("The sequence aims at lane {}", lane);
   }
 
   /** The lane's voters, as its latest leader has named them. */
   List<Integer> voters() {
-    return IntStream.of(fleet.ledger().holders(lane)).boxed().toList();
+    return IntStream.of(nodes.replication().holders(lane)).boxed().toList();
   }
 
   /** One of these nodes, and if possible one that has not been taken away. */
   int pickPresent(List<Integer> nodes) {
     List<Integer> present = nodes.stream().filter(node -> !absent.contains(node)).toList();
-    return dice.pick(present.isEmpty() ? nodes : present);
+    return draws.pick(present.isEmpty() ? nodes : present);
   }
 
   /** Whether a node is left that could stand in for one more holder. */
@@ -63,13 +63,13 @@ final class LaneFaults {
 
   /** Whether this is a message of the lane protocol about this lane. */
   boolean isSubjectOf(byte[] message) {
-    byte[] start = Topic.LANE.message(8).varint(lane).toBytes();
+    byte[] start = MessageTopic.LANE.message(8).varint(lane).toBytes();
     return Arrays.equals(
         message, 0, Math.min(start.length, message.length), start, 0, start.length);
   }
 
   Absence anyAbsence() {
-    return dice.pick(List.of(Absence.values()));
+    return draws.pick(List.of(Absence.values()));
   }
 
   /** The node stays away until {@link #bringAllBack}. */
@@ -78,9 +78,9 @@ final class LaneFaults {
     absent.add(node);
     returns.add(
         switch (how) {
-          case CRASH -> power.stop(Machine::crash, node);
+          case CRASH -> power.stop(SimulatedMachine::crash, node);
           case CUT -> world.network().isolate(node)::cancel;
-          case SIGTERM -> power.terminate(fleet, node);
+          case SIGTERM -> power.terminate(nodes, node);
         });
   }
 
@@ -96,14 +96,14 @@ final class LaneFaults {
    * swap alters the voters twice: when it begins, and when it ends.
    */
   void awaitMomentInSwap() {
-    awaitVoterChanges(dice.pick(1, 2, 2));
-    world.runFor(dice.oneIn(4) ? 0 : dice.between(0, dice.pick(100, 300, 1_000) * Micros.MILLI));
+    awaitVoterChanges(draws.pick(1, 2, 2));
+    world.runFor(draws.oneIn(4) ? 0 : draws.between(0, draws.pick(100, 300, 1_000) * Micros.MILLI));
   }
 
   /** Returns once a swap is over or overdue. */
   void awaitSwap() {
     awaitVoterChanges(2);
-    world.runFor(dice.between(300 * Micros.MILLI, Micros.SECOND));
+    world.runFor(draws.between(300 * Micros.MILLI, Micros.SECOND));
   }
 
   /** Returns at the moment when the leader is seen to have made another node a voter. */
@@ -113,31 +113,32 @@ final class LaneFaults {
   }
 
   private long swapLimitMicros() {
-    return world.layout().settings().awayAfter() + 3 * Micros.SECOND;
+    return world.layout().settings().awayAfterMicros() + 3 * Micros.SECOND;
   }
 
   private void awaitVoterChanges(int changes) {
-    long deadline = world.now() + swapLimitMicros();
+    long deadline = world.nowMicros() + swapLimitMicros();
     for (int i = 0; i < changes; i++) {
-      int[] before = fleet.ledger().holders(lane);
+      int[] before = nodes.replication().holders(lane);
       world.runUntil(
-          () -> !Arrays.equals(before, fleet.ledger().holders(lane)), deadline - world.now());
+          () -> !Arrays.equals(before, nodes.replication().holders(lane)),
+          deadline - world.nowMicros());
     }
   }
 
   /** Whether every node came to say that it is whole, so that another disk may be lost. */
   boolean awaitWhole() {
-    boolean whole = await(fleet::isWhole, WHOLE_LIMIT_MICROS);
+    boolean whole = await(nodes::isWhole, WHOLE_LIMIT_MICROS);
     LOG.info("Every node is whole: {}. The voters are {}", whole, voters());
-    world.runFor(dice.between(Fleet.LOOK_AGAIN, Micros.SECOND));
+    world.runFor(draws.between(SimulatedCluster.LOOK_AGAIN_MICROS, Micros.SECOND));
     return whole;
   }
 
   boolean await(BooleanSupplier condition, long limitMicros) {
-    long deadline = world.now() + limitMicros;
+    long deadline = world.nowMicros() + limitMicros;
     do {
       world.runFor(POLL_MICROS);
-    } while (!condition.getAsBoolean() && world.now() < deadline);
+    } while (!condition.getAsBoolean() && world.nowMicros() < deadline);
     return condition.getAsBoolean();
   }
 }

@@ -1,8 +1,8 @@
 package io.tidemark.simulator.fault;
 
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.World;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -22,40 +22,40 @@ final class LostOwners {
   private static final Logger LOG = LoggerFactory.getLogger(LostOwners.class);
   static final long LENGTH_MICROS = 12 * Micros.SECOND;
 
-  private final Fleet fleet;
+  private final SimulatedCluster nodes;
   private final World world;
-  private final Power power;
+  private final PowerFaults power;
   private final DiskDamage damage;
-  private final Dice dice;
-  private final List<Runnable> cures = new ArrayList<>();
+  private final RandomDraws draws;
+  private final List<Runnable> heals = new ArrayList<>();
   private final Set<Integer> struck = new HashSet<>();
   private Cancellable next = Cancellable.NOTHING;
 
-  LostOwners(Fleet fleet, Power power, DiskDamage damage, Dice dice) {
-    this.fleet = fleet;
-    this.world = fleet.world();
+  LostOwners(SimulatedCluster nodes, PowerFaults power, DiskDamage damage, RandomDraws draws) {
+    this.nodes = nodes;
+    this.world = nodes.world();
     this.power = power;
     this.damage = damage;
-    this.dice = dice;
+    this.draws = draws;
   }
 
   /** Returns what stops the story. */
   Runnable start() {
-    step(dice.below(world.layout().partitions()));
+    step(draws.below(world.layout().partitions()));
     return () -> {
       next.cancel();
-      cures.forEach(Runnable::run);
+      heals.forEach(Runnable::run);
     };
   }
 
   /** Archives are derived data, so all owners of a partition may lose theirs at once. */
   Runnable deleteArchives(int node) {
     int[] nodes =
-        dice.oneIn(2)
+        draws.oneIn(2)
             ? new int[] {node}
-            : world.layout().owners(dice.below(world.layout().partitions()));
+            : world.layout().owners(draws.below(world.layout().partitions()));
     LOG.info("Nodes {} lose their archives", nodes);
-    Runnable restart = power.stop(Machine::crash, nodes);
+    Runnable restart = power.stop(SimulatedMachine::crash, nodes);
     for (int one : nodes) {
       world.machine(one).disk().lose("finals/");
     }
@@ -70,13 +70,14 @@ final class LostOwners {
    * @param later runs a task after a delay, or when all faults are ended if that is sooner
    */
   Runnable keepLess(int node, BiConsumer<Long, Runnable> later) {
-    Cancellable removing = world.loop().every(Micros.SECOND / 4, () -> fleet.removeOldFinals(node));
+    Cancellable removing = world.loop().every(Micros.SECOND / 4, () -> nodes.removeOldFinals(node));
     return () -> {
       removing.cancel();
-      if (dice.oneIn(2)) {
-        deleteArchives(dice.pick(world.layout().members())).run();
+      if (draws.oneIn(2)) {
+        deleteArchives(draws.pick(world.layout().members())).run();
       }
-      later.accept(dice.below(3) * Micros.SECOND, () -> power.stop(Machine::kill, node).run());
+      later.accept(
+          draws.below(3) * Micros.SECOND, () -> power.stop(SimulatedMachine::kill, node).run());
     };
   }
 
@@ -84,28 +85,29 @@ final class LostOwners {
     int[] left =
         IntStream.concat(
                 IntStream.of(world.layout().owners(partition)),
-                IntStream.of(fleet.computing(partition)))
+                IntStream.of(nodes.computing(partition)))
             .filter(node -> !struck.contains(node))
             .toArray();
     if (left.length == 0) {
       return;
     }
     int node = left[0];
-    int how = dice.below(5);
+    int how = draws.below(5);
     struck.add(node);
     LOG.info("Node {}, which computes partition {}, fails in way {}", node, partition, how);
-    cures.add(
+    heals.add(
         switch (how) {
           case 0 -> damage.wipe(node);
           case 1 -> world.network().isolate(node)::cancel;
-          case 2 -> power.stop(Machine::kill, node);
-          default -> power.stop(Machine::crash, node);
+          case 2 -> power.stop(SimulatedMachine::kill, node);
+          default -> power.stop(SimulatedMachine::crash, node);
         });
-    if (cures.size() > 2 && dice.oneIn(3)) {
-      cures.remove(dice.below(cures.size())).run();
+    if (heals.size() > 2 && draws.oneIn(3)) {
+      heals.remove(draws.below(heals.size())).run();
     }
     long gap =
-        world.layout().settings().awayAfter() + dice.between(Micros.SECOND, 2_500 * Micros.MILLI);
+        world.layout().settings().awayAfterMicros()
+            + draws.between(Micros.SECOND, 2_500 * Micros.MILLI);
     next = world.loop().schedule(gap, () -> step(partition));
   }
 }

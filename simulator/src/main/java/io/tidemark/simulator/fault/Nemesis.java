@@ -1,10 +1,10 @@
 package io.tidemark.simulator.fault;
 
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.SimulatedDisk;
-import io.tidemark.simulator.world.Weather;
-import io.tidemark.simulator.world.World;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.NetworkConditions;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,54 +17,54 @@ import org.slf4j.LoggerFactory;
 public final class Nemesis {
   private static final Logger LOG = LoggerFactory.getLogger(Nemesis.class);
 
-  private final Fleet fleet;
+  private final SimulatedCluster nodes;
   private final World world;
-  private final Dice dice;
-  private final Power power;
+  private final RandomDraws draws;
+  private final PowerFaults power;
   private final DiskDamage damage;
   private final DiskTrouble trouble;
   private final ClockLies lies;
-  private final List<Runnable> cures = new ArrayList<>();
-  private final Operators operators;
+  private final List<Runnable> heals = new ArrayList<>();
+  private final MemberOperators operators;
   private int strikes;
   private boolean healed;
 
-  public Nemesis(Fleet fleet, Dice dice) {
-    this.fleet = fleet;
-    this.world = fleet.world();
-    this.dice = dice;
-    power = new Power(world);
-    damage = new DiskDamage(fleet, power, dice);
-    trouble = new DiskTrouble(fleet, dice);
-    lies = new ClockLies(fleet, dice);
-    operators = new Operators(fleet, power, dice);
+  public Nemesis(SimulatedCluster nodes, RandomDraws draws) {
+    this.nodes = nodes;
+    this.world = nodes.world();
+    this.draws = draws;
+    power = new PowerFaults(world);
+    damage = new DiskDamage(nodes, power, draws);
+    trouble = new DiskTrouble(nodes, draws);
+    lies = new ClockLies(nodes, draws);
+    operators = new MemberOperators(nodes, power, draws);
   }
 
-  public void strike(Fault fault, int node, long lasting) {
+  public void strike(Fault fault, int node, long lastingMicros) {
     if (healed) {
       return;
     }
-    LOG.info("{} strikes node {} for {} ms", fault, node, lasting / Micros.MILLI);
+    LOG.info("{} strikes node {} for {} ms", fault, node, lastingMicros / Micros.MILLI);
     strikes++;
     Runnable undo = inflict(fault, world.machine(node));
-    Runnable cure =
+    Runnable heal =
         () -> {
           LOG.info("{} of node {} is over", fault, node);
           undo.run();
         };
-    cureAfter(lasting, cure);
+    healAfter(lastingMicros, heal);
   }
 
   /** No cure is left for after {@link #heal}, since some of them restart a node. */
-  private void cureAfter(long delayMicros, Runnable cure) {
-    cures.add(cure);
+  private void healAfter(long delayMicros, Runnable heal) {
+    heals.add(heal);
     world
         .loop()
         .schedule(
             delayMicros,
             () -> {
-              if (cures.remove(cure)) {
-                cure.run();
+              if (heals.remove(heal)) {
+                heal.run();
               }
             });
   }
@@ -79,9 +79,9 @@ public final class Nemesis {
     LOG.info("{} begins", sequence);
     strikes++;
     switch (sequence) {
-      case SUCCESSIVE_DISK_LOSSES -> new SuccessiveDiskLosses(fleet, power, damage, dice).run();
-      case ONE_DISK_GONE -> new GoneDisks(fleet, power, damage, dice, this::heal).loseOne();
-      case MOST_DISKS_GONE -> new GoneDisks(fleet, power, damage, dice, this::heal).loseMajority();
+      case SUCCESSIVE_DISK_LOSSES -> new SuccessiveDiskLosses(nodes, power, damage, draws).run();
+      case ONE_DISK_GONE -> new GoneDisks(nodes, power, damage, draws, this::heal).loseOne();
+      case MAX_DISKS_GONE -> new GoneDisks(nodes, power, damage, draws, this::heal).loseMajority();
       case NONE -> {}
     }
   }
@@ -89,8 +89,8 @@ public final class Nemesis {
   /** Ends all faults, and calls off those that are still to come. */
   public void heal() {
     healed = true;
-    while (!cures.isEmpty()) {
-      cures.remove(0).run();
+    while (!heals.isEmpty()) {
+      heals.remove(0).run();
     }
   }
 
@@ -99,25 +99,27 @@ public final class Nemesis {
   }
 
   /** Returns what undoes it. */
-  private Runnable inflict(Fault fault, Machine machine) {
+  private Runnable inflict(Fault fault, SimulatedMachine machine) {
     int node = machine.node();
     int[] region = world.layout().nodesIn(world.layout().cluster().region(node));
     SimulatedDisk disk = machine.disk();
     return switch (fault) {
-      case KILL -> power.stop(Machine::kill, node);
-      case CRASH -> power.stop(Machine::crash, node);
-      case CRASH_WHILE_WRITING -> apply(() -> disk.cutPowerAtChange(1 + dice.below(6)), disk::mend);
-      case REGION_CRASH -> power.stop(Machine::crash, region);
+      case KILL -> power.stop(SimulatedMachine::kill, node);
+      case CRASH -> power.stop(SimulatedMachine::crash, node);
+      case CRASH_WHILE_WRITING ->
+          apply(() -> disk.cutPowerAtChange(1 + draws.below(6)), disk::repair);
+      case REGION_CRASH -> power.stop(SimulatedMachine::crash, region);
       case CLUSTER_CRASH -> crashCluster(node);
       case PAUSE -> apply(machine::pause, machine::resume);
-      case BUSY_MACHINE -> vary(machine::setLateness, 300 * Micros.MILLI, Machine.USUAL_LATENESS);
+      case BUSY_MACHINE ->
+          vary(machine::setLateness, 300 * Micros.MILLI, SimulatedMachine.USUAL_LATENESS_MICROS);
       case NODE_CUT -> world.network().isolate(node)::cancel;
       case REGION_CUT -> world.network().isolate(region)::cancel;
       case SPLIT ->
           world
                   .network()
                   .isolate(
-                      Arrays.stream(world.layout().members()).filter(n -> dice.oneIn(2)).toArray())
+                      Arrays.stream(world.layout().members()).filter(n -> draws.oneIn(2)).toArray())
               ::cancel;
       case LINK_CUT -> cutLink(node);
       case ONE_WAY_CUT -> cutOneWay(node);
@@ -127,11 +129,11 @@ public final class Nemesis {
           world
                   .loop()
                   .every(
-                      dice.roughly(50 * Micros.MILLI, 2 * Micros.SECOND),
+                      draws.roughly(50 * Micros.MILLI, 2 * Micros.SECOND),
                       () -> world.network().resetConnections(node))
               ::cancel;
-      case SLOW_DISK -> vary(disk::setDelay, 2 * Micros.SECOND, SimulatedDisk.USUAL_DELAY);
-      case FULL_DISK -> apply(() -> disk.fill(dice.roughly(1, 1 << 26)), disk::mend);
+      case SLOW_DISK -> vary(disk::setDelay, 2 * Micros.SECOND, SimulatedDisk.USUAL_DELAY_MICROS);
+      case FULL_DISK -> apply(() -> disk.fill(draws.roughly(1, 1 << 26)), disk::repair);
       case ALL_DISKS_FULL -> trouble.fillAll();
       case HUNG_DISK -> trouble.hang(machine);
       case READ_ERRORS -> trouble.failReads(machine);
@@ -146,31 +148,32 @@ public final class Nemesis {
       case NODE_CLOCK -> lies.tell(node);
       case REGION_CLOCKS -> lies.tell(region);
       case ALL_CLOCKS -> lies.tell(world.layout().members());
-      case MOST_CLOCKS_LEAP ->
+      case MAX_CLOCKS_LEAP ->
           lies.leap(
               Arrays.stream(world.layout().members())
-                  .filter(n -> n != node || dice.oneIn(2))
+                  .filter(n -> n != node || draws.oneIn(2))
                   .toArray());
       case SUSPENDED_MACHINE -> lies.suspend(machine);
       case COLLUDING_WITNESSES -> lies.collude(node);
       case SLEWED_CLOCK -> lies.slew(machine);
       case DAYS_PASS -> apply(lies::letDaysPass, () -> {});
       case FAST_STAND_IN -> standInFast(machine);
-      case CHANGING_PARTNERS -> new ChangingPartners(world, damage, dice).start(node);
-      case PLANNED_RESTART -> power.terminate(fleet, node);
-      case PLANNED_REGION_RESTART -> power.terminate(fleet, region);
-      case REPLACED_MACHINE -> new ReplacedMachine(fleet, damage, dice).start(node);
-      case LOST_OWNERS -> new LostOwners(fleet, power, damage, dice).start();
-      case SHORT_KEEP -> new LostOwners(fleet, power, damage, dice).keepLess(node, this::cureAfter);
-      case LOST_ARCHIVES -> new LostOwners(fleet, power, damage, dice).deleteArchives(node);
-      case ATTRITION -> new Attrition(fleet, power, damage, dice).start(node);
+      case CHANGING_PARTNERS -> new AlternatingQuorums(world, damage, draws).start(node);
+      case PLANNED_RESTART -> power.terminate(nodes, node);
+      case PLANNED_REGION_RESTART -> power.terminate(nodes, region);
+      case REPLACED_MACHINE -> new ReplacedMachine(nodes, damage, draws).start(node);
+      case LOST_OWNERS -> new LostOwners(nodes, power, damage, draws).start();
+      case SHORT_KEEP ->
+          new LostOwners(nodes, power, damage, draws).keepLess(node, this::healAfter);
+      case LOST_ARCHIVES -> new LostOwners(nodes, power, damage, draws).deleteArchives(node);
+      case ATTRITION -> new RollingHolderFailures(nodes, power, damage, draws).start(node);
     };
   }
 
   /** Half the time, one disk is lost with it. */
   private Runnable crashCluster(int node) {
-    Runnable restart = power.stop(Machine::crash, world.layout().members());
-    if (dice.oneIn(2)) {
+    Runnable restart = power.stop(SimulatedMachine::crash, world.layout().members());
+    if (draws.oneIn(2)) {
       LOG.info("Its disk is wiped too");
       damage.wipe(node).run();
     }
@@ -178,20 +181,20 @@ public final class Nemesis {
   }
 
   /** The home comes back while a holder whose clock is a little fast leads its lane. */
-  private Runnable standInFast(Machine home) {
+  private Runnable standInFast(SimulatedMachine home) {
     int[] holders = world.layout().holders(home.node());
-    Runnable mend = lies.runSlightlyFast(holders[Math.min(1, holders.length - 1)]);
+    Runnable repair = lies.runSlightlyFast(holders[Math.min(1, holders.length - 1)]);
     home.pause();
     return () -> {
       home.resume();
-      world.loop().schedule(2 * Micros.SECOND, mend);
+      world.loop().schedule(2 * Micros.SECOND, repair);
     };
   }
 
   private Runnable cutLink(int node) {
-    int peer = dice.pick(world.layout().holders(node));
-    boolean out = !dice.oneIn(4);
-    boolean back = !out || !dice.oneIn(3);
+    int peer = draws.pick(world.layout().holders(node));
+    boolean out = !draws.oneIn(4);
+    boolean back = !out || !draws.oneIn(3);
     LOG.info("The other end is node {}. Cut on the way out: {}; back: {}", peer, out, back);
     return world
             .network()
@@ -202,8 +205,8 @@ public final class Nemesis {
   }
 
   private Runnable cutOneWay(int node) {
-    boolean deaf = dice.oneIn(2);
-    int peer = dice.oneIn(2) ? -1 : dice.pick(world.layout().holders(node));
+    boolean deaf = draws.oneIn(2);
+    int peer = draws.oneIn(2) ? -1 : draws.pick(world.layout().holders(node));
     LOG.info("It can't {} {}", deaf ? "hear" : "reach", peer < 0 ? "anyone" : peer);
     return world
             .network()
@@ -214,24 +217,24 @@ public final class Nemesis {
   }
 
   private Runnable storm() {
-    Weather weather =
-        new Weather(
+    NetworkConditions conditions =
+        new NetworkConditions(
             false,
-            dice.roughly(Micros.MILLI, 200 * Micros.MILLI),
-            dice.pick(0, 1, 5, 20, 50) / 100.0,
-            dice.pick(0, 5, 30) / 100.0,
-            dice.pick(0, 1, 10) / 100.0,
-            dice.roughly(100 * Micros.MILLI, 8 * Micros.SECOND));
-    LOG.info("{}", weather);
-    world.network().setWeather(weather);
-    return () -> world.network().setWeather(Weather.CALM);
+            draws.roughly(Micros.MILLI, 200 * Micros.MILLI),
+            draws.pick(0, 1, 5, 20, 50) / 100.0,
+            draws.pick(0, 5, 30) / 100.0,
+            draws.pick(0, 1, 10) / 100.0,
+            draws.roughly(100 * Micros.MILLI, 8 * Micros.SECOND));
+    LOG.info("{}", conditions);
+    world.network().setConditions(conditions);
+    return () -> world.network().setConditions(NetworkConditions.CALM);
   }
 
-  private Runnable vary(LongConsumer setting, long worst, long usual) {
-    long micros = dice.roughly(worst / 100, worst);
+  private Runnable vary(LongConsumer setting, long worstMicros, long usualMicros) {
+    long micros = draws.roughly(worstMicros / 100, worstMicros);
     LOG.info("It is up to {} ms late", micros / Micros.MILLI);
     setting.accept(micros);
-    return () -> setting.accept(usual);
+    return () -> setting.accept(usualMicros);
   }
 
   private static Runnable apply(Runnable fault, Runnable undo) {

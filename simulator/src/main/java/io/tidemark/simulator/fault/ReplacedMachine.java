@@ -1,8 +1,8 @@
 package io.tidemark.simulator.fault;
 
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.World;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.Arrays;
@@ -19,30 +19,30 @@ final class ReplacedMachine {
   /** The story is told by then. */
   static final long LENGTH_MICROS = 6 * Micros.SECOND;
 
-  private final Fleet fleet;
+  private final SimulatedCluster nodes;
   private final World world;
   private final DiskDamage damage;
-  private final Dice dice;
+  private final RandomDraws draws;
   private Cancellable cut = Cancellable.NOTHING;
   private boolean awake;
 
-  ReplacedMachine(Fleet fleet, DiskDamage damage, Dice dice) {
-    this.fleet = fleet;
-    this.world = fleet.world();
+  ReplacedMachine(SimulatedCluster nodes, DiskDamage damage, RandomDraws draws) {
+    this.nodes = nodes;
+    this.world = nodes.world();
     this.damage = damage;
-    this.dice = dice;
+    this.draws = draws;
   }
 
   /** Returns what stops the story. */
   Runnable start(int node) {
-    Machine machine = world.machine(node);
-    int far = dice.pick(fleet.ledger().holders(node));
+    SimulatedMachine machine = world.machine(node);
+    int far = draws.pick(nodes.replication().holders(node));
     if (far == node || !damage.replace(node)) {
       LOG.info("Spared");
       return () -> {};
     }
-    long cutAt = dice.between(0, 2 * Micros.SECOND);
-    long wakeAt = cutAt + dice.between(0, 1_500 * Micros.MILLI);
+    long cutAt = draws.between(0, 2 * Micros.SECOND);
+    long wakeAt = cutAt + draws.between(0, 1_500 * Micros.MILLI);
     Runnable separate =
         () -> {
           LOG.info("Node {} is cut off from all but the old machine", far);

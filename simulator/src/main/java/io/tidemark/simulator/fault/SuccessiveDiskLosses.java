@@ -1,10 +1,10 @@
 package io.tidemark.simulator.fault;
 
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.world.Machine;
-import io.tidemark.simulator.world.SimulatedDisk;
-import io.tidemark.simulator.world.SimulatedNetwork.Filter;
-import io.tidemark.simulator.world.World;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.SimulatedNetwork.Filter;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -33,24 +33,25 @@ final class SuccessiveDiskLosses {
 
   private final World world;
   private final DiskDamage damage;
-  private final Dice dice;
+  private final RandomDraws draws;
   private final LaneFaults lane;
   private final Map<Integer, SimulatedDisk> backups = new HashMap<>();
   private OptionalInt replaced = OptionalInt.empty();
 
-  SuccessiveDiskLosses(Fleet fleet, Power power, DiskDamage damage, Dice dice) {
-    this.world = fleet.world();
+  SuccessiveDiskLosses(
+      SimulatedCluster nodes, PowerFaults power, DiskDamage damage, RandomDraws draws) {
+    this.world = nodes.world();
     this.damage = damage;
-    this.dice = dice;
-    lane = new LaneFaults(fleet, power, dice);
+    this.draws = draws;
+    lane = new LaneFaults(nodes, power, draws);
   }
 
   void run() {
     List<Integer> usual = lane.voters();
-    int firstAbsent = dice.pick(usual);
+    int firstAbsent = draws.pick(usual);
     LaneFaults.Absence how = lane.anyAbsence();
     lane.takeAway(firstAbsent, how);
-    for (int more = dice.pick(0, 0, 1, 1, 2); more > 0 && lane.hasSpare(); more--) {
+    for (int more = draws.pick(0, 0, 1, 1, 2); more > 0 && lane.hasSpare(); more--) {
       lane.awaitSwap();
       lane.takeAway(lane.pickPresent(usual), lane.anyAbsence());
     }
@@ -58,12 +59,12 @@ final class SuccessiveDiskLosses {
     List<Integer> oldVoters = lane.voters();
     LOG.info("Nodes {} are backed up", oldVoters);
     oldVoters.forEach(node -> backups.put(node, damage.backUp(node)));
-    if (dice.oneIn(2)) {
+    if (draws.oneIn(2)) {
       // A usual holder can't be made to forget in any other way, since it goes on taking part.
       List<Integer> staying = oldVoters.stream().filter(usual::contains).toList();
-      replace(lane.pickPresent(staying.isEmpty() || dice.oneIn(4) ? oldVoters : staying));
+      replace(lane.pickPresent(staying.isEmpty() || draws.oneIn(4) ? oldVoters : staying));
     }
-    world.runFor(dice.roughly(10 * Micros.MILLI, 3 * Micros.SECOND));
+    world.runFor(draws.roughly(10 * Micros.MILLI, 3 * Micros.SECOND));
     lane.bringAllBack();
     if (lane.awaitWhole()) {
       List<Integer> victims = inOrderOfLoss(oldVoters);
@@ -71,7 +72,7 @@ final class SuccessiveDiskLosses {
       if (loseInTurn(victims)) {
         if (replaced.isEmpty()
             && oldVoters.stream().filter(lane.voters()::contains).count() > 1
-            && !dice.oneIn(4)) {
+            && !draws.oneIn(4)) {
           loseDuringSwap(firstAbsent, how);
         } else {
           loseAmong(oldVoters, last);
@@ -90,11 +91,11 @@ final class SuccessiveDiskLosses {
 
   /** Former holders mostly come first, since nothing but their own start reminds them of a lane. */
   private List<Integer> inOrderOfLoss(List<Integer> oldVoters) {
-    List<Integer> nodes = dice.shuffled(oldVoters);
+    List<Integer> nodes = draws.shuffled(oldVoters);
     if (nodes.size() > 1) {
       replaced.ifPresent(node -> nodes.remove(Integer.valueOf(node)));
     }
-    if (!dice.oneIn(8)) {
+    if (!draws.oneIn(8)) {
       nodes.sort(Comparator.comparing(lane.voters()::contains));
     }
     return nodes;
@@ -102,10 +103,10 @@ final class SuccessiveDiskLosses {
 
   private boolean loseInTurn(List<Integer> nodes) {
     for (int node : nodes) {
-      if (!lane.voters().contains(node) || dice.oneIn(4)) {
-        Runnable start = loseDisk(node, !dice.oneIn(5));
+      if (!lane.voters().contains(node) || draws.oneIn(4)) {
+        Runnable start = loseDisk(node, !draws.oneIn(5));
         // A node that returns at once is reminded by peers that are still writing to it.
-        world.runFor(dice.oneIn(4) ? 0 : dice.between(Micros.SECOND, 3 * Micros.SECOND));
+        world.runFor(draws.oneIn(4) ? 0 : draws.between(Micros.SECOND, 3 * Micros.SECOND));
         start.run();
         if (!lane.awaitWhole()) {
           return false;
@@ -121,7 +122,7 @@ final class SuccessiveDiskLosses {
     if (emptied) {
       return damage.wipe(node);
     }
-    return backups.containsKey(node) && !dice.oneIn(8)
+    return backups.containsKey(node) && !draws.oneIn(8)
         ? damage.restore(node, backups.get(node))
         : damage.rollBack(node);
   }
@@ -130,32 +131,32 @@ final class SuccessiveDiskLosses {
     List<Integer> before = lane.voters();
     lane.takeAway(absent, how);
     lane.awaitNewVoter();
-    world.runFor(dice.roughly(Micros.MILLI, 500 * Micros.MILLI));
-    Runnable start = loseDisk(lane.pickPresent(before), !dice.oneIn(4));
-    world.runFor(dice.roughly(1, Micros.SECOND));
+    world.runFor(draws.roughly(Micros.MILLI, 500 * Micros.MILLI));
+    Runnable start = loseDisk(lane.pickPresent(before), !draws.oneIn(4));
+    world.runFor(draws.roughly(1, Micros.SECOND));
     start.run();
-    world.runFor(dice.between(Micros.SECOND, 3 * Micros.SECOND));
+    world.runFor(draws.between(Micros.SECOND, 3 * Micros.SECOND));
     lane.bringAllBack();
   }
 
   private void loseAmong(List<Integer> oldVoters, int victim) {
     List<Integer> side = new ArrayList<>(oldVoters);
-    if (dice.oneIn(8)) {
-      side.set(dice.below(side.size()), dice.pick(world.layout().members()));
+    if (draws.oneIn(8)) {
+      side.set(draws.below(side.size()), draws.pick(world.layout().members()));
     }
     int twice = replaced.orElse(-1);
-    Runnable start = loseDisk(victim, dice.oneIn(4));
+    Runnable start = loseDisk(victim, draws.oneIn(4));
     LOG.info("Nodes {} are cut off from the rest, and any old process wakes among them", side);
     Cancellable cut = world.network().drop(cutAround(side, twice));
     if (replaced.isPresent()) {
-      Machine machine = world.machine(twice);
+      SimulatedMachine machine = world.machine(twice);
       machine.wakeReplaced(other -> other != twice && side.contains(other));
     }
-    world.runFor(dice.between(0, 500 * Micros.MILLI));
+    world.runFor(draws.between(0, 500 * Micros.MILLI));
     start.run();
-    world.runFor(dice.between(2 * Micros.SECOND, 5 * Micros.SECOND));
+    world.runFor(draws.between(2 * Micros.SECOND, 5 * Micros.SECOND));
     cut.cancel();
-    world.runFor(dice.between(0, Micros.SECOND));
+    world.runFor(draws.between(0, Micros.SECOND));
   }
 
   /**
@@ -168,7 +169,7 @@ final class SuccessiveDiskLosses {
     Filter crosses =
         (from, to, message) ->
             from != twice && to != twice && side.contains(from) != side.contains(to);
-    if (dice.oneIn(4)) {
+    if (draws.oneIn(4)) {
       return crosses;
     }
     return (from, to, message) ->

@@ -1,8 +1,8 @@
 package io.tidemark.simulator.fault;
 
-import io.tidemark.host.Topic;
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.wire.Reader;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.wire.WireReader;
 
 /**
  * Makes the owners that check snapshots disagree with their sources now and then, so that the
@@ -10,31 +10,31 @@ import io.tidemark.wire.Reader;
  * lies, since a wrong source is rightly believed while there is no checker.
  */
 public final class WrongDigests {
-  /** The place of {@code SNAPSHOT_DIGEST} among the messages of {@link Topic#ARCHIVE}. */
+  /** The place of {@code SNAPSHOT_DIGEST} among the messages of {@link MessageTopic#ARCHIVE}. */
   private static final int DIGEST = 9;
 
   private WrongDigests() {}
 
   /** Falsifies one digest in {@code oneIn}, until the network is healed. */
-  public static void start(Fleet fleet, Dice dice, int oneIn) {
-    fleet
+  public static void start(SimulatedCluster nodes, RandomDraws draws, int oneIn) {
+    nodes
         .world()
         .network()
         .drop(
             (from, to, message) -> {
-              if (hasDigest(message) && dice.oneIn(oneIn)) {
+              if (hasDigest(message) && draws.oneIn(oneIn)) {
                 message[message.length - 1] ^= 1;
-                fleet.excuses().falsifiedDigest(to);
+                nodes.allowances().falsifiedDigest(to);
               }
               return false;
             });
   }
 
   private static boolean hasDigest(byte[] message) {
-    if (message[0] != Topic.ARCHIVE.ordinal() || message[1] != DIGEST) {
+    if (message[0] != MessageTopic.ARCHIVE.ordinal() || message[1] != DIGEST) {
       return false;
     }
-    Reader in = new Reader(message, 2, message.length - 2);
+    WireReader in = new WireReader(message, 2, message.length - 2);
     in.natural();
     in.skip(Long.BYTES);
     return in.bool();

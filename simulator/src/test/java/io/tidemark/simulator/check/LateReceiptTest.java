@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
-import io.tidemark.simulator.world.World;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Map;
@@ -21,30 +21,31 @@ class LateReceiptTest {
 
   private final World world =
       new World(1, Cluster.standard(3, Settings.of(Map.of("horizon", "1s", "keep", "1s"))));
-  private final Fleet fleet = new Fleet(world);
+  private final SimulatedCluster nodes = new SimulatedCluster(world);
   private Event saved;
 
   @BeforeEach
   void saveAnEvent() {
-    fleet.boot(1 << 10);
+    nodes.boot(1 << 10);
     world.runFor(3 * Micros.SECOND);
-    fleet.submit(0, List.of(Event.signal("id", "key")), receipts -> {});
+    nodes.submit(0, List.of(Event.signal("id", "key")), receipts -> {});
     world.runFor(500 * Micros.MILLI);
-    saved = fleet.ledger().events(0).get(0);
+    saved = nodes.replication().events(0).get(0);
   }
 
   @Test
   void onceKeepHasRemovedAnEntryOnlyTheEventsThatItHadPass() {
     world.runFor(30 * Micros.SECOND);
 
-    assertThatCode(() -> fleet.ledger().requireSynced(0, BYTES, saved)).doesNotThrowAnyException();
-    assertThatThrownBy(() -> fleet.ledger().requireSynced(1, BYTES, saved))
+    assertThatCode(() -> nodes.replication().requireSynced(0, BYTES, saved))
+        .doesNotThrowAnyException();
+    assertThatThrownBy(() -> nodes.replication().requireSynced(1, BYTES, saved))
         .hasMessageStartingWith("SAVED_IS_SYNCED");
   }
 
   @Test
   void untilThenItsBytesMustStillBeOnMostDisks() {
-    assertThatThrownBy(() -> fleet.ledger().requireSynced(0, BYTES, saved))
+    assertThatThrownBy(() -> nodes.replication().requireSynced(0, BYTES, saved))
         .hasMessageStartingWith("SAVED_IS_SYNCED");
   }
 }

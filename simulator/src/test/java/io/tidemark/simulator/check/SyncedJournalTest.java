@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
-import io.tidemark.lane.Entry;
+import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.store.Journal;
-import io.tidemark.simulator.world.SimulatedDisk;
-import io.tidemark.simulator.world.World;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,12 +75,12 @@ class SyncedJournalTest {
     assertFound(0, RECENT, entry(RECENT), false);
   }
 
-  private void assertFound(int lane, long number, Entry entry, boolean expected) {
+  private void assertFound(int lane, long number, LaneEntry entry, boolean expected) {
     assertThat(synced.hasPackedLately(lane, number, entry)).as("quickly").isEqualTo(expected);
     assertThat(synced.hasPacked(lane, number, entry)).as("in full").isEqualTo(expected);
   }
 
-  private static Entry entry(long number) {
-    return new Entry(Entry.header(number, 0, number * number, 0).toBytes());
+  private static LaneEntry entry(long number) {
+    return new LaneEntry(LaneEntry.header(number, 0, number * number, 0).toBytes());
   }
 }

@@ -9,9 +9,9 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.query.Interest;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
-import io.tidemark.simulator.check.Fleet;
-import io.tidemark.simulator.client.Subscriber;
-import io.tidemark.simulator.world.World;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.simulator.client.SimulatedSubscriber;
+import io.tidemark.testkit.world.World;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -21,14 +21,14 @@ class LaneReturnTest {
   private static final int HOME = 2;
 
   private World world;
-  private Fleet fleet;
+  private SimulatedCluster nodes;
 
   private void boot(Map<String, String> settings) {
     world = new World(1, Cluster.standard(24, Settings.of(settings)));
     world.machines().forEach(machine -> machine.setClock(0, 0, 0));
     world.machine(HOME).setClock(-100 * MILLI, 100 * MILLI, 0);
-    fleet = new Fleet(world);
-    fleet.boot(64 << 20);
+    nodes = new SimulatedCluster(world);
+    nodes.boot(64 << 20);
     world.runFor(2 * SECOND);
   }
 
@@ -37,18 +37,19 @@ class LaneReturnTest {
     long window = 100 * MILLI;
     boot(Map.of("window", "100ms", "away_after", "2s"));
     Interest totals = new Interest(Stage.TOTALS_FINAL, KeyFilter.ALL, false);
-    Subscriber subscriber = new Subscriber(fleet, totals, world.now(), fleet.reads(0, true));
+    SimulatedSubscriber subscriber =
+        new SimulatedSubscriber(nodes, totals, world.nowMicros(), nodes.reads(0, true));
     world.runFor(SECOND);
-    long usual = subscriber.lag(world.now() - 6 * window);
+    long usual = subscriber.lagMicros(world.nowMicros() - 6 * window);
     world.machine(HOME).kill();
     world.runFor(5 * SECOND);
     world.machine(HOME).start();
-    long start = world.now();
+    long start = world.nowMicros();
     world.runFor(4 * SECOND);
 
-    assertThat(fleet.notReady(HOME)).isEmpty();
+    assertThat(nodes.notReady(HOME)).isEmpty();
     for (long end = start; end < start + 3 * SECOND; end += window) {
-      assertThat(subscriber.lag(end))
+      assertThat(subscriber.lagMicros(end))
           .as("%d us after the start", end - start)
           .isLessThan(usual + 100 * MILLI);
     }
@@ -64,9 +65,9 @@ class LaneReturnTest {
     int refusingMillis = 0;
     for (int millis = 0; millis < 3_000; millis++) {
       world.runFor(MILLI);
-      refusingMillis += fleet.notReady(HOME).toString().contains("frontier") ? 1 : 0;
+      refusingMillis += nodes.notReady(HOME).toString().contains("frontier") ? 1 : 0;
     }
-    assertThat(fleet.notReady(HOME)).isEmpty();
+    assertThat(nodes.notReady(HOME)).isEmpty();
     assertThat(refusingMillis).isZero();
   }
 }

@@ -19,8 +19,8 @@ public final class Json {
       JsonFactory.builder()
           .streamReadConstraints(
               StreamReadConstraints.builder()
-                  .maxNumberLength(Upload.MAX_BYTES)
-                  .maxStringLength(Upload.MAX_BYTES)
+                  .maxNumberLength(RequestBody.MAX_BYTES)
+                  .maxStringLength(RequestBody.MAX_BYTES)
                   .build())
           .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
           .build();

@@ -91,7 +91,7 @@ public final class Problem extends RuntimeException {
     return ("event: problem\ndata: " + toJson() + "\n\n").getBytes(StandardCharsets.UTF_8);
   }
 
-  public Reply toReply() {
-    return new Reply(status, "application/problem+json", headers, Json.bytes(toJson()), null);
+  public HttpReply toReply() {
+    return new HttpReply(status, "application/problem+json", headers, Json.bytes(toJson()), null);
   }
 }

@@ -6,7 +6,7 @@ import io.netty.handler.codec.http.HttpHeadersFactory;
 
 /** Headers that refuse to be many: a line of four bytes takes some forty times that in memory. */
 public final class BoundedHeaders extends DefaultHttpHeaders {
-  private static final int MOST = 100;
+  private static final int MAX = 100;
 
   public static final HttpHeadersFactory FACTORY =
       new HttpHeadersFactory() {
@@ -25,8 +25,8 @@ public final class BoundedHeaders extends DefaultHttpHeaders {
 
   @Override
   public HttpHeaders add(CharSequence name, Object value) {
-    if (size() >= MOST) {
-      throw new IllegalArgumentException("It has more than " + MOST + " headers.");
+    if (size() >= MAX) {
+      throw new IllegalArgumentException("It has more than " + MAX + " headers.");
     }
     return super.add(name, value);
   }

@@ -17,16 +17,16 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import io.tidemark.event.Refusal;
-import io.tidemark.server.http.call.Call;
+import io.tidemark.server.http.call.HttpCall;
+import io.tidemark.server.http.call.HttpReply;
 import io.tidemark.server.http.call.Problem;
-import io.tidemark.server.http.call.Reply;
-import io.tidemark.server.http.call.Upload;
+import io.tidemark.server.http.call.RequestBody;
 import io.tidemark.server.limits.ClientConnection;
+import io.tidemark.server.limits.ClientDeadline;
 import io.tidemark.server.limits.Lease;
 import io.tidemark.server.limits.LimitException;
 import io.tidemark.server.limits.Resource;
-import io.tidemark.server.limits.Wait;
-import io.tidemark.server.runtime.Notice;
+import io.tidemark.server.runtime.PipelineEvent;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +58,7 @@ public final class HttpConnection extends ChannelDuplexHandler {
     LINGERING
   }
 
-  private final Router router;
+  private final HttpRouter router;
   private final Queue<HttpObject> waiting = new ArrayDeque<>();
   private ChannelHandlerContext context;
   private ClientConnection client;
@@ -68,14 +68,14 @@ public final class HttpConnection extends ChannelDuplexHandler {
 
   private State state = State.IDLE;
   private HttpRequest request;
-  private Router.Admitted admitted;
+  private HttpRouter.Admitted admitted;
   private Problem rejection;
   private boolean inputEnded;
   private boolean shuttingDown;
   private ReplyWriter writer;
-  private CompletableFuture<Reply> reply;
+  private CompletableFuture<HttpReply> reply;
 
-  public HttpConnection(Router router) {
+  public HttpConnection(HttpRouter router) {
     this.router = router;
   }
 
@@ -144,7 +144,7 @@ public final class HttpConnection extends ChannelDuplexHandler {
       inputEnded = true;
       closeSoon();
       proceed();
-    } else if (event == Notice.SHUTTING_DOWN) {
+    } else if (event == PipelineEvent.SHUTTING_DOWN) {
       shuttingDown = true;
       if (state == State.REPLYING) {
         sendAway();
@@ -203,7 +203,7 @@ public final class HttpConnection extends ChannelDuplexHandler {
 
   private void begin(HttpRequest head) {
     state = State.RECEIVING;
-    client.await(Wait.BODY);
+    client.await(ClientDeadline.BODY);
     request = head;
     rejection = null;
     try {
@@ -219,7 +219,7 @@ public final class HttpConnection extends ChannelDuplexHandler {
       context.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     } else if (rejection != null
-        && (asksFirst || HttpUtil.getContentLength(head, 0L) > Upload.MAX_BYTES)) {
+        && (asksFirst || HttpUtil.getContentLength(head, 0L) > RequestBody.MAX_BYTES)) {
       hangUp(rejection);
     }
   }
@@ -236,7 +236,7 @@ public final class HttpConnection extends ChannelDuplexHandler {
     }
     if (content instanceof LastHttpContent) {
       state = State.REPLYING;
-      client.await(Wait.NOTHING);
+      client.await(ClientDeadline.NOTHING);
       writer = new ReplyWriter(context, request, this::replied);
       reply = new CompletableFuture<>();
       reply.thenAcceptAsync(writer::write, context.executor());
@@ -256,7 +256,7 @@ public final class HttpConnection extends ChannelDuplexHandler {
     }
   }
 
-  private CompletableFuture<Reply> serve() {
+  private CompletableFuture<HttpReply> serve() {
     return rejection != null
         ? CompletableFuture.failedFuture(rejection)
         : CompletableFuture.completedFuture(admitted.call())
@@ -265,7 +265,7 @@ public final class HttpConnection extends ChannelDuplexHandler {
   }
 
   /** Only a read may be refused once it is done. Receipts are paid for as their events are read. */
-  private UnaryOperator<Reply> chargeForBody(Call call) {
+  private UnaryOperator<HttpReply> chargeForBody(HttpCall call) {
     boolean isRead = request.method().equals(HttpMethod.GET);
     return made -> {
       if (isRead && made.body() != null && made.body().length > FREE_REPLY_BYTES) {
@@ -278,14 +278,14 @@ public final class HttpConnection extends ChannelDuplexHandler {
   private void replied() {
     endCall();
     state = State.IDLE;
-    client.await(Wait.NEXT_REQUEST);
+    client.await(ClientDeadline.NEXT_REQUEST);
     proceed();
   }
 
   private void hangUp(Problem problem) {
     endCall();
     state = State.LINGERING;
-    client.await(Wait.REPLY);
+    client.await(ClientDeadline.REPLY);
     context
         .writeAndFlush(ReplyWriter.whole(problem.toReply(), false))
         .addListener(

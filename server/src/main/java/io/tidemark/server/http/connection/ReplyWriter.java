@@ -16,10 +16,10 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.tidemark.server.http.call.HttpReply;
 import io.tidemark.server.http.call.Problem;
-import io.tidemark.server.http.call.Reply;
 import io.tidemark.server.limits.ClientConnection;
-import io.tidemark.server.limits.Wait;
+import io.tidemark.server.limits.ClientDeadline;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -54,7 +54,7 @@ final class ReplyWriter {
     this.keepAlive = HttpUtil.isKeepAlive(request);
   }
 
-  static HttpResponse whole(Reply reply, boolean keepAlive) {
+  static HttpResponse whole(HttpReply reply, boolean keepAlive) {
     HttpResponse response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
@@ -64,7 +64,8 @@ final class ReplyWriter {
     return withHeaders(response, reply, keepAlive);
   }
 
-  private static HttpResponse withHeaders(HttpResponse response, Reply reply, boolean keepAlive) {
+  private static HttpResponse withHeaders(
+      HttpResponse response, HttpReply reply, boolean keepAlive) {
     HttpHeaders headers =
         response
             .headers()
@@ -79,7 +80,7 @@ final class ReplyWriter {
     return response;
   }
 
-  void write(Reply reply) {
+  void write(HttpReply reply) {
     if (ended) {
       return;
     }
@@ -104,7 +105,7 @@ final class ReplyWriter {
       finishWith(LastHttpContent.EMPTY_LAST_CONTENT);
       return;
     }
-    if (reply.type().equals(Reply.EVENT_STREAM)) {
+    if (reply.type().equals(HttpReply.EVENT_STREAM)) {
       streamsEvents = true;
       comments =
           context
@@ -146,7 +147,7 @@ final class ReplyWriter {
     }
   }
 
-  private void pull(Reply.Chunks chunks) {
+  private void pull(HttpReply.Chunks chunks) {
     chunks
         .next()
         .whenCompleteAsync(
@@ -183,13 +184,13 @@ final class ReplyWriter {
 
   private void send(HttpObject part, Runnable then) {
     ClientConnection client = ClientConnection.of(context.channel());
-    client.await(Wait.REPLY);
+    client.await(ClientDeadline.REPLY);
     context
         .writeAndFlush(part)
         .addListener(
             sent -> {
               if (sent.isSuccess()) {
-                client.await(Wait.NOTHING);
+                client.await(ClientDeadline.NOTHING);
                 then.run();
               } else {
                 context.close();

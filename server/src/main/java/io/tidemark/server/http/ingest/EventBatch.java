@@ -7,9 +7,9 @@ import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
+import io.tidemark.server.http.call.HttpReply;
 import io.tidemark.server.http.call.Json;
 import io.tidemark.server.http.call.Problem;
-import io.tidemark.server.http.call.Reply;
 import io.tidemark.server.limits.Lease;
 import io.tidemark.server.limits.Resource;
 import java.io.IOException;
@@ -97,7 +97,7 @@ final class EventBatch {
   }
 
   /** Puts the receipts of the runs, and the refusals made here, back in the producer's order. */
-  Reply reply(List<Receipts> ofRuns) {
+  HttpReply reply(List<Receipts> ofRuns) {
     List<Receipt> receipts = new ArrayList<>(ids.size());
     int submitted = 0;
     for (int position = 0; position < ids.size(); position++) {
@@ -109,6 +109,7 @@ final class EventBatch {
       receipts.add(receipt);
     }
     boolean allSaved = receipts.stream().allMatch(Receipt.Saved.class::isInstance);
-    return Reply.of(allSaved ? 200 : 207, Reply.JSON, ReceiptJson.array(ids, receipts, settings));
+    return HttpReply.of(
+        allSaved ? 200 : 207, HttpReply.JSON, ReceiptJson.array(ids, receipts, settings));
   }
 }

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
-import io.tidemark.server.http.call.Names;
+import io.tidemark.server.http.call.NameValidator;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
 import java.util.Set;
@@ -14,7 +14,7 @@ import java.util.Set;
  * One element of a batch, as it was written. A member that is unknown, or comes twice, is a fault.
  */
 public final class EventFields {
-  private static final int LONGEST_NUMBER = String.valueOf(Long.MIN_VALUE).length();
+  private static final int MAX_NUMBER_LENGTH = String.valueOf(Long.MIN_VALUE).length();
 
   private final Settings settings;
   private String id;
@@ -103,7 +103,7 @@ public final class EventFields {
     if (index < 0) {
       note(
           "An event has no member '%s'. Leave it out; the members are %s."
-              .formatted(Names.shortened(field), String.join(", ", Event.MEMBERS)));
+              .formatted(NameValidator.shortened(field), String.join(", ", Event.MEMBERS)));
       return;
     } else if ((seen & 1 << index) != 0) {
       note("'" + field + "' is given more than once.");
@@ -126,7 +126,7 @@ public final class EventFields {
   private String name(JsonParser in, String field) throws IOException {
     String name = string(in, field);
     if (name != null) {
-      note(Names.fault(field, name));
+      note(NameValidator.fault(field, name));
     }
     return name;
   }
@@ -142,7 +142,7 @@ public final class EventFields {
   private Long number(JsonParser in, String field, String unit) throws IOException {
     if (in.currentToken() != JsonToken.VALUE_NUMBER_INT) {
       note("'" + field + "' must be whole " + unit + ", with no quotes, point or exponent.");
-    } else if (in.getTextLength() > LONGEST_NUMBER
+    } else if (in.getTextLength() > MAX_NUMBER_LENGTH
         || in.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
       note("'" + field + "' is out of range: it does not fit in 64 bits.");
     } else {

@@ -5,13 +5,13 @@ import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
-import io.tidemark.server.http.call.Call;
-import io.tidemark.server.http.call.Engine;
+import io.tidemark.server.http.call.EngineGateway;
+import io.tidemark.server.http.call.HttpCall;
+import io.tidemark.server.http.call.HttpReply;
 import io.tidemark.server.http.call.Json;
+import io.tidemark.server.http.call.JsonExecutor;
 import io.tidemark.server.http.call.Problem;
-import io.tidemark.server.http.call.Reply;
-import io.tidemark.server.http.call.Upload;
-import io.tidemark.server.http.call.Workers;
+import io.tidemark.server.http.call.RequestBody;
 import io.tidemark.server.limits.Lease;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -21,21 +21,21 @@ import java.util.concurrent.Executor;
 
 /** What producers call: events and holds. */
 public final class IngestCalls {
-  private final Engine engine;
+  private final EngineGateway engine;
   private final RefusalBudget refusals = new RefusalBudget(() -> System.nanoTime() / 1_000);
 
-  public IngestCalls(Engine engine) {
+  public IngestCalls(EngineGateway engine) {
     this.engine = engine;
   }
 
-  public CompletableFuture<Reply> events(Call call) {
-    Upload body = call.body();
-    Executor worker = Workers.forBytes(body.length());
+  public CompletableFuture<HttpReply> events(HttpCall call) {
+    RequestBody body = call.body();
+    Executor worker = JsonExecutor.forBytes(body.length());
     return CompletableFuture.supplyAsync(() -> parse(body, call.lease()), worker)
         .thenCompose(batch -> submit(batch, body.length()).thenApplyAsync(batch::reply, worker));
   }
 
-  private EventBatch parse(Upload body, Lease lease) {
+  private EventBatch parse(RequestBody body, Lease lease) {
     if (refusals.isSpent()) {
       engine.counters().add(Refusal.OVERLOADED, 1);
       throw Problem.refused(
@@ -65,10 +65,10 @@ public final class IngestCalls {
     return done.thenApply(last -> receipts);
   }
 
-  public CompletableFuture<Reply> placeHold(Call call) {
+  public CompletableFuture<HttpReply> placeHold(HttpCall call) {
     String name = call.name("name");
     JsonNode body = call.object("{\"from\": 1799070000000000}");
-    long from = Call.wholeNumber(body, "from", Micros.BEGINNING, Micros.NEVER);
+    long from = HttpCall.wholeNumber(body, "from", Micros.BEGINNING, Micros.NEVER);
     return engine
         .call(service -> service.hold(name, from, call.caller().name()))
         .thenApply(
@@ -76,15 +76,15 @@ public final class IngestCalls {
               if (refused != null) {
                 throw Problem.refused(refused.refusal(), refused.detail());
               }
-              return Reply.json(Json.object().put("name", name).put("from", from));
+              return HttpReply.json(Json.object().put("name", name).put("from", from));
             });
   }
 
   /** Lifting a hold that has gone is no error, so that a retry is safe. */
-  public CompletableFuture<Reply> liftHold(Call call) {
+  public CompletableFuture<HttpReply> liftHold(HttpCall call) {
     String name = call.name("name");
     return engine
         .call(service -> service.liftHold(name, call.caller().name()))
-        .thenApply(lifted -> Reply.NO_CONTENT);
+        .thenApply(lifted -> HttpReply.NO_CONTENT);
   }
 }

@@ -67,7 +67,7 @@ public final class ReceiptJson {
       out.writeStringField("status", "saved");
       out.writeNumberField("earliest", saved.stamp().earliest());
       out.writeNumberField("latest", saved.stamp().latest());
-      out.writeNumberField("window", saved.stamp().window(settings.window()));
+      out.writeNumberField("window", saved.stamp().window(settings.windowMicros()));
     } else if (receipt instanceof Receipt.Refused refused) {
       out.writeStringField("status", "refused");
       out.writeStringField("code", refused.refusal().code());

@@ -9,27 +9,28 @@ import java.util.function.LongSupplier;
  */
 final class RefusalBudget {
   static final long BYTES_PER_SECOND = 2 << 20;
-  private static final long BURST = Micros.SECOND;
+  private static final long BURST_MICROS = Micros.SECOND;
 
   /** Less than the node's throttle can save up for, so no room goes unused meanwhile. */
-  static final long LONGEST_SHUT = 60 * Micros.MILLI;
+  static final long MAX_SHUT_MICROS = 60 * Micros.MILLI;
 
   private final LongSupplier micros;
-  private long spentUntil;
+  private long spentUntilMicros;
 
   RefusalBudget(LongSupplier micros) {
     this.micros = micros;
-    spentUntil = micros.getAsLong() - BURST;
+    spentUntilMicros = micros.getAsLong() - BURST_MICROS;
   }
 
   /** While it is, whole calls are refused unread. */
   synchronized boolean isSpent() {
-    return micros.getAsLong() < spentUntil;
+    return micros.getAsLong() < spentUntilMicros;
   }
 
   synchronized void spend(int refusedBytes) {
     long now = micros.getAsLong();
     long cost = refusedBytes * Micros.SECOND / BYTES_PER_SECOND;
-    spentUntil = Math.min(Math.max(spentUntil, now - BURST) + cost, now + LONGEST_SHUT);
+    spentUntilMicros =
+        Math.min(Math.max(spentUntilMicros, now - BURST_MICROS) + cost, now + MAX_SHUT_MICROS);
   }
 }

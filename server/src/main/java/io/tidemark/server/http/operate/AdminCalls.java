@@ -3,10 +3,10 @@ package io.tidemark.server.http.operate;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.tidemark.event.Refusal;
-import io.tidemark.server.http.call.Call;
+import io.tidemark.server.http.call.HttpCall;
+import io.tidemark.server.http.call.HttpReply;
+import io.tidemark.server.http.call.JsonExecutor;
 import io.tidemark.server.http.call.Problem;
-import io.tidemark.server.http.call.Reply;
-import io.tidemark.server.http.call.Workers;
 import io.tidemark.server.runtime.FaultControls;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.time.Micros;
@@ -24,8 +24,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** What operators call: a peer's new address, and the faults of a simulated cluster. */
 public final class AdminCalls {
-  private static final long MOST_MS = 365L * 86_400_000;
-  private static final long MOST_PPM = 100_000_000;
+  private static final long MAX_MS = 365L * 86_400_000;
+  private static final long MAX_PPM = 100_000_000;
   private static final Set<String> FAULTS = Set.of("clock", "cut", "slow");
 
   private final NodeContext node;
@@ -37,7 +37,7 @@ public final class AdminCalls {
     this.node = node;
   }
 
-  public CompletableFuture<Reply> move(Call call) {
+  public CompletableFuture<HttpReply> move(HttpCall call) {
     int moved = numberOf(call.name("name"));
     JsonNode body = call.object("{\"peer\": \"10.0.0.7:7401\", \"client\": \"10.0.0.7:7400\"}");
     String peer = text(body, "peer");
@@ -49,12 +49,12 @@ public final class AdminCalls {
           } catch (IllegalArgumentException e) {
             throw Problem.malformed(null, e.getMessage());
           }
-          return Reply.NO_CONTENT;
+          return HttpReply.NO_CONTENT;
         },
-        Workers.POOL);
+        JsonExecutor.POOL);
   }
 
-  public CompletableFuture<Reply> clock(Call call) {
+  public CompletableFuture<HttpReply> clock(HttpCall call) {
     FaultControls faults = faults();
     JsonNode body = call.object("{\"jump_ms\": 5000}", "drift_ppm", "widen_ms", "freeze", "reset");
     List<Runnable> steps = new ArrayList<>();
@@ -62,15 +62,15 @@ public final class AdminCalls {
       steps.add(faults::resetClock);
     }
     if (body.has("jump_ms")) {
-      long jump = Call.wholeNumber(body, "jump_ms", -MOST_MS, MOST_MS);
+      long jump = HttpCall.wholeNumber(body, "jump_ms", -MAX_MS, MAX_MS);
       steps.add(() -> faults.jumpClock(jump * Micros.MILLI));
     }
     if (body.has("drift_ppm")) {
-      long drift = Call.wholeNumber(body, "drift_ppm", -MOST_PPM, MOST_PPM);
+      long drift = HttpCall.wholeNumber(body, "drift_ppm", -MAX_PPM, MAX_PPM);
       steps.add(() -> faults.driftClock(drift));
     }
     if (body.has("widen_ms")) {
-      long bound = Call.wholeNumber(body, "widen_ms", 0, MOST_MS);
+      long bound = HttpCall.wholeNumber(body, "widen_ms", 0, MAX_MS);
       steps.add(() -> faults.widenClock(bound * Micros.MILLI));
     }
     if (body.path("freeze").booleanValue()) {
@@ -80,10 +80,10 @@ public final class AdminCalls {
       throw Problem.malformed(null, "Give jump_ms, drift_ppm, widen_ms, freeze or reset.");
     }
     steps.forEach(Runnable::run);
-    return Reply.NO_CONTENT.now();
+    return HttpReply.NO_CONTENT.now();
   }
 
-  public CompletableFuture<Reply> cut(Call call) {
+  public CompletableFuture<HttpReply> cut(HttpCall call) {
     FaultControls faults = faults();
     JsonNode names = call.object("{\"nodes\": [\"tokyo-0\"]}").path("nodes");
     if (!names.isArray()) {
@@ -92,16 +92,17 @@ public final class AdminCalls {
     Set<Integer> victims = new HashSet<>();
     names.forEach(name -> victims.add(numberOf(name.asText())));
     faults.cut(victims);
-    return Reply.NO_CONTENT.now();
+    return HttpReply.NO_CONTENT.now();
   }
 
-  public CompletableFuture<Reply> slow(Call call) {
-    faults().slow(Call.wholeNumber(call.object("{\"ms\": 200}"), "ms", 0, MOST_MS) * Micros.MILLI);
-    return Reply.NO_CONTENT.now();
+  public CompletableFuture<HttpReply> slow(HttpCall call) {
+    faults()
+        .slow(HttpCall.wholeNumber(call.object("{\"ms\": 200}"), "ms", 0, MAX_MS) * Micros.MILLI);
+    return HttpReply.NO_CONTENT.now();
   }
 
   /** The web page may call only the node that served it, which passes faults on to the others. */
-  public CompletableFuture<Reply> passOn(Call call) {
+  public CompletableFuture<HttpReply> passOn(HttpCall call) {
     faults();
     String name = call.name("name");
     String fault = call.name("fault");
@@ -118,7 +119,7 @@ public final class AdminCalls {
     if (call.header(HttpHeaderNames.AUTHORIZATION) != null) {
       request.header("Authorization", call.header(HttpHeaderNames.AUTHORIZATION));
     }
-    return CompletableFuture.supplyAsync(this::peers, Workers.POOL)
+    return CompletableFuture.supplyAsync(this::peers, JsonExecutor.POOL)
         .thenCompose(
             client -> client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray()))
         .handle(
@@ -127,7 +128,7 @@ public final class AdminCalls {
                 throw Problem.refused(Refusal.UNAVAILABLE, name + " did not answer. Is it down?");
               }
               String type = response.headers().firstValue("Content-Type").orElse(null);
-              return Reply.of(response.statusCode(), type, response.body());
+              return HttpReply.of(response.statusCode(), type, response.body());
             });
   }
 

@@ -3,21 +3,21 @@ package io.tidemark.server.http.operate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidemark.cluster.Change;
 import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.event.Refusal;
 import io.tidemark.membership.LostHistory;
 import io.tidemark.node.DiskLoss;
-import io.tidemark.server.http.call.Call;
-import io.tidemark.server.http.call.Engine;
+import io.tidemark.server.http.call.EngineGateway;
+import io.tidemark.server.http.call.HttpCall;
+import io.tidemark.server.http.call.HttpReply;
 import io.tidemark.server.http.call.Json;
+import io.tidemark.server.http.call.JsonExecutor;
 import io.tidemark.server.http.call.Problem;
-import io.tidemark.server.http.call.Reply;
-import io.tidemark.server.http.call.Workers;
-import io.tidemark.server.runtime.Address;
+import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.NodeAddresses;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.SystemTime;
@@ -42,33 +42,34 @@ public final class MemberCalls {
   private static final String NAMES_EXAMPLE = "{\"nodes\": [\"tokyo-1\"]}";
 
   private final NodeContext node;
-  private final Engine engine;
+  private final EngineGateway engine;
 
-  public MemberCalls(NodeContext node, Engine engine) {
+  public MemberCalls(NodeContext node, EngineGateway engine) {
     this.node = node;
     this.engine = engine;
   }
 
-  public CompletableFuture<Reply> list(Call call) {
+  public CompletableFuture<HttpReply> list(HttpCall call) {
     return engine
         .survey()
-        .thenApplyAsync(seen -> Reply.json(new MembersReport(node, seen).toJson()), Workers.POOL);
+        .thenApplyAsync(
+            seen -> HttpReply.json(new MembersReport(node, seen).toJson()), JsonExecutor.POOL);
   }
 
-  public CompletableFuture<Reply> add(Call call) {
+  public CompletableFuture<HttpReply> add(HttpCall call) {
     JsonNode body = bodyOf(call, JOIN_EXAMPLE, "dry_run");
-    List<Change.Joiner> wanted = body.get("nodes").valueStream().map(this::joinerOf).toList();
+    List<MemberChange.Joiner> wanted = body.get("nodes").valueStream().map(this::joinerOf).toList();
     return change(
         body,
         layout -> {
-          List<Change.Joiner> left =
+          List<MemberChange.Joiner> left =
               wanted.stream().filter(one -> !hasJoined(layout, one)).toList();
           requireFreeAddresses(layout, left);
-          return left.isEmpty() ? Optional.empty() : Optional.of(new Change.Join(left));
+          return left.isEmpty() ? Optional.empty() : Optional.of(new MemberChange.Join(left));
         });
   }
 
-  public CompletableFuture<Reply> remove(Call call) {
+  public CompletableFuture<HttpReply> remove(HttpCall call) {
     JsonNode body = bodyOf(call, NAMES_EXAMPLE, "dry_run");
     Set<Integer> wanted = numbersIn(body);
     return change(
@@ -78,17 +79,17 @@ public final class MemberCalls {
               wanted.stream()
                   .filter(one -> layout.state(one).compareTo(MemberState.LEAVING) < 0)
                   .toList();
-          return left.isEmpty() ? Optional.empty() : Optional.of(new Change.Leave(left));
+          return left.isEmpty() ? Optional.empty() : Optional.of(new MemberChange.Leave(left));
         });
   }
 
   /** Acts on this node alone, so that it works while nothing can be agreed. */
-  public CompletableFuture<Reply> declareGone(Call call) {
+  public CompletableFuture<HttpReply> declareGone(HttpCall call) {
     JsonNode body = bodyOf(call, NAMES_EXAMPLE, "dry_run", "accept_loss", "repeated");
     Set<Integer> gone = numbersIn(body);
-    DiskLoss.Word meant =
-        flag(body, "accept_loss") ? DiskLoss.Word.ACCEPT_LOSS : DiskLoss.Word.GONE;
-    DiskLoss.Word word = flag(body, "dry_run") ? DiskLoss.Word.DRY_RUN : meant;
+    DiskLoss.Declaration meant =
+        flag(body, "accept_loss") ? DiskLoss.Declaration.ACCEPT_LOSS : DiskLoss.Declaration.GONE;
+    DiskLoss.Declaration word = flag(body, "dry_run") ? DiskLoss.Declaration.DRY_RUN : meant;
     return engine
         .considerGone(gone, word, flag(body, "repeated"))
         .thenApply(
@@ -98,7 +99,7 @@ public final class MemberCalls {
                     "%s answers and still has its data, so its disk is not gone. To remove a node that runs, leave out --gone."
                         .formatted(name(loss.intact().get(0))));
               }
-              return Reply.json(toJson(loss).put("declared", loss.allows(word)));
+              return HttpReply.json(toJson(loss).put("declared", loss.allows(word)));
             });
   }
 
@@ -128,17 +129,17 @@ public final class MemberCalls {
   }
 
   /** {@code remaining} gives what is left to do in a layout: nothing, if an earlier call did it. */
-  private CompletableFuture<Reply> change(
-      JsonNode body, Function<Layout, Optional<Change>> remaining) {
+  private CompletableFuture<HttpReply> change(
+      JsonNode body, Function<Layout, Optional<MemberChange>> remaining) {
     Layout before = engine.layout();
-    Optional<Change> change = remaining.apply(before);
+    Optional<MemberChange> change = remaining.apply(before);
     change
         .flatMap(before::objection)
         .ifPresent(
             why -> {
               throw objection(why);
             });
-    Reply effect = Reply.json(effect(before, change).put("dry_run", flag(body, "dry_run")));
+    HttpReply effect = HttpReply.json(effect(before, change).put("dry_run", flag(body, "dry_run")));
     if (change.isEmpty() || flag(body, "dry_run")) {
       return effect.now();
     }
@@ -150,7 +151,7 @@ public final class MemberCalls {
                 throw Problem.refused(Refusal.UNAVAILABLE, unknown.detail());
               } else if (outcome instanceof ChangeOutcome.Rejected rejected) {
                 // Another change came first. It may have done all of this one, or some.
-                Optional<Change> left = remaining.apply(engine.layout());
+                Optional<MemberChange> left = remaining.apply(engine.layout());
                 if (left.equals(change)) {
                   throw objection(rejected.detail());
                 }
@@ -164,11 +165,11 @@ public final class MemberCalls {
   }
 
   /** How many copies the change gives to other nodes, once joiners are active. */
-  private static ObjectNode effect(Layout before, Optional<Change> change) {
+  private static ObjectNode effect(Layout before, Optional<MemberChange> change) {
     Layout after = change.map(one -> after(before, one)).orElse(before);
     List<Integer> joiners =
         IntStream.range(before.cluster().size(), after.cluster().size()).boxed().toList();
-    Layout settled = joiners.isEmpty() ? after : after(after, new Change.Activate(joiners));
+    Layout settled = joiners.isEmpty() ? after : after(after, new MemberChange.Activate(joiners));
     return Json.object()
         .put("partition_copies", before.partitions() * before.cluster().replicas())
         .put("partition_copies_moved", moved(before.partitions(), before::owners, settled::owners))
@@ -176,7 +177,7 @@ public final class MemberCalls {
             "lane_copies_moved", moved(before.cluster().size(), before::holders, settled::holders));
   }
 
-  private static Layout after(Layout layout, Change change) {
+  private static Layout after(Layout layout, MemberChange change) {
     return layout.after(new Proposal(SystemTime.micros(), 0, change));
   }
 
@@ -190,7 +191,7 @@ public final class MemberCalls {
         .sum();
   }
 
-  private static boolean hasJoined(Layout layout, Change.Joiner joiner) {
+  private static boolean hasJoined(Layout layout, MemberChange.Joiner joiner) {
     int number = layout.cluster().numberOf(joiner.name());
     return number >= 0
         && layout.state(number).compareTo(MemberState.LEAVING) < 0
@@ -198,14 +199,14 @@ public final class MemberCalls {
         && layout.details(number).equals(joiner.details());
   }
 
-  private void requireFreeAddresses(Layout layout, List<Change.Joiner> joiners) {
-    Map<Address, String> users = new HashMap<>();
+  private void requireFreeAddresses(Layout layout, List<MemberChange.Joiner> joiners) {
+    Map<HostPort, String> users = new HashMap<>();
     IntStream.of(layout.members())
         .forEach(
-            one -> users.put(Address.parse(node.clientAddress(one)), layout.cluster().name(one)));
-    for (Change.Joiner joiner : joiners) {
+            one -> users.put(HostPort.parse(node.clientAddress(one)), layout.cluster().name(one)));
+    for (MemberChange.Joiner joiner : joiners) {
       NodeAddresses addresses = NodeAddresses.of(joiner.details());
-      for (Address address : List.of(addresses.peer(), addresses.client())) {
+      for (HostPort address : List.of(addresses.peer(), addresses.client())) {
         String user = users.put(address, joiner.name());
         if (user != null) {
           throw objection(
@@ -216,7 +217,7 @@ public final class MemberCalls {
     }
   }
 
-  private Change.Joiner joinerOf(JsonNode json) {
+  private MemberChange.Joiner joinerOf(JsonNode json) {
     requireOnly(json, List.of("name", "region", "peer", "client"));
     List<String> regions = engine.layout().cluster().regions().names();
     int region = regions.indexOf(text(json, "region"));
@@ -225,8 +226,9 @@ public final class MemberCalls {
     }
     try {
       var addresses =
-          new NodeAddresses(Address.parse(text(json, "peer")), Address.parse(text(json, "client")));
-      return new Change.Joiner(text(json, "name"), region, addresses.toDetails());
+          new NodeAddresses(
+              HostPort.parse(text(json, "peer")), HostPort.parse(text(json, "client")));
+      return new MemberChange.Joiner(text(json, "name"), region, addresses.toDetails());
     } catch (IllegalArgumentException e) {
       throw Problem.malformed(null, e.getMessage());
     }
@@ -245,7 +247,7 @@ public final class MemberCalls {
     return numbers;
   }
 
-  private static JsonNode bodyOf(Call call, String example, String... flags) {
+  private static JsonNode bodyOf(HttpCall call, String example, String... flags) {
     JsonNode body = call.object(example, flags);
     if (!body.path("nodes").isArray() || body.get("nodes").isEmpty()) {
       throw Problem.malformed(

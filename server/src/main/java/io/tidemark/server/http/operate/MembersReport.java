@@ -4,9 +4,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
-import io.tidemark.node.Copies;
+import io.tidemark.node.PeerStatus;
 import io.tidemark.node.Redundancy;
-import io.tidemark.node.Sighting;
+import io.tidemark.node.ReplicaStatus;
 import io.tidemark.server.http.call.Json;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.time.Stamp;
@@ -21,12 +21,12 @@ import java.util.stream.IntStream;
 final class MembersReport {
   private final NodeContext node;
   private final Layout layout;
-  private final Map<Integer, Sighting> seen;
+  private final Map<Integer, PeerStatus> seen;
 
-  MembersReport(NodeContext node, List<Sighting> sightings) {
+  MembersReport(NodeContext node, List<PeerStatus> peerStatuses) {
     this.node = node;
     layout = node.host().layout();
-    seen = sightings.stream().collect(Collectors.toMap(Sighting::node, one -> one));
+    seen = peerStatuses.stream().collect(Collectors.toMap(PeerStatus::node, one -> one));
   }
 
   static String label(MemberState state) {
@@ -75,42 +75,42 @@ final class MembersReport {
   }
 
   private ObjectNode describe(int number) {
-    Sighting sighting = seen.get(number);
+    PeerStatus peerStatus = seen.get(number);
     ObjectNode row =
         Json.object()
             .put("name", name(number))
             .put("region", layout.cluster().regions().names().get(layout.cluster().region(number)))
             .put("http", node.clientAddress(number))
             .put("state", label(layout.state(number)))
-            .put("answered", sighting != null);
-    if (sighting != null) {
-      Copies copies = sighting.copies();
+            .put("answered", peerStatus != null);
+    if (peerStatus != null) {
+      ReplicaStatus copies = peerStatus.copies();
       row.put("ready", copies.ready())
           .put("whole", copies.whole())
           .put("has_data", copies.hasItsData())
           .put("version", copies.layoutVersion())
-          .put("lanes", copies.lanes().stream().filter(Copies.LaneCopy::votes).count())
+          .put("lanes", copies.lanes().stream().filter(ReplicaStatus.HeldLane::votes).count())
           .put("partitions", copies.partitions().size())
-          .put("saved", sighting.saved())
-          .put("refused", sighting.refused())
-          .set("clock", toJson(sighting.clock(), sighting.narrowed()));
+          .put("saved", peerStatus.saved())
+          .put("refused", peerStatus.refused())
+          .set("clock", toJson(peerStatus.clock(), peerStatus.narrowed()));
     }
-    return row.set("work", Json.tree(work(number, sighting)));
+    return row.set("work", Json.tree(work(number, peerStatus)));
   }
 
   /** What is under way on a node, or what it waits for. */
-  private List<String> work(int number, Sighting sighting) {
+  private List<String> work(int number, PeerStatus peerStatus) {
     List<String> work = new ArrayList<>();
     if (layout.state(number) == MemberState.LEAVING) {
       work.add("Its work and history are moving to other nodes.");
     } else if (layout.state(number) == MemberState.JOINING) {
       work.add(
-          sighting == null
+          peerStatus == null
               ? "It has been added, and its process is awaited."
               : "It is starting its lane.");
-    } else if (sighting != null) {
-      work.addAll(sighting.copies().notReady());
-      work.addAll(sighting.copies().missing());
+    } else if (peerStatus != null) {
+      work.addAll(peerStatus.copies().notReady());
+      work.addAll(peerStatus.copies().missing());
     }
     return work;
   }

@@ -9,11 +9,11 @@ import io.tidemark.event.Refusal;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Milestone;
-import io.tidemark.node.Status;
-import io.tidemark.server.http.call.Call;
-import io.tidemark.server.http.call.Engine;
-import io.tidemark.server.http.call.Reply;
-import io.tidemark.server.http.call.Workers;
+import io.tidemark.node.NodeStatus;
+import io.tidemark.server.http.call.EngineGateway;
+import io.tidemark.server.http.call.HttpCall;
+import io.tidemark.server.http.call.HttpReply;
+import io.tidemark.server.http.call.JsonExecutor;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.SystemTime;
 import io.tidemark.time.Micros;
@@ -32,35 +32,35 @@ public final class Metrics {
   private static final String PREFIX = "tidemark_";
 
   private final NodeContext node;
-  private final Engine engine;
+  private final EngineGateway engine;
   private final TimeToFinal timeToFinal;
   private final long startedNanos = System.nanoTime();
 
   /** Null until the first scrape. Like {@link #status}, it is guarded by this object. */
   private PrometheusRegistry registry;
 
-  private Status status;
+  private NodeStatus status;
 
   /** Read in one pass before the slow rendering, so that the counts of one scrape fit together. */
   private final long[] counts = new long[Counter.values().length];
 
-  public Metrics(NodeContext node, Engine engine, TimeToFinal timeToFinal) {
+  public Metrics(NodeContext node, EngineGateway engine, TimeToFinal timeToFinal) {
     this.node = node;
     this.engine = engine;
     this.timeToFinal = timeToFinal;
   }
 
-  public CompletableFuture<Reply> scrape(Call call) {
+  public CompletableFuture<HttpReply> scrape(HttpCall call) {
     return engine
         .call(
             service -> {
               timeToFinal.watch();
               return service.status();
             })
-        .thenApplyAsync(this::render, Workers.POOL);
+        .thenApplyAsync(this::render, JsonExecutor.POOL);
   }
 
-  private synchronized Reply render(Status latest) {
+  private synchronized HttpReply render(NodeStatus latest) {
     status = latest;
     for (Counter counter : Counter.values()) {
       counts[counter.ordinal()] = engine.counters().get(counter);
@@ -79,7 +79,7 @@ public final class Metrics {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return Reply.of(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+    return HttpReply.of(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
   }
 
   private void registerCounters(Counters counters) {
@@ -143,14 +143,14 @@ public final class Metrics {
         "frontier_lag_seconds",
         "How far the cluster's frontier, as known here, is behind the present. Until this node knows both, the time since it started.",
         s ->
-            Engine.isKnown(s.frontier()) && Engine.isKnown(s.now())
-                ? seconds(s.now() - s.frontier())
+            EngineGateway.isKnown(s.frontier()) && EngineGateway.isKnown(s.nowMicros())
+                ? seconds(s.nowMicros() - s.frontier())
                 : uptimeSeconds());
     gauge("uptime_seconds", "The time since this node started.", s -> uptimeSeconds());
     gauge(
         "lanes_led",
         "Lanes that this node leads. More than 1 means that it stands in for another node.",
-        s -> s.lanes().stream().filter(Status.LaneStatus::leads).count());
+        s -> s.lanes().stream().filter(NodeStatus.LaneStatus::leads).count());
     gauge("holds", "Holds that producers have placed on this node.", s -> s.holds().size());
     gauge("peer_connections", "Open connections to other nodes.", s -> node.peerConnections());
     for (Milestone milestone : Milestone.values()) {
@@ -220,7 +220,7 @@ public final class Metrics {
         .register(registry);
   }
 
-  private void gauge(String name, String help, ToDoubleFunction<Status> reading) {
+  private void gauge(String name, String help, ToDoubleFunction<NodeStatus> reading) {
     GaugeWithCallback.builder()
         .name(PREFIX + name)
         .help(help)
@@ -237,7 +237,7 @@ public final class Metrics {
         engine
             .counters()
             .milestones()
-            .usualDelay(milestone, SystemTime.micros() - node.host().loop().now());
+            .usualDelay(milestone, SystemTime.micros() - node.host().loop().nowMicros());
     return delay.isPresent() ? seconds(delay.getAsLong()) : Double.NaN;
   }
 

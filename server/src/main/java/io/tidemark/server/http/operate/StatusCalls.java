@@ -2,18 +2,18 @@ package io.tidemark.server.http.operate;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidemark.clock.Witnesses;
+import io.tidemark.clock.ClockWitnesses;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.event.Refusal;
-import io.tidemark.node.Service;
-import io.tidemark.node.Sighting;
-import io.tidemark.node.Status;
-import io.tidemark.server.http.call.Call;
-import io.tidemark.server.http.call.Engine;
+import io.tidemark.node.NodeService;
+import io.tidemark.node.NodeStatus;
+import io.tidemark.node.PeerStatus;
+import io.tidemark.server.http.call.EngineGateway;
+import io.tidemark.server.http.call.HttpCall;
+import io.tidemark.server.http.call.HttpReply;
 import io.tidemark.server.http.call.Json;
+import io.tidemark.server.http.call.JsonExecutor;
 import io.tidemark.server.http.call.Problem;
-import io.tidemark.server.http.call.Reply;
-import io.tidemark.server.http.call.Workers;
 import io.tidemark.server.runtime.NodeContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,52 +21,53 @@ import java.util.concurrent.CompletableFuture;
 /** How this node and the cluster are. */
 public final class StatusCalls {
   private final NodeContext node;
-  private final Engine engine;
+  private final EngineGateway engine;
 
   private final TimeToFinal timeToFinal;
 
-  public StatusCalls(NodeContext node, Engine engine, TimeToFinal timeToFinal) {
+  public StatusCalls(NodeContext node, EngineGateway engine, TimeToFinal timeToFinal) {
     this.node = node;
     this.engine = engine;
 
     this.timeToFinal = timeToFinal;
   }
 
-  public CompletableFuture<Reply> status(Call call) {
-    return engine.call(Service::status).thenApply(status -> Reply.json(toJson(status)));
+  public CompletableFuture<HttpReply> status(HttpCall call) {
+    return engine.call(NodeService::status).thenApply(status -> HttpReply.json(toJson(status)));
   }
 
   /** Answered by way of the node's loop, so a stuck loop fails the check. */
-  public CompletableFuture<Reply> health(Call call) {
-    return engine.call(service -> Reply.json(Json.object().put("alive", true)));
+  public CompletableFuture<HttpReply> health(HttpCall call) {
+    return engine.call(service -> HttpReply.json(Json.object().put("alive", true)));
   }
 
-  public CompletableFuture<Reply> readiness(Call call) {
+  public CompletableFuture<HttpReply> readiness(HttpCall call) {
     return engine
-        .call(Service::status)
+        .call(NodeService::status)
         .thenApply(
             status -> {
               if (!status.ready()) {
                 throw new Problem(503, "not-ready", String.join(" ", status.notReady()));
               }
-              return Reply.json(Json.object().put("ready", true));
+              return HttpReply.json(Json.object().put("ready", true));
             });
   }
 
-  public CompletableFuture<Reply> acceptClockJump(Call call) {
+  public CompletableFuture<HttpReply> acceptClockJump(HttpCall call) {
     return engine.call(
-        service -> Reply.json(Json.object().put("accepted_jump", service.acceptClockJump())));
+        service -> HttpReply.json(Json.object().put("accepted_jump", service.acceptClockJump())));
   }
 
   /** All that the web page shows of the nodes. */
-  public CompletableFuture<Reply> cluster(Call call) {
+  public CompletableFuture<HttpReply> cluster(HttpCall call) {
     return engine
         .survey()
-        .thenCombineAsync(engine.call(service -> timeToFinal.recent()), this::toJson, Workers.POOL)
-        .thenApply(Reply::json);
+        .thenCombineAsync(
+            engine.call(service -> timeToFinal.recent()), this::toJson, JsonExecutor.POOL)
+        .thenApply(HttpReply::json);
   }
 
-  private ObjectNode toJson(Status status) {
+  private ObjectNode toJson(NodeStatus status) {
     ObjectNode json =
         Json.object()
             .put("node", status.node())
@@ -74,8 +75,8 @@ public final class StatusCalls {
             .put("ready", status.ready())
             .put("whole", status.whole())
             .put("state", MembersReport.label(engine.layout().state(engine.self())))
-            .put("frontier", known(status.frontier()))
-            .put("now", known(status.now()))
+            .put("frontier", knownMicros(status.frontier()))
+            .put("now", knownMicros(status.nowMicros()))
             .put("clock_jump", status.clockJumpMicros())
             .put("owner_caught_up", status.ownerCaughtUp())
             .put("simulated", node.faults() != null);
@@ -83,13 +84,14 @@ public final class StatusCalls {
     json.set("not_ready", Json.tree(status.notReady()));
     json.set("missing", Json.tree(status.copies().missing()));
     json.set("clock", MembersReport.toJson(status.clock(), status.narrowed()));
-    json.set("witnesses_span_regions", Json.tree(Witnesses.regionsThatBorrow(engine.layout())));
+    json.set(
+        "witnesses_span_regions", Json.tree(ClockWitnesses.regionsThatBorrow(engine.layout())));
     ObjectNode holds = json.putObject("holds");
     ObjectNode placedBy = json.putObject("holds_placed_by");
-    status.holds().forEach((name, hold) -> holds.put(name, hold.from()));
+    status.holds().forEach((name, hold) -> holds.put(name, hold.fromMicros()));
     status.holds().forEach((name, hold) -> placedBy.put(name, hold.token()));
     ArrayNode lanes = json.putArray("lanes");
-    for (Status.LaneStatus lane : status.lanes()) {
+    for (NodeStatus.LaneStatus lane : status.lanes()) {
       lanes
           .addObject()
           .put("lane", lane.lane())
@@ -105,10 +107,10 @@ public final class StatusCalls {
     return json.set("settings", Json.tree(engine.settings().toMap()));
   }
 
-  private ObjectNode toJson(List<Sighting> sightings, List<TimeToFinal.Sample> samples) {
-    return new MembersReport(node, sightings)
+  private ObjectNode toJson(List<PeerStatus> peerStatuses, List<TimeToFinal.Sample> samples) {
+    return new MembersReport(node, peerStatuses)
         .toJson()
-        .put("window", engine.settings().window())
+        .put("window", engine.settings().windowMicros())
         .set("time_to_final", Json.tree(samples));
   }
 
@@ -117,7 +119,7 @@ public final class StatusCalls {
     return cluster.regions().names().get(cluster.region(number));
   }
 
-  private static Long known(long time) {
-    return Engine.isKnown(time) ? time : null;
+  private static Long knownMicros(long timeMicros) {
+    return EngineGateway.isKnown(timeMicros) ? timeMicros : null;
   }
 }

@@ -5,7 +5,7 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
-import io.tidemark.server.http.call.Engine;
+import io.tidemark.server.http.call.EngineGateway;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.time.Micros;
 import java.util.ArrayDeque;
@@ -22,7 +22,7 @@ public final class TimeToFinal {
 
   private static final int RECENT = 120;
 
-  private final Engine engine;
+  private final EngineGateway engine;
   private final long window;
   private final Deque<Sample> recent = new ArrayDeque<>();
   private final Histogram histogram =
@@ -35,9 +35,9 @@ public final class TimeToFinal {
           .build();
   private boolean watching;
 
-  public TimeToFinal(Engine engine) {
+  public TimeToFinal(EngineGateway engine) {
     this.engine = engine;
-    this.window = engine.settings().window();
+    this.window = engine.settings().windowMicros();
   }
 
   /** Any thread may read it. */
@@ -52,29 +52,32 @@ public final class TimeToFinal {
 
   void watch() {
     long frontier = engine.status().frontier();
-    if (!watching && Engine.isKnown(frontier)) {
+    if (!watching && EngineGateway.isKnown(frontier)) {
       watching = true;
       await(engine.settings().windowOf(frontier));
     }
   }
 
-  private void await(long from) {
+  private void await(long fromMicros) {
     int partition = IntStream.of(engine.layout().partitionsOf(engine.self())).findFirst().orElse(0);
-    Query query = new Query.Finals(partition, from, Stage.TOTALS_FINAL, KeyFilter.only(List.of()));
-    engine.reads(Caller.ANYONE).ask(query, Micros.NEVER, answer -> onAnswer(from, answer));
+    Query query =
+        new Query.Finals(partition, fromMicros, Stage.TOTALS_FINAL, KeyFilter.only(List.of()));
+    engine.reads(Caller.ANYONE).ask(query, Micros.NEVER, answer -> onAnswer(fromMicros, answer));
   }
 
-  private void onAnswer(long from, Answer answer) {
+  private void onAnswer(long fromMicros, Answer answer) {
     if (!(answer instanceof Answer.Blocks blocks)) {
       watching = false;
       return;
     }
-    long now = engine.status().now();
-    long first = Math.max(from, blocks.next() - RECENT * window);
-    for (long start = first; start < blocks.next() && Engine.isKnown(now); start += window) {
+    long now = engine.status().nowMicros();
+    long first = Math.max(fromMicros, blocks.nextMicros() - RECENT * window);
+    for (long start = first;
+        start < blocks.nextMicros() && EngineGateway.isKnown(now);
+        start += window) {
       record(new Sample(start, Math.max(0, now - start - window)));
     }
-    await(blocks.next());
+    await(blocks.nextMicros());
   }
 
   private void record(Sample sample) {

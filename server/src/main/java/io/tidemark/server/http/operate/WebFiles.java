@@ -1,8 +1,8 @@
 package io.tidemark.server.http.operate;
 
+import io.tidemark.server.http.call.HttpReply;
+import io.tidemark.server.http.call.JsonExecutor;
 import io.tidemark.server.http.call.Problem;
-import io.tidemark.server.http.call.Reply;
-import io.tidemark.server.http.call.Workers;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -24,18 +24,18 @@ public final class WebFiles {
 
   private WebFiles() {}
 
-  public static CompletableFuture<Reply> get(String name) {
-    return CompletableFuture.supplyAsync(() -> read(name), Workers.POOL);
+  public static CompletableFuture<HttpReply> get(String name) {
+    return CompletableFuture.supplyAsync(() -> read(name), JsonExecutor.POOL);
   }
 
-  private static Reply read(String name) {
+  private static HttpReply read(String name) {
     Matcher match = NAME.matcher(name);
     try (InputStream in =
         match.matches() ? WebFiles.class.getResourceAsStream("/web/" + name) : null) {
       if (in == null) {
         throw Problem.notFound("There is no such file.");
       }
-      return Reply.of(200, TYPES.get(match.group(1)), in.readAllBytes());
+      return HttpReply.of(200, TYPES.get(match.group(1)), in.readAllBytes());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -7,23 +7,23 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
-import io.tidemark.owner.answers.Rehearsal;
+import io.tidemark.owner.answers.PairListWarmUp;
 import io.tidemark.query.Answer;
 import io.tidemark.query.AnswerCodec;
 import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
 import io.tidemark.result.Pair;
 import io.tidemark.result.Result;
-import io.tidemark.server.http.call.Call;
-import io.tidemark.server.http.call.Engine;
+import io.tidemark.server.http.call.EngineGateway;
+import io.tidemark.server.http.call.HttpCall;
+import io.tidemark.server.http.call.HttpReply;
 import io.tidemark.server.http.call.Json;
-import io.tidemark.server.http.call.Names;
+import io.tidemark.server.http.call.JsonExecutor;
+import io.tidemark.server.http.call.NameValidator;
 import io.tidemark.server.http.call.Problem;
-import io.tidemark.server.http.call.Reply;
-import io.tidemark.server.http.call.Workers;
 import io.tidemark.server.limits.Resource;
-import io.tidemark.wire.Reader;
-import io.tidemark.wire.Writer;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -40,21 +40,21 @@ import java.util.stream.IntStream;
 public final class ReadCalls {
   private static final String NDJSON = "application/x-ndjson";
   private static final int USUAL_PAGE = 1_000;
-  private static final int LONGEST_PAGE = 10_000;
+  private static final int MAX_PAGE = 10_000;
   private static final int USUAL_BUSIEST = 10;
-  private static final int MOST_BUSIEST = 100;
+  private static final int MAX_BUSIEST = 100;
 
-  private final Engine engine;
+  private final EngineGateway engine;
   private final Layout layout;
   private final Settings settings;
 
-  public ReadCalls(Engine engine) {
+  public ReadCalls(EngineGateway engine) {
     this.engine = engine;
     this.layout = engine.layout();
     this.settings = layout.settings();
   }
 
-  public CompletableFuture<Reply> result(Call call) {
+  public CompletableFuture<HttpReply> result(HttpCall call) {
     String key = call.name("key");
     return engine
         .ask(call, new Query.KeyResult(layout.partitionOf(key), key, call.window(settings)))
@@ -63,43 +63,46 @@ public final class ReadCalls {
             one ->
                 Json.write(
                     256, out -> ResultJson.writeLine(out, one.result(), engine.name(one.owner()))))
-        .thenApply(body -> Reply.of(200, Reply.JSON, body));
+        .thenApply(body -> HttpReply.of(200, HttpReply.JSON, body));
   }
 
   /** Nothing is sent until every partition has answered, so a 200 is never silently partial. */
-  public CompletableFuture<Reply> window(Call call) {
+  public CompletableFuture<HttpReply> window(HttpCall call) {
     long window = call.window(settings);
     long wait = call.waitMicros();
-    WholeWindow.Source source =
+    WindowCollector.Source source =
         (partition, waitMicros) ->
             engine
                 .ask(call, new Query.Window(partition, window), waitMicros)
                 .thenApply(Answer.Blocks.class::cast)
-                .thenApply(one -> new Computed(one.blocks().get(0), engine.name(one.owner())));
+                .thenApply(one -> new ComputedBlock(one.blocks().get(0), engine.name(one.owner())));
     return engine
-        .call(service -> isOverdue(window, service.status().now(), wait))
-        .thenCompose(overdue -> new WholeWindow(source, overdue).read(layout.partitions(), wait))
+        .call(service -> isOverdue(window, service.status().nowMicros(), wait))
+        .thenCompose(
+            overdue -> new WindowCollector(source, overdue).read(layout.partitions(), wait))
         .thenApply(
             blocks -> {
               call.lease().take(Resource.REPLY_BYTES, ResultChunks.workingBytes(blocks));
-              return Reply.stream(NDJSON, new ResultChunks(blocks, ResultJson::writeLine));
+              return HttpReply.stream(NDJSON, new ResultChunks(blocks, ResultJson::writeLine));
             });
   }
 
   /** Whether the window should be final once the wait is over. Without a clock, any may be. */
-  private boolean isOverdue(long window, long now, long wait) {
-    return !Engine.isKnown(now) || window < now + wait - settings.grace() - settings.window();
+  private boolean isOverdue(long window, long nowMicros, long waitMicros) {
+    return !EngineGateway.isKnown(nowMicros)
+        || window < nowMicros + waitMicros - settings.graceMicros() - settings.windowMicros();
   }
 
-  public CompletableFuture<Reply> busiest(Call call) {
-    int limit = call.limit(USUAL_BUSIEST, MOST_BUSIEST);
+  public CompletableFuture<HttpReply> busiest(HttpCall call) {
+    int limit = call.limit(USUAL_BUSIEST, MAX_BUSIEST);
     return askAll(call, partition -> new Query.Busiest(partition, limit))
         .thenApplyAsync(
-            blocks -> Reply.of(200, NDJSON, Json.write(4096, out -> writeTop(out, blocks, limit))),
-            Workers.POOL);
+            blocks ->
+                HttpReply.of(200, NDJSON, Json.write(4096, out -> writeTop(out, blocks, limit))),
+            JsonExecutor.POOL);
   }
 
-  public CompletableFuture<Reply> pairs(Call call) {
+  public CompletableFuture<HttpReply> pairs(HttpCall call) {
     String key = call.name("key");
     Query query =
         new Query.Pairs(
@@ -107,15 +110,17 @@ public final class ReadCalls {
             key,
             call.window(settings),
             choice(call, "grade", Grade.POSSIBLE, ReadCalls::nameOf),
-            call.text("authorization").map(id -> Names.require("authorization", id)).orElse(null),
+            call.text("authorization")
+                .map(id -> NameValidator.require("authorization", id))
+                .orElse(null),
             call.text("cursor").orElse(null),
-            call.limit(USUAL_PAGE, LONGEST_PAGE));
+            call.limit(USUAL_PAGE, MAX_PAGE));
     return engine
         .ask(call, query)
-        .thenApplyAsync(answer -> toReply((Answer.PairPage) answer), Workers.POOL);
+        .thenApplyAsync(answer -> toReply((Answer.PairPage) answer), JsonExecutor.POOL);
   }
 
-  public CompletableFuture<Reply> event(Call call) {
+  public CompletableFuture<HttpReply> event(HttpCall call) {
     String key = call.name("key");
     String id = call.name("id");
     Kind kind = choice(call, "kind", Kind.AUTHORIZATION, settings::nameOf);
@@ -125,7 +130,7 @@ public final class ReadCalls {
         .thenApply(
             answer -> {
               if (answer instanceof Answer.Found found) {
-                return Reply.json(toJson(found));
+                return HttpReply.json(toJson(found));
               }
               throw Problem.notFound(
                   "Key '%s' has no %s '%s'. If it is new, add ?wait=5s; if old, ?sent=TIME."
@@ -133,9 +138,9 @@ public final class ReadCalls {
             });
   }
 
-  public CompletableFuture<Reply> events(Call call) {
+  public CompletableFuture<HttpReply> events(HttpCall call) {
     String key = call.name("key");
-    int limit = call.limit(USUAL_PAGE, LONGEST_PAGE);
+    int limit = call.limit(USUAL_PAGE, MAX_PAGE);
     return engine
         .ask(call, new Query.Events(layout.partitionOf(key), key, call.window(settings), limit))
         .thenApplyAsync(
@@ -143,12 +148,12 @@ public final class ReadCalls {
               ObjectNode json = Json.object();
               ArrayNode events = json.putArray("events");
               ((Answer.Events) answer).events().forEach(event -> events.add(toJson(event)));
-              return Reply.json(json);
+              return HttpReply.json(json);
             },
-            Workers.POOL);
+            JsonExecutor.POOL);
   }
 
-  private CompletableFuture<List<Computed>> askAll(Call call, IntFunction<Query> query) {
+  private CompletableFuture<List<ComputedBlock>> askAll(HttpCall call, IntFunction<Query> query) {
     List<CompletableFuture<Answer>> answers =
         IntStream.range(0, layout.partitions())
             .mapToObj(partition -> engine.ask(call, query.apply(partition)))
@@ -160,14 +165,15 @@ public final class ReadCalls {
                     .map(answer -> (Answer.Blocks) answer.join())
                     .flatMap(
                         answer ->
-                            Computed.all(answer.blocks(), engine.name(answer.owner())).stream())
+                            ComputedBlock.all(answer.blocks(), engine.name(answer.owner()))
+                                .stream())
                     .toList());
   }
 
-  private static void writeTop(JsonGenerator out, List<Computed> blocks, int limit)
+  private static void writeTop(JsonGenerator out, List<ComputedBlock> blocks, int limit)
       throws IOException {
     List<Map.Entry<Result, String>> results = new ArrayList<>();
-    for (Computed computed : blocks) {
+    for (ComputedBlock computed : blocks) {
       computed.block().toList().forEach(result -> results.add(Map.entry(result, computed.by())));
     }
     results.sort(
@@ -180,19 +186,20 @@ public final class ReadCalls {
   }
 
   /** Without this, a process takes several times as long over its first pages of pairs. */
-  public static void rehearsePairs() {
+  public static void warmUpPairs() {
     try {
-      for (Answer page : Rehearsal.pages()) {
-        byte[] sent = AnswerCodec.write(new Writer(), page).toBytes();
-        toReply((Answer.PairPage) AnswerCodec.read(new Reader(sent)));
+      for (Answer page : PairListWarmUp.pages()) {
+        byte[] sent = AnswerCodec.write(new WireWriter(), page).toBytes();
+        toReply((Answer.PairPage) AnswerCodec.read(new WireReader(sent)));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static Reply toReply(Answer.PairPage page) {
-    return Reply.of(200, Reply.JSON, Json.write(96 * page.pairs().size(), out -> write(page, out)));
+  private static HttpReply toReply(Answer.PairPage page) {
+    return HttpReply.of(
+        200, HttpReply.JSON, Json.write(96 * page.pairs().size(), out -> write(page, out)));
   }
 
   private static void write(Answer.PairPage page, JsonGenerator out) throws IOException {
@@ -238,7 +245,7 @@ public final class ReadCalls {
     }
     return json.put("earliest", event.stamp().earliest())
         .put("latest", event.stamp().latest())
-        .put("window", event.stamp().window(settings.window()));
+        .put("window", event.stamp().window(settings.windowMicros()));
   }
 
   private static String nameOf(Grade grade) {
@@ -246,7 +253,7 @@ public final class ReadCalls {
   }
 
   private static <E extends Enum<E>> E choice(
-      Call call, String parameter, E usual, Function<E, String> nameOf) {
+      HttpCall call, String parameter, E usual, Function<E, String> nameOf) {
     List<E> choices = List.of(usual.getDeclaringClass().getEnumConstants());
     List<String> names = choices.stream().map(nameOf).toList();
     String given = call.text(parameter).orElse(nameOf.apply(usual));

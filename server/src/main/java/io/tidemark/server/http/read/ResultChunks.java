@@ -2,9 +2,9 @@ package io.tidemark.server.http.read;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.result.Result;
+import io.tidemark.server.http.call.HttpReply;
 import io.tidemark.server.http.call.Json;
-import io.tidemark.server.http.call.Reply;
-import io.tidemark.server.http.call.Workers;
+import io.tidemark.server.http.call.JsonExecutor;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Blocks as text, a little at a time. Within a block, results go in the order of their keys. */
-final class ResultChunks implements Reply.Chunks {
+final class ResultChunks implements HttpReply.Chunks {
   private static final int RESULTS_PER_CHUNK = 256;
 
   /** How many times larger results are as objects than in a block. */
@@ -23,18 +23,18 @@ final class ResultChunks implements Reply.Chunks {
     void write(JsonGenerator out, Result result, String computedBy) throws IOException;
   }
 
-  private final Iterator<Computed> blocks;
+  private final Iterator<ComputedBlock> blocks;
   private final Format format;
   private Iterator<Result> results = Collections.emptyIterator();
   private String computedBy;
 
-  ResultChunks(List<Computed> blocks, Format format) {
+  ResultChunks(List<ComputedBlock> blocks, Format format) {
     this.blocks = blocks.iterator();
     this.format = format;
   }
 
   /** What it takes on the heap, beyond the blocks themselves: one of them at a time is unpacked. */
-  static long workingBytes(List<Computed> blocks) {
+  static long workingBytes(List<ComputedBlock> blocks) {
     return UNPACKED_TIMES
         * blocks.stream().mapToLong(each -> each.block().bytes().length).max().orElse(0);
   }
@@ -47,7 +47,7 @@ final class ResultChunks implements Reply.Chunks {
   public CompletableFuture<byte[]> next() {
     return isDone()
         ? CompletableFuture.completedFuture(null)
-        : CompletableFuture.supplyAsync(() -> Json.write(4096, this::writeSome), Workers.POOL);
+        : CompletableFuture.supplyAsync(() -> Json.write(4096, this::writeSome), JsonExecutor.POOL);
   }
 
   private void writeSome(JsonGenerator out) throws IOException {
@@ -57,7 +57,7 @@ final class ResultChunks implements Reply.Chunks {
         format.write(out, results.next(), computedBy);
         written++;
       } else {
-        Computed next = blocks.next();
+        ComputedBlock next = blocks.next();
         List<Result> sorted = next.block().toList();
         sorted.sort(Comparator.comparing(Result::key));
         results = sorted.iterator();

@@ -8,8 +8,8 @@ import io.tidemark.query.Subscription;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
-import io.tidemark.server.http.call.Call;
-import io.tidemark.server.http.call.Engine;
+import io.tidemark.server.http.call.EngineGateway;
+import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.limits.Lease;
 import io.tidemark.server.limits.LimitException;
@@ -36,51 +36,51 @@ final class ResultQueue implements Cancellable {
   private static final int FULL_BLOCKS = 1_024;
   private static final long WATCH_PERIOD_MICROS = 500 * Micros.MILLI;
 
-  private final Engine engine;
+  private final EngineGateway engine;
   private final Caller caller;
   private final Lease lease;
   private final KeyFilter keys;
   private final List<Subscription> subscriptions = new ArrayList<>();
-  private final Queue<Computed> incomplete =
+  private final Queue<ComputedBlock> incomplete =
       new PriorityQueue<>(
-          Comparator.<Computed>comparingLong(each -> each.block().window())
+          Comparator.<ComputedBlock>comparingLong(each -> each.block().window())
               .thenComparingInt(each -> each.block().partition()));
   private final Map<Integer, Long> newestTotals = new HashMap<>();
   private final Map<Integer, Cancellable> countingPairs = new HashMap<>();
-  private List<Computed> ready = new ArrayList<>();
+  private List<ComputedBlock> ready = new ArrayList<>();
   private int readyBytes;
   private long incompleteBytes;
 
   /** What the blocks that were last taken need, until the next are asked for. */
   private long takenBytes;
 
-  private long completeBefore;
-  private CompletableFuture<List<Computed>> taker;
+  private long completeBeforeMicros;
+  private CompletableFuture<List<ComputedBlock>> taker;
   private Problem failure;
   private final Cancellable watchdog;
 
   /** When finals last came, or the subscriber was last the one to hold them up. */
-  private long waitingSince;
+  private long waitingSinceMicros;
 
-  ResultQueue(Engine engine, Interest interest, long from, Call call) {
+  ResultQueue(EngineGateway engine, Interest interest, long fromMicros, HttpCall call) {
     this.engine = engine;
     this.caller = call.caller();
     this.lease = call.lease();
     this.keys = interest.keys();
-    this.completeBefore = engine.settings().windowOf(from);
-    Position start = Position.at(completeBefore);
+    this.completeBeforeMicros = engine.settings().windowOf(fromMicros);
+    Position start = Position.at(completeBeforeMicros);
     subscriptions.add(new Subscription(engine.reads(caller), interest, start, new Finals()));
     if (interest.provisional()) {
       Interest totals = new Interest(Stage.TOTALS_FINAL, keys, false);
       subscriptions.add(new Subscription(engine.reads(caller), totals, start, new FinalTotals()));
     }
-    waitingSince = engine.loop().now();
+    waitingSinceMicros = engine.loop().nowMicros();
     watchdog = engine.loop().every(WATCH_PERIOD_MICROS, this::endIfBehind);
   }
 
   /** All that is ready, as soon as anything is. */
-  CompletableFuture<List<Computed>> take() {
-    CompletableFuture<List<Computed>> taken = new CompletableFuture<>();
+  CompletableFuture<List<ComputedBlock>> take() {
+    CompletableFuture<List<ComputedBlock>> taken = new CompletableFuture<>();
     taker = taken;
     takenBytes = 0;
     handOver();
@@ -95,11 +95,11 @@ final class ResultQueue implements Cancellable {
   }
 
   private void endIfBehind() {
-    long now = engine.loop().now();
+    long now = engine.loop().nowMicros();
     if (taker == null) {
-      waitingSince = now;
+      waitingSinceMicros = now;
     }
-    String why = engine.whyBehind(completeBefore, now - waitingSince);
+    String why = engine.whyBehind(completeBeforeMicros, now - waitingSinceMicros);
     if (why != null && failure == null) {
       failure = new Problem(503, "behind", why + " Resume on another node, with Last-Event-ID.");
       cancel();
@@ -111,7 +111,7 @@ final class ResultQueue implements Cancellable {
     chargeForMemory();
     if (taker != null && !ready.isEmpty()) {
       takenBytes = readyBytes + ResultChunks.workingBytes(ready);
-      List<Computed> blocks = ready;
+      List<ComputedBlock> blocks = ready;
       ready = new ArrayList<>();
       readyBytes = 0;
       subscriptions.forEach(Subscription::resume);
@@ -144,7 +144,7 @@ final class ResultQueue implements Cancellable {
     }
   }
 
-  private void add(Computed computed) {
+  private void add(ComputedBlock computed) {
     ready.add(computed);
     readyBytes += computed.block().bytes().length;
   }
@@ -152,9 +152,9 @@ final class ResultQueue implements Cancellable {
   private void preview(ResultBlock block, int owner) {
     long totalsSent = newestTotals.getOrDefault(block.partition(), Micros.BEGINNING);
     if (block.stage() != Stage.FINAL
-        && block.window() >= completeBefore
+        && block.window() >= completeBeforeMicros
         && block.window() > totalsSent) {
-      add(new Computed(block, engine.name(owner)));
+      add(new ComputedBlock(block, engine.name(owner)));
       handOver();
     }
   }
@@ -169,7 +169,7 @@ final class ResultQueue implements Cancellable {
   private final class Finals implements Subscription.Listener {
     @Override
     public void onFinal(ResultBlock block, int owner) {
-      incomplete.add(new Computed(block, engine.name(owner)));
+      incomplete.add(new ComputedBlock(block, engine.name(owner)));
       incompleteBytes += block.bytes().length;
     }
 
@@ -187,8 +187,8 @@ final class ResultQueue implements Cancellable {
 
     @Override
     public void onCompleteBefore(long window) {
-      completeBefore = window;
-      waitingSince = engine.loop().now();
+      completeBeforeMicros = window;
+      waitingSinceMicros = engine.loop().nowMicros();
       while (!incomplete.isEmpty() && incomplete.peek().block().window() < window) {
         incompleteBytes -= incomplete.peek().block().bytes().length;
         add(incomplete.remove());
@@ -198,7 +198,7 @@ final class ResultQueue implements Cancellable {
 
     @Override
     public void onEnd(Answer why) {
-      failure = Engine.problemOf(why);
+      failure = EngineGateway.problemOf(why);
       handOver();
     }
   }
@@ -209,7 +209,7 @@ final class ResultQueue implements Cancellable {
     public void onFinal(ResultBlock block, int owner) {
       if (block.hasPairs()) {
         previewTotals(block, owner);
-      } else if (block.stage() != Stage.FINAL && block.window() >= completeBefore) {
+      } else if (block.stage() != Stage.FINAL && block.window() >= completeBeforeMicros) {
         Query query = new Query.Window(block.partition(), block.window());
         countingPairs.getOrDefault(block.partition(), Cancellable.NOTHING).cancel();
         countingPairs.put(

@@ -26,7 +26,7 @@ class RefusalBudgetTest {
     budget.spend(32 << 20);
     assertThat(budget.isSpent()).isTrue();
 
-    now += RefusalBudget.LONGEST_SHUT;
+    now += RefusalBudget.MAX_SHUT_MICROS;
     assertThat(budget.isSpent()).isFalse();
   }
 

@@ -1,0 +1,282 @@
+package io.tidemark.bench.load;
+
+import io.tidemark.bench.record.CopyStamp;
+import io.tidemark.bench.record.FailureKind;
+import io.tidemark.bench.record.Observations;
+import io.tidemark.bench.record.ProducerStatistics;
+import io.tidemark.bench.record.UnknownCopies;
+import io.tidemark.bench.traffic.EventCase;
+import io.tidemark.bench.traffic.GeneratedBatch;
+import io.tidemark.bench.traffic.GeneratedEvent;
+import io.tidemark.bench.workload.RunPlan;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
+import io.tidemark.event.Refusal;
+import io.tidemark.time.Stamp;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Enters one region's receipts in the receipt log, judges them, and times them. */
+final class ReceiptRecorder {
+  private static final Receipts NO_RECEIPTS =
+      new Receipts(new Receipt.Unknown("No reply."), Map.of());
+
+  private final Observations seen;
+  private final RunPlan plan;
+  private final int region;
+  private final boolean sharesClock;
+  private final Consumer<UnknownCopies> unknowns;
+  private final ProducerStatistics tally = new ProducerStatistics();
+
+  /**
+   * Each is written by one thread only: the first by the producer's, the others by the client's.
+   */
+  private volatile long offered;
+
+  private volatile long settled;
+  private final AtomicLong shed = new AtomicLong();
+
+  /** With {@code sharesClock}, the nodes run on this machine, so that stamps can be judged. */
+  ReceiptRecorder(
+      Observations seen, int region, boolean sharesClock, Consumer<UnknownCopies> unknowns) {
+    this.seen = seen;
+    this.region = region;
+    this.sharesClock = sharesClock;
+    this.unknowns = unknowns;
+    plan = seen.plan();
+  }
+
+  /** Opens the account of a batch that is being sent at {@code nowMicros}. */
+  BatchRecord open(GeneratedBatch batch, long nowMicros) {
+    long due = plan.dueMicros(batch.tick());
+    if (!batch.isResends()) {
+      offered += batch.size();
+      if (plan.measures(due - 1)) {
+        tally.offered += batch.size();
+        tally.lateness.recordValue(Math.max(0, nowMicros - due));
+      }
+    }
+    return new BatchRecord(batch, due);
+  }
+
+  long settled() {
+    return settled;
+  }
+
+  long unsettled() {
+    return offered - settled - shed.get();
+  }
+
+  /** Hands in the tally. An event that was shed is as missing as one that was never answered. */
+  void close() {
+    tally.shed = shed.get();
+    seen.tally().add(tally);
+    seen.failures()
+        .add(
+            FailureKind.UNACKNOWLEDGED,
+            unsettled(),
+            () -> "some events had no final receipt after the drain");
+    seen.failures()
+        .add(
+            FailureKind.UNACKNOWLEDGED,
+            tally.shed,
+            () -> "some events were shed, because the cluster took less than it was offered");
+  }
+
+  private static boolean isOverloaded(Receipt receipt) {
+    return receipt instanceof Receipt.Refused refused && refused.refusal() == Refusal.OVERLOADED;
+  }
+
+  /** One batch, through all its attempts. */
+  final class BatchRecord {
+    private final GeneratedBatch batch;
+    private final long dueMicros;
+    private final boolean[] isSettled;
+    private int newlySettled;
+
+    /** Of the attempt whose receipts are being entered. */
+    private Stamp ownClock;
+
+    private BatchRecord(GeneratedBatch batch, long dueMicros) {
+      this.batch = batch;
+      this.dueMicros = dueMicros;
+      isSettled = new boolean[batch.size()];
+    }
+
+    /**
+     * @param positions which of the batch's events the attempt carried; null for all
+     * @param replied in the attempt's order; null if no reply will ever come
+     */
+    void attempted(int node, int[] positions, Receipts replied, long nowMicros) {
+      Receipts receipts = replied == null ? NO_RECEIPTS : replied;
+      ownClock = receipts.ownClock();
+      int[] carried = positions == null ? IntStream.range(0, batch.size()).toArray() : positions;
+      boolean together = shareOneReceipt(carried, receipts);
+      if (together) {
+        enterShared(node, carried, receipts.usual(), nowMicros);
+      }
+      LongArrayList doubtful = new LongArrayList();
+      for (int i = 0; i < carried.length; i++) {
+        if (!together || !batch.sharesStamp(carried[i])) {
+          enterSingle(node, carried[i], receipts.get(i), nowMicros, doubtful);
+        }
+      }
+      if (!doubtful.isEmpty()) {
+        unknowns.accept(new UnknownCopies(node, doubtful.toLongArray(), false));
+      }
+      settled += newlySettled;
+      newlySettled = 0;
+    }
+
+    /** Sheds the events that ended as {@code overloaded}. No copy of those can have been saved. */
+    void ended(Receipts outcome) {
+      if (!batch.isResends()
+          && (isOverloaded(outcome.usual())
+              || outcome.exceptions().values().stream().anyMatch(ReceiptRecorder::isOverloaded))) {
+        shed.addAndGet(
+            IntStream.range(0, batch.size())
+                .filter(position -> isOverloaded(outcome.get(position)))
+                .count());
+      }
+    }
+
+    void neverSent() {
+      shed.addAndGet(batch.isResends() ? 0 : batch.size());
+    }
+
+    private boolean shareOneReceipt(int[] carried, Receipts receipts) {
+      return batch.sharingStamp() > 0
+          && (carried.length == batch.size()
+              || Arrays.stream(carried).filter(batch::sharesStamp).count() == batch.sharingStamp())
+          && receipts.exceptions().keySet().stream().noneMatch(i -> batch.sharesStamp(carried[i]));
+    }
+
+    private void enterShared(int node, int[] carried, Receipt receipt, long nowMicros) {
+      if (receipt instanceof Receipt.Saved saved) {
+        seen.receiptLog()
+            .savedBatch(batch.node(), batch.tick(), stampedBy(node, saved.stamp(), nowMicros));
+        for (int position : carried) {
+          if (batch.sharesStamp(position)) {
+            acknowledge(position, nowMicros);
+          }
+        }
+      } else if (receipt instanceof Receipt.Refused refused) {
+        count(refused, batch.sharingStamp(), nowMicros);
+      } else {
+        unknowns.accept(
+            new UnknownCopies(
+                node,
+                Arrays.stream(carried)
+                    .filter(batch::sharesStamp)
+                    .mapToLong(batch::serial)
+                    .toArray(),
+                true));
+      }
+    }
+
+    private void enterSingle(
+        int node, int position, Receipt receipt, long nowMicros, LongArrayList doubtful) {
+      EventCase role = batch.role(position);
+      if (receipt instanceof Receipt.Saved saved) {
+        enterSaved(node, position, saved, nowMicros);
+      } else if (receipt instanceof Receipt.Refused refused) {
+        count(refused, 1, nowMicros);
+        if (role != EventCase.PLAIN && !refused.refusal().tryAnotherNode()) {
+          judge(position, refused, fits(role, refused.refusal(), nowMicros));
+          settle(position);
+        }
+      } else if (role.refusal() == null) {
+        doubtful.add(batch.serial(position));
+      }
+    }
+
+    private void enterSaved(int node, int position, Receipt.Saved saved, long nowMicros) {
+      long serial = batch.serial(position);
+      switch (batch.role(position)) {
+        case PLAIN ->
+            seen.receiptLog().savedSingle(serial, stampedBy(node, saved.stamp(), nowMicros));
+        case LATE -> {
+          Stamp own = new GeneratedEvent(seen.traffic()).at(serial).ownStamp();
+          judge(position, saved, saved.stamp().equals(own));
+          seen.receiptLog().savedSingle(serial, new CopyStamp(own, CopyStamp.NO_NODE));
+        }
+        default -> judge(position, saved, false);
+      }
+      acknowledge(position, nowMicros);
+    }
+
+    /** Any event can grow too old while it is being tried. */
+    private boolean fits(EventCase role, Refusal refusal, long nowMicros) {
+      return role == EventCase.LATE
+          ? refusal != Refusal.MALFORMED
+          : refusal == role.refusal()
+              || refusal == Refusal.PAST_HORIZON
+                  && nowMicros - dueMicros
+                      > plan.settings().horizonMicros() - plan.settings().maxUncertaintyMicros();
+    }
+
+    private void judge(int position, Receipt receipt, boolean isRight) {
+      if (!isRight) {
+        seen.failures()
+            .add(
+                FailureKind.WRONG,
+                1,
+                () ->
+                    "the "
+                        + batch.role(position)
+                        + " "
+                        + new GeneratedEvent(seen.traffic()).at(batch.serial(position)).toEvent()
+                        + " got "
+                        + receipt);
+      }
+    }
+
+    /** The copy arrived between its due time and its receipt, so an honest stamp touches that. */
+    private CopyStamp stampedBy(int node, Stamp stamp, long nowMicros) {
+      boolean misses =
+          sharesClock
+              && (stamp.latest() < dueMicros || stamp.earliest() > nowMicros)
+              && !plan.clockFaultNear(dueMicros, nowMicros);
+      Stamp own = ownClock == null ? stamp : ownClock;
+      boolean leavesOwn = stamp.earliest() < own.earliest() || stamp.latest() > own.latest();
+      if (misses || leavesOwn || stamp.uncertainty() > plan.settings().maxUncertaintyMicros()) {
+        seen.failures()
+            .add(
+                FailureKind.BROKEN_BOUNDS,
+                1,
+                () ->
+                    "node %d gave %s to events sent at %d and confirmed at %d"
+                        .formatted(node, stamp, dueMicros, nowMicros));
+      }
+      return new CopyStamp(stamp.earliest(), stamp.latest(), node, own.midpoint());
+    }
+
+    private void count(Receipt.Refused refused, int copies, long nowMicros) {
+      tally.refused[refused.refusal().ordinal()] += plan.measures(nowMicros) ? copies : 0;
+    }
+
+    private void acknowledge(int position, long nowMicros) {
+      if (settle(position)) {
+        long scheduled = dueMicros - batch.waited(position);
+        tally.saved += plan.measures(nowMicros) ? 1 : 0;
+        if (plan.measures(scheduled)) {
+          tally.ackByRegion[region].recordValue(Math.max(0, nowMicros - scheduled));
+        }
+      }
+    }
+
+    /** Returns whether this is the first word on an original. */
+    private boolean settle(int position) {
+      if (batch.isResends() || isSettled[position]) {
+        return false;
+      }
+      isSettled[position] = true;
+      newlySettled++;
+      return true;
+    }
+  }
+}

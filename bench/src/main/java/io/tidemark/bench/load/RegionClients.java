@@ -1,0 +1,64 @@
+package io.tidemark.bench.load;
+
+import io.tidemark.bench.workload.Workload;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.server.runtime.ClusterFile;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
+
+/**
+ * A part's two clients. Each has a thread, so that receipts and results never wait for each other.
+ */
+public record RegionClients(LoadPart part, TidemarkClient sender, TidemarkClient reader)
+    implements AutoCloseable {
+  private static final int MAX_BYTES_IN_FLIGHT = 512 << 20;
+
+  /** How to reach a cluster. {@code token} and {@code tls} are null unless it is secure. */
+  public record Endpoint(ClusterFile file, String token, SSLContext tls) {
+    /** The cluster's node that plays a workload's node: the same, if it is laid out as usual. */
+    public static int nodeFor(Layout layout, int node) {
+      return nodeFor(layout, node, 0);
+    }
+
+    /**
+     * The same for one tick's batch. Once the members have changed, a region's batches go round all
+     * the nodes that it now has.
+     */
+    static int nodeFor(Layout layout, int node, int tick) {
+      int[] inRegion = layout.nodesIn(regionFor(layout.cluster(), node % Workload.REGIONS));
+      int place = node / Workload.REGIONS + (layout.version() == 0 ? 0 : tick);
+      return inRegion.length == 0 ? node : inRegion[place % inRegion.length];
+    }
+
+    private static int regionFor(Cluster cluster, int region) {
+      return region % cluster.regions().names().size();
+    }
+  }
+
+  public static RegionClients connect(LoadPart part, Endpoint access) throws IOException {
+    Cluster cluster = access.file.cluster();
+    ClientConfig config =
+        new ClientConfig(
+                IntStream.range(0, cluster.size()).mapToObj(access.file::clientUrl).toList())
+            .region(cluster.regions().names().get(Endpoint.regionFor(cluster, part.region())))
+            .token(access.token)
+            .tls(access.tls)
+            .simulateDistance(access.file.wan())
+            .maxBytesInFlight(
+                (int) Math.min(MAX_BYTES_IN_FLIGHT, Runtime.getRuntime().maxMemory() / 32));
+    RegionClients site =
+        new RegionClients(part, TidemarkClient.connect(config), TidemarkClient.connect(config));
+    site.sender.warmUp().runAfterBoth(site.reader.warmUp(), () -> {}).join();
+    return site;
+  }
+
+  @Override
+  public void close() {
+    sender.close();
+    reader.close();
+  }
+}

@@ -1,0 +1,50 @@
+package io.tidemark.bench.meter;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * What the nodes and the generator used in the measured period. CPU and memory are 0 if not known.
+ *
+ * @param stageMs the longest that any node reported for each stage on the way to a final
+ * @param rssMbByMinute of the largest node process, from the start of the run
+ */
+public record RunUsage(
+    double cpuSeconds,
+    double peakRssMb,
+    double messages,
+    double gossipBytes,
+    double payloadBytes,
+    double crossRegionBytes,
+    double takeovers,
+    double connections,
+    double generatorCpuSeconds,
+    Map<String, Double> stageMs,
+    List<Double> rssMbByMinute) {
+
+  /** Joins the usage of two parts' nodes. */
+  public RunUsage plus(RunUsage other) {
+    Map<String, Double> stages = new TreeMap<>(stageMs);
+    other.stageMs.forEach((stage, ms) -> stages.merge(stage, ms, Math::max));
+    return new RunUsage(
+        cpuSeconds + other.cpuSeconds,
+        Math.max(peakRssMb, other.peakRssMb),
+        messages + other.messages,
+        gossipBytes + other.gossipBytes,
+        payloadBytes + other.payloadBytes,
+        crossRegionBytes + other.crossRegionBytes,
+        takeovers + other.takeovers,
+        Math.max(connections, other.connections),
+        generatorCpuSeconds + other.generatorCpuSeconds,
+        stages,
+        IntStream.range(0, Math.max(rssMbByMinute.size(), other.rssMbByMinute.size()))
+            .mapToObj(minute -> Math.max(rssMb(minute), other.rssMb(minute)))
+            .toList());
+  }
+
+  public double rssMb(int minute) {
+    return minute < rssMbByMinute.size() ? rssMbByMinute.get(minute) : 0;
+  }
+}

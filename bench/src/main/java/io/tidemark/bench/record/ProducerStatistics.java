@@ -1,0 +1,49 @@
+package io.tidemark.bench.record;
+
+import io.tidemark.bench.workload.Workload;
+import io.tidemark.event.Refusal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+
+/** What the producers counted and timed in the measured period. Times are in microseconds. */
+public final class ProducerStatistics {
+  public final Histogram[] ackByRegion = new Histogram[Workload.REGIONS];
+  public final Histogram lateness = newHistogram();
+  public final long[] refused = new long[Refusal.values().length];
+  public long offered;
+  public long saved;
+
+  /** Events of the whole run that were given up, because the cluster pushed back. */
+  public long shed;
+
+  public ProducerStatistics() {
+    Arrays.setAll(ackByRegion, region -> newHistogram());
+  }
+
+  public static Histogram newHistogram() {
+    return new Histogram(3);
+  }
+
+  public List<Histogram> histograms() {
+    return Stream.concat(Arrays.stream(ackByRegion), Stream.of(lateness)).toList();
+  }
+
+  public Histogram ack() {
+    Histogram all = newHistogram();
+    Arrays.stream(ackByRegion).forEach(all::add);
+    return all;
+  }
+
+  public void add(ProducerStatistics other) {
+    for (int region = 0; region < ackByRegion.length; region++) {
+      ackByRegion[region].add(other.ackByRegion[region]);
+    }
+    lateness.add(other.lateness);
+    Arrays.setAll(refused, code -> refused[code] + other.refused[code]);
+    offered += other.offered;
+    saved += other.saved;
+    shed += other.shed;
+  }
+}

@@ -1,0 +1,249 @@
+package io.tidemark.bench.report;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.bench.check.CheckStatistics;
+import io.tidemark.bench.meter.RunUsage;
+import io.tidemark.bench.record.FailureKind;
+import io.tidemark.bench.record.FinalArrivals;
+import io.tidemark.bench.record.Observations;
+import io.tidemark.bench.record.ProducerStatistics;
+import io.tidemark.bench.workload.RunPlan;
+import io.tidemark.bench.workload.Workload;
+import io.tidemark.bench.workload.WorkloadFault;
+import io.tidemark.cluster.Regions;
+import io.tidemark.event.Refusal;
+import io.tidemark.time.Micros;
+import java.io.PrintWriter;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+
+/** The figures of a run. {@code docs/benchmarking.md} says what each means. */
+public final class BenchReport {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final long MINUTE_MICROS = 60 * Micros.SECOND;
+  private static final double SUSTAINED_P99_MS = 2000;
+  private static final double SUSTAINED_GROWTH_MS = 100;
+
+  private final ObjectNode out = JSON.createObjectNode();
+  private final Observations seen;
+  private final RunPlan plan;
+  private final Workload workload;
+  private final ProducerStatistics tally;
+  private final WindowTimes totals;
+  private final WindowTimes pairs;
+
+  private BenchReport(RunResult outcome, Map<String, Object> flags) {
+    seen = outcome.seen();
+    plan = seen.plan();
+    workload = plan.workload();
+    tally = seen.tally();
+    totals = new WindowTimes(plan, seen.totals());
+    pairs = new WindowTimes(plan, seen.pairs());
+    identity(flags);
+    rates();
+    latencies(outcome.findings());
+    // A node that catches up reaches each stage late, though no final waits for it.
+    if (workload.faults().isEmpty()) {
+      breakdown(outcome.usage(), outcome.findings().stamps());
+    }
+    usage(outcome.usage());
+    bytesPerEvent(outcome);
+    workload.faults().forEach(fault -> fault(out.withArrayProperty("faults").addObject(), fault));
+    minutes(outcome.usage());
+    checked(outcome.findings().counts());
+    new TreeMap<>(outcome.notes())
+        .forEach(
+            (name, value) ->
+                out.set(name, JSON.valueToTree(value instanceof Double d ? round(d, 1) : value)));
+    verdict();
+  }
+
+  /** Prints a table to {@code log}, then the JSON line to {@code out}. Returns the exit code. */
+  public static int print(
+      RunResult outcome, Map<String, Object> flags, PrintWriter out, PrintWriter log) {
+    ObjectNode report = new BenchReport(outcome, flags).out;
+    ReportTable.print(report, log);
+    out.println(report);
+    out.flush();
+    return outcome.seen().failures().passed() ? 0 : 1;
+  }
+
+  private void identity(Map<String, Object> flags) {
+    out.put("workload", workload.name());
+    ObjectNode all = out.putObject("flags");
+    all.put("nodes", workload.nodes())
+        .put("rate", Math.round(workload.rate().highest()))
+        .put("seed", workload.seed());
+    all.put("seconds", workload.lengthMicros() / 1e6)
+        .put("warmup_seconds", workload.warmupMicros() / 1e6)
+        .put("linger_ms", plan.lingerMicros() / Micros.MILLI);
+    new TreeMap<>(flags).forEach((name, value) -> all.set(name, JSON.valueToTree(value)));
+  }
+
+  private void rates() {
+    out.put("offered_per_s", Math.round(tally.offered / plan.measuredSeconds()));
+    out.put("saved_per_s", Math.round(tally.saved / plan.measuredSeconds()));
+    out.put("shed", tally.shed);
+    ObjectNode refused = out.putObject("refused");
+    Arrays.stream(Refusal.values())
+        .filter(code -> tally.refused[code.ordinal()] > 0)
+        .forEach(code -> refused.put(code.code(), tally.refused[code.ordinal()]));
+  }
+
+  private void latencies(CheckStatistics findings) {
+    put(out, "ack_ms", Latency.of(tally.ack()));
+    put(out, "totals_final_ms", Latency.of(totals.measured()));
+    put(out, "pairs_final_ms", Latency.of(pairs.measured()));
+    put(out, "authorization_final_ms", Latency.of(findings.authorizationFinal()));
+    put(out, "provisional_ms", Latency.of(findings.provisional()));
+    put(out, "stamp_width_ms", Latency.of(findings.stamps().widths()));
+    ObjectNode byRegion = out.putObject("ack_ms_by_region");
+    for (int region = 0; region < Workload.REGIONS; region++) {
+      put(byRegion, Regions.STANDARD.names().get(region), Latency.of(tally.ackByRegion[region]));
+    }
+    if (!workload.hot().isEmpty()) {
+      byHeat(out.putObject("partitions_without_hot_key"), FinalArrivals.Arrival::lastCold);
+      byHeat(out.putObject("partitions_with_hot_key"), FinalArrivals.Arrival::lastHot);
+    }
+  }
+
+  private void byHeat(ObjectNode into, ToLongFunction<FinalArrivals.Arrival> time) {
+    put(
+        into,
+        "totals_final_ms",
+        Latency.of(totals.ending(plan.measuredFromMicros(), plan.endMicros(), time)));
+    put(
+        into,
+        "pairs_final_ms",
+        Latency.of(pairs.ending(plan.measuredFromMicros(), plan.endMicros(), time)));
+  }
+
+  /** The usual window's wait: for the slowest clock, for a save, and for all that follows. */
+  private void breakdown(RunUsage usage, CheckStatistics.Stamps stamps) {
+    double clock =
+        Double.isNaN(stamps.slowestClock()) ? 0 : Latency.ms((long) stamps.slowestClock());
+    double grace = Latency.ms(plan.settings().graceMicros());
+    ObjectNode parts = out.putObject("totals_breakdown_ms").put("clock", clock).put("grace", grace);
+    double usual = Objects.requireNonNullElse(Latency.of(totals.measured()).p50(), Double.NaN);
+    Breakdown.parts(clock + grace, usage.stageMs(), usual)
+        .forEach((part, ms) -> parts.put(part, round(ms, 1)));
+  }
+
+  private void usage(RunUsage usage) {
+    double nodeSeconds = workload.nodes() * plan.measuredSeconds();
+    out.put("cpu_s_per_million", round(known(usage.cpuSeconds()) / tally.saved * 1e6, 3));
+    out.put("cpu_cores", round(known(usage.cpuSeconds()) / plan.measuredSeconds(), 2));
+    out.put("peak_rss_mb", round(known(usage.peakRssMb()), 0));
+    out.put("messages_per_node_s", round(usage.messages() / nodeSeconds, 1));
+    out.put("connections_per_node", round(usage.connections(), 0));
+    out.put("gossip_bytes_per_node_s", round(usage.gossipBytes() / nodeSeconds, 0));
+    out.put("payload_bytes_per_node_s", round(usage.payloadBytes() / nodeSeconds, 0));
+    out.put("takeovers", Math.round(usage.takeovers()));
+    out.put("generator_cpu_cores", round(usage.generatorCpuSeconds() / plan.measuredSeconds(), 2));
+    put(out, "generator_lateness_ms", Latency.of(tally.lateness));
+  }
+
+  /**
+   * The network's bytes are those of the measured period, and the disks' those of the whole run.
+   */
+  private void bytesPerEvent(RunResult outcome) {
+    RunUsage usage = outcome.usage();
+    double sent = usage.gossipBytes() + usage.payloadBytes();
+    out.put("network_bytes_per_event", round(sent / tally.saved, 1));
+    out.put("cross_region_bytes_per_event", round(usage.crossRegionBytes() / tally.saved, 1));
+    out.put(
+        "disk_bytes_per_event",
+        round(outcome.diskBytes() / outcome.findings().counts().events(), 1));
+  }
+
+  private void fault(ObjectNode into, WorkloadFault fault) {
+    long from = plan.startMicros() + fault.at() - Micros.SECOND - 1;
+    long to = plan.startMicros() + fault.endMicros() + 10 * Micros.SECOND;
+    into.put("do", fault.type().label())
+        .put("at", fault.at() / 1e6)
+        .put("for", (fault.endMicros() - fault.at()) / 1e6);
+    into.put("slowest_window_ms", Latency.of(totals.ending(from, to)).max());
+    into.put("slowest_pairs_ms", Latency.of(pairs.ending(from, to)).max());
+    into.set("victims", JSON.valueToTree(fault.victims()));
+  }
+
+  private void minutes(RunUsage usage) {
+    for (int minute = 0;
+        workload.lengthMicros() >= 3 * MINUTE_MICROS
+            && minute * MINUTE_MICROS < workload.lengthMicros();
+        minute++) {
+      long from = plan.startMicros() + minute * MINUTE_MICROS;
+      Latency times =
+          Latency.of(
+              totals.ending(Math.max(from, plan.measuredFromMicros()), from + MINUTE_MICROS));
+      ArrayNode rows = out.withArrayProperty("minutes");
+      rows.addObject()
+          .put("minute", minute)
+          .put("totals_p50_ms", times.p50())
+          .put("totals_max_ms", times.max())
+          .put("rss_mb", round(known(usage.rssMb(minute)), 0));
+    }
+  }
+
+  private void checked(CheckStatistics.Counts counts) {
+    out.putObject("checked")
+        .put("events", counts.events())
+        .put("results", counts.results())
+        .put("possible_pairs", counts.possiblePairs())
+        .put("events_against_true_time", counts.eventsWithTruth())
+        .put("true_pairs", counts.truePairs());
+    out.put(
+        "possible_per_true_pair",
+        round((double) counts.possibleWithTruth() / counts.truePairs(), 2));
+    out.put(
+        "certain_per_true_pair", round((double) counts.certainWithTruth() / counts.truePairs(), 3));
+    out.put("straddling_share", round((double) counts.straddling() / counts.events(), 4));
+    out.put(
+        "outside_true_window_share",
+        round((double) counts.misfiled() / counts.eventsWithTruth(), 4));
+  }
+
+  private void verdict() {
+    Double p99 = Latency.of(totals.measured()).p99();
+    out.put("lag_growth_ms", round(totals.growth(), 1));
+    out.put(
+        "sustained",
+        seen.failures().passed()
+            && p99 != null
+            && p99 < SUSTAINED_P99_MS
+            && totals.growth() <= SUSTAINED_GROWTH_MS
+            && keptUp());
+    Arrays.stream(FailureKind.values())
+        .forEach(failure -> out.put(failure.label(), seen.failures().count(failure)));
+    out.put("passed", seen.failures().passed());
+    out.set("failures", JSON.valueToTree(seen.failures().examples()));
+  }
+
+  /** Receipts kept pace, so no backlog grew in front of the nodes either. */
+  private boolean keptUp() {
+    Workload.Shares shares = workload.shares();
+    return tally.saved >= 0.98 * tally.offered * (1 - shares.invalid() - shares.late());
+  }
+
+  private static void put(ObjectNode into, String name, Latency latency) {
+    into.set(name, JSON.valueToTree(latency));
+  }
+
+  private static double known(double reading) {
+    return reading == 0 ? Double.NaN : reading;
+  }
+
+  /** Null for what is not known. */
+  private static BigDecimal round(double value, int digits) {
+    return Double.isFinite(value)
+        ? BigDecimal.valueOf(value).setScale(digits, RoundingMode.HALF_UP)
+        : null;
+  }
+}

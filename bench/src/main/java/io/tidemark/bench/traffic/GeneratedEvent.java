@@ -1,0 +1,231 @@
+package io.tidemark.bench.traffic;
+
+import io.tidemark.bench.workload.RunPlan;
+import io.tidemark.bench.workload.Workload;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventCursor;
+import io.tidemark.event.Kind;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * One event of a {@link TrafficModel} at a time. Each property is worked out when it is asked for.
+ */
+public final class GeneratedEvent {
+
+  private static final long COMPANION_SPREAD_MICROS =
+      TrafficModel.COMPANION_SLOTS * TrafficModel.SLOT_MICROS;
+  private static final long LATE_HALF_WIDTH_MICROS = 50 * Micros.MILLI;
+  private static final long TOO_WIDE_HALF_WIDTH_MICROS = 600 * Micros.MILLI;
+  private static final EventCase[] INVALID_ROLES = {
+    EventCase.TOO_WIDE, EventCase.TOO_OLD, EventCase.KEYLESS
+  };
+
+  /** What each roll of an event's die decides. */
+  private enum Property {
+    TIME,
+    KIND,
+    MERCHANT,
+    DEVICE,
+    SPREAD,
+    NODE,
+    ROLE,
+    AGE,
+    LARGE,
+    AMOUNT,
+    REFUND,
+    RESENT,
+    RESEND_DELAY,
+    RESEND_NODE
+  }
+
+  private final TrafficModel traffic;
+  private final RunPlan plan;
+  private final Workload workload;
+  private final Workload.Shares shares;
+  private final double authorizationsAmongCauses;
+  private final long idSalt;
+
+  private long serial = -1;
+  private long causeDie;
+  private long ownDie;
+  private boolean merchantKnown;
+  private int merchant;
+
+  public GeneratedEvent(TrafficModel traffic) {
+    this.traffic = traffic;
+    plan = traffic.plan();
+    workload = plan.workload();
+    shares = workload.shares();
+    authorizationsAmongCauses = shares.authorization() / traffic.causeShare();
+    idSalt = StatelessRandom.roll(traffic.seed(), plan.idSalt());
+  }
+
+  /** Becomes the event with this serial number. */
+  public GeneratedEvent at(long serial) {
+    if (EventSerial.cause(serial) != EventSerial.cause(this.serial)) {
+      causeDie = StatelessRandom.mix(traffic.seed() ^ EventSerial.cause(serial));
+      merchantKnown = false;
+    }
+    this.serial = serial;
+    ownDie = isCompanion() ? StatelessRandom.mix(traffic.seed() ^ serial) : causeDie;
+    return this;
+  }
+
+  public long serial() {
+    return serial;
+  }
+
+  /** The serial number that a saved event's id stands for, if it is one of this run's. */
+  public long serialOf(EventCursor event) {
+    byte[] id = event.id();
+    if (id.length != workload.ids().length()) {
+      return -1;
+    }
+    return StatelessRandom.unmix(IdText.read(workload.ids(), id)) ^ idSalt;
+  }
+
+  public int region() {
+    return EventSerial.region(serial);
+  }
+
+  /** Its scheduled time, counted from the start of the run. */
+  public long elapsedMicros() {
+    long time =
+        EventSerial.slot(serial) * TrafficModel.SLOT_MICROS
+            + StatelessRandom.below(cause(Property.TIME), (int) TrafficModel.SLOT_MICROS);
+    if (!isCompanion()) {
+      return time;
+    }
+    time +=
+        StatelessRandom.below(own(Property.SPREAD), (int) (2 * COMPANION_SPREAD_MICROS + 1))
+            - COMPANION_SPREAD_MICROS;
+    return Math.max(0, Math.min(workload.lengthMicros() - 1, time));
+  }
+
+  public int tick() {
+    return plan.tickOf(elapsedMicros());
+  }
+
+  /** The node that it is sent to first. */
+  public int node() {
+    return region()
+        + Workload.REGIONS * StatelessRandom.below(own(Property.NODE), workload.nodesIn(region()));
+  }
+
+  public boolean isSignal() {
+    return isCompanion()
+        || StatelessRandom.share(cause(Property.KIND)) >= authorizationsAmongCauses;
+  }
+
+  boolean bringsCompanion() {
+    return !isCompanion()
+        && StatelessRandom.share(cause(Property.KIND))
+            < authorizationsAmongCauses * shares.paired();
+  }
+
+  public int merchant() {
+    if (!merchantKnown) {
+      merchant = traffic.drawMerchant(EventSerial.source(serial), cause(Property.MERCHANT));
+      merchantKnown = true;
+    }
+    return merchant;
+  }
+
+  public int device() {
+    int source = EventSerial.source(serial);
+    int devices =
+        source == 0 ? workload.merchants().devices() : workload.hot().get(source - 1).devices();
+    return StatelessRandom.below(cause(Property.DEVICE), devices);
+  }
+
+  /** In cents; 0 for a signal. */
+  public int amount() {
+    if (isSignal()) {
+      return 0;
+    }
+    int size =
+        1
+            + StatelessRandom.below(
+                own(Property.AMOUNT),
+                StatelessRandom.below(own(Property.LARGE), 1000) == 0 ? 1_000_000_000 : 20_000);
+    return StatelessRandom.share(own(Property.REFUND)) < shares.refund() ? -size : size;
+  }
+
+  public EventCase role() {
+    double share = StatelessRandom.share(own(Property.ROLE));
+    if (share < shares.invalid()) {
+      return INVALID_ROLES[StatelessRandom.below(own(Property.AGE), INVALID_ROLES.length)];
+    }
+    return share < shares.invalid() + shares.late() ? EventCase.LATE : EventCase.PLAIN;
+  }
+
+  public boolean isResent() {
+    return StatelessRandom.share(own(Property.RESENT)) < shares.resend();
+  }
+
+  long resendDelayMicros() {
+    return shares.resendDelay().atMicros(StatelessRandom.share(own(Property.RESEND_DELAY)));
+  }
+
+  int resendNode() {
+    return (node() + 1 + StatelessRandom.below(own(Property.RESEND_NODE), workload.nodes() - 1))
+        % workload.nodes();
+  }
+
+  /**
+   * Its id, as a number. Scrambled, so that ids neither sort nor compress better than real ones.
+   */
+  long id() {
+    return StatelessRandom.mix(serial ^ idSalt);
+  }
+
+  public Event toEvent() {
+    byte[] id = new byte[workload.ids().length()];
+    IdText.write(workload.ids(), id(), id);
+    return new Event(
+        new String(id, StandardCharsets.US_ASCII),
+        role() == EventCase.KEYLESS ? "" : HexKeys.of(merchant()),
+        isSignal() ? Kind.SIGNAL : Kind.AUTHORIZATION,
+        amount(),
+        plan.settings().matchDevice() ? HexKeys.of(device()) : null,
+        plan.dueMicros(tick()),
+        ownStamp());
+  }
+
+  /** Null unless it brings one. */
+  public Stamp ownStamp() {
+    long now = plan.startMicros() + elapsedMicros();
+    return switch (role()) {
+      case PLAIN, KEYLESS -> null;
+      case LATE ->
+          around(
+              now - shares.lateAge().atMicros(StatelessRandom.share(own(Property.AGE))),
+              LATE_HALF_WIDTH_MICROS);
+      case TOO_WIDE ->
+          around(now, Math.max(TOO_WIDE_HALF_WIDTH_MICROS, plan.settings().maxUncertaintyMicros()));
+      case TOO_OLD ->
+          around(
+              now - 2 * plan.settings().horizonMicros(),
+              Math.min(LATE_HALF_WIDTH_MICROS, plan.settings().maxUncertaintyMicros() / 2));
+    };
+  }
+
+  private static Stamp around(long timeMicros, long halfWidthMicros) {
+    return new Stamp(timeMicros - halfWidthMicros, timeMicros + halfWidthMicros);
+  }
+
+  private boolean isCompanion() {
+    return serial != EventSerial.cause(serial);
+  }
+
+  /** A roll that an authorization and its companion share. */
+  private long cause(Property roll) {
+    return StatelessRandom.roll(causeDie, roll.ordinal() + 1);
+  }
+
+  private long own(Property roll) {
+    return StatelessRandom.roll(ownDie, roll.ordinal() + 1);
+  }
+}

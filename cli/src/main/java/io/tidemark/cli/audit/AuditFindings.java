@@ -1,0 +1,66 @@
+package io.tidemark.cli.audit;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Collects what the audit's threads find. It counts all, and keeps the first few of each kind. */
+final class AuditFindings {
+  private static final int KEPT = 100;
+
+  private final Set<Finding> damage = new LinkedHashSet<>();
+  private final List<Finding> differences = new ArrayList<>();
+  private final Set<String> notes = new TreeSet<>();
+  private long damageCount;
+  private long differenceCount;
+
+  /** The same damage may be met once for each lane of a folder. */
+  synchronized void damage(String node, String detail) {
+    Finding finding =
+        new Finding(
+            Finding.Kind.DAMAGE,
+            node,
+            null,
+            null,
+            null,
+            node + ": " + detail + (detail.endsWith(".") ? "" : "."));
+    if (!damage.contains(finding) && damageCount++ < KEPT) {
+      damage.add(finding);
+    }
+  }
+
+  synchronized void difference(String node, String key, long window, long cents, String detail) {
+    if (differenceCount++ < KEPT) {
+      differences.add(
+          new Finding(
+              Finding.Kind.DIFFERENCE,
+              node,
+              key,
+              window,
+              cents,
+              "%s, key %s, window %d: %s.".formatted(node, key, window, detail)));
+    }
+  }
+
+  /** Something that limits what the audit proves, but is no fault. */
+  synchronized void note(String note) {
+    notes.add(note);
+  }
+
+  synchronized AuditReport report(long copies, long events, long results, long finalsCompared) {
+    List<Finding> kept = new ArrayList<>(damage);
+    kept.addAll(differences);
+    return new AuditReport(
+        differenceCount == 0 && damageCount == 0,
+        copies,
+        events,
+        results,
+        finalsCompared,
+        differenceCount,
+        damageCount,
+        kept,
+        List.copyOf(notes));
+  }
+}

@@ -1,0 +1,168 @@
+package io.tidemark.cli.audit;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.result.Result;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * Turns saved copies, in any order, into results. One sort brings each event's copies together, and
+ * a second brings together all that decides one key's result in one window.
+ */
+final class AuditReplay {
+  /** Windows come in order, each with its copies and then its results, by key. */
+  interface Sink {
+    /** Each distinct copy comes once, counted or not, in the window of its {@code earliest}. */
+    default void copy(Event copy) {}
+
+    /** Each copy that counts comes once, before all else, whatever its window. */
+    default void counted(Event copy) {}
+
+    void result(Result result) throws IOException;
+  }
+
+  private final Settings settings;
+  private final WindowSpan span;
+  private final ExternalSorter byIdentity;
+  private final ExternalSorter byWindow;
+  private final ExternalSorter copiesByWindow;
+
+  AuditReplay(Settings settings, WindowSpan span, Path scratch, long budgetBytes) {
+    this.settings = settings;
+    this.span = span;
+    byIdentity = new ExternalSorter(scratch, budgetBytes / 3);
+    byWindow = new ExternalSorter(scratch, budgetBytes / 3);
+    copiesByWindow = new ExternalSorter(scratch, budgetBytes / 3);
+  }
+
+  void add(Event copy) throws IOException {
+    byIdentity.add(write(copy, new SortKey()).toBytes());
+  }
+
+  /** Appends every field that is saved of a copy. */
+  static SortKey write(Event copy, SortKey row) {
+    return row.text(copy.key())
+        .flag(copy.kind() == Kind.SIGNAL)
+        .text(copy.id())
+        .number(copy.stamp().earliest())
+        .number(copy.stamp().latest())
+        .number(copy.amount())
+        .text(Objects.requireNonNullElse(copy.device(), ""));
+  }
+
+  /** Returns how many of the copies count. */
+  long run(Sink sink) throws IOException {
+    long counted = dropRepeats(sink);
+    recount(sink);
+    return counted;
+  }
+
+  private long dropRepeats(Sink sink) throws IOException {
+    long counted = 0;
+    Event before = null;
+    ExternalSorter.Source rows = byIdentity.sorted();
+    for (byte[] row = rows.next(); row != null; row = rows.next()) {
+      Event copy = read(new SortKey.Fields(row));
+      if (before == null || !repeats(copy, before)) {
+        counted++;
+        sink.counted(copy);
+        file(copy);
+      }
+      long window = settings.windowOf(copy.stamp().earliest());
+      if (!copy.equals(before) && span.contains(window)) {
+        copiesByWindow.add(write(copy, new SortKey().number(window)).toBytes());
+      }
+      before = copy;
+    }
+    return counted;
+  }
+
+  private static Event read(SortKey.Fields fields) {
+    String key = fields.text();
+    Kind kind = fields.flag() ? Kind.SIGNAL : Kind.AUTHORIZATION;
+    String id = fields.text();
+    Stamp stamp = new Stamp(fields.number(), fields.number());
+    long amount = fields.number();
+    String device = fields.text();
+    return new Event(id, key, kind, amount, device.isEmpty() ? null : device, null, stamp);
+  }
+
+  private boolean repeats(Event copy, Event before) {
+    return copy.id().equals(before.id())
+        && copy.kind() == before.kind()
+        && copy.key().equals(before.key())
+        && copy.stamp().earliest() - before.stamp().earliest() <= 2 * settings.horizonMicros();
+  }
+
+  /** A signal also goes to the windows whose authorizations can reach out to it. */
+  private void file(Event event) throws IOException {
+    boolean signal = event.kind() == Kind.SIGNAL;
+    long margin = signal ? settings.maxUncertaintyMicros() / 2 + 1 + settings.withinMicros() : 0;
+    Stamp stamp = event.stamp();
+    for (long window = settings.windowOf(stamp.earliest() - margin);
+        window <= stamp.latest() + margin;
+        window += settings.windowMicros()) {
+      if (span.contains(window)) {
+        byWindow.add(
+            new SortKey()
+                .number(window)
+                .text(event.key())
+                .text(settings.matchDevice() && event.device() != null ? event.device() : "")
+                .flag(signal)
+                .number(stamp.earliest())
+                .number(stamp.latest())
+                .number(event.amount())
+                .toBytes());
+      }
+    }
+  }
+
+  private void recount(Sink sink) throws IOException {
+    ResultCalculator recount = null;
+    ExternalSorter.Source rows = byWindow.sorted();
+    ExternalSorter.Source copies = copiesByWindow.sorted();
+    byte[] copy = copies.next();
+    for (byte[] row = rows.next(); row != null; row = rows.next()) {
+      SortKey.Fields fields = new SortKey.Fields(row);
+      long window = fields.number();
+      String key = fields.text();
+      if (recount == null || !recount.isFor(key, window)) {
+        finish(recount, sink);
+        copy = giveCopiesUpTo(window, copy, copies, sink);
+        recount = new ResultCalculator(settings, key, window);
+      }
+      String device = fields.text();
+      boolean signal = fields.flag();
+      Stamp stamp = new Stamp(fields.number(), fields.number());
+      recount.add(device, signal, fields.number(), stamp);
+    }
+    finish(recount, sink);
+    giveCopiesUpTo(Micros.NEVER, copy, copies, sink);
+  }
+
+  /** Returns the first row of a later window, or null. */
+  private static byte[] giveCopiesUpTo(
+      long window, byte[] first, ExternalSorter.Source rest, Sink sink) throws IOException {
+    for (byte[] row = first; row != null; row = rest.next()) {
+      SortKey.Fields fields = new SortKey.Fields(row);
+      if (fields.number() > window) {
+        return row;
+      }
+      sink.copy(read(fields));
+    }
+    return null;
+  }
+
+  private static void finish(ResultCalculator recount, Sink sink) throws IOException {
+    Optional<Result> result = recount == null ? Optional.empty() : recount.finish();
+    if (result.isPresent()) {
+      sink.result(result.get());
+    }
+  }
+}

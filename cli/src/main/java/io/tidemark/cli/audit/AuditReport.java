@@ -1,0 +1,23 @@
+package io.tidemark.cli.audit;
+
+import java.util.List;
+
+/**
+ * What an audit found.
+ *
+ * @param copies saved copies that were replayed; {@code events} of them count
+ * @param results results replayed, one for each key and window
+ * @param finalsCompared stored finals that were held against them, on all nodes together
+ * @param findings the first hundred each of the {@code differences} and the {@code damage}
+ * @param notes what was left unchecked, and why
+ */
+public record AuditReport(
+    boolean ok,
+    long copies,
+    long events,
+    long results,
+    long finalsCompared,
+    long differences,
+    long damage,
+    List<Finding> findings,
+    List<String> notes) {}

@@ -1,0 +1,193 @@
+package io.tidemark.cli.members;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.server.runtime.SetupException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Carries out {@code members remove --gone}. It tells every node that answers, again and again
+ * until finals flow, since a node may be started meanwhile. Only then can the members change, and
+ * it removes the named nodes that do not answer, if enough others are left.
+ */
+public final class RemoveGoneMembers {
+  private static final String PATH = "/v1/members/gone";
+
+  private final MembersClient client;
+  private final List<String> names;
+  private final boolean acceptLoss;
+  private final RetryLoop waiting;
+
+  /** The first frontier that was seen once nothing else was awaited, or 0. */
+  private long resumedAtMicros;
+
+  public RemoveGoneMembers(
+      MembersClient client, List<String> names, boolean acceptLoss, PrintWriter progress) {
+    this.client = client;
+    this.names = names;
+    this.acceptLoss = acceptLoss;
+    waiting = new RetryLoop(progress);
+  }
+
+  /** Says what would be done. Fails by {@link SetupException} if it would be refused. */
+  public ObjectNode dryRun() {
+    MembersResponse members = client.list();
+    EventsAtRisk risk = requireAllowed(members);
+    if (!risk.isEmpty()) {
+      waiting.say("These saved events may be lost:" + risk.describe());
+    }
+    List<String> removable = removable(members);
+    return outcome(
+            removable.isEmpty() ? body(List.of()) : removal(removable).dryRun(), removable, risk)
+        .put("dry_run", true);
+  }
+
+  /** Returns once finals flow, and the nodes that can be removed have been. */
+  public ObjectNode declare() {
+    EventsAtRisk lost = requireAllowed(client.list());
+    if (!lost.isEmpty()) {
+      waiting.say("Going on without these saved events, which may be lost:" + lost.describe());
+    }
+    waiting.until(
+        () -> {
+          MembersResponse members = client.list();
+          EventsAtRisk risk = tellAll(members, acceptLoss);
+          lost.addAll(risk);
+          return awaited(members, risk);
+        });
+    waiting.say("Finals flow without those disks.");
+    if (!lost.isEmpty()) {
+      waiting.say(
+          "The cluster may have lost saved events. Run `tidemark audit`, and look at these times:"
+              + lost.describe());
+    }
+    List<String> removable = removable(client.list());
+    // The loss that was accepted is over. A further one needs the operator's word again.
+    ObjectNode moved =
+        removable.isEmpty()
+            ? body(List.of())
+            : removal(removable).remove(() -> tellAll(client.list(), false));
+    return outcome(moved, removable, lost).put("dry_run", false);
+  }
+
+  /**
+   * The named nodes are asked too, since one that is cut off from its peers may still have its
+   * data. Each node refuses for a named node that it hears and that has.
+   */
+  private EventsAtRisk requireAllowed(MembersResponse members) {
+    client.postToAll(
+        names.stream()
+            .filter(name -> !members.answered(name))
+            .flatMap(name -> members.node(name).stream())
+            .map(row -> row.get("http").asText())
+            .toList(),
+        PATH,
+        body(names).put("dry_run", true));
+    return assess(members, body(names), acceptLoss);
+  }
+
+  private EventsAtRisk assess(MembersResponse members, ObjectNode body, boolean lossAccepted) {
+    List<JsonNode> answers = client.postToAll(members.answering(), PATH, body.put("dry_run", true));
+    EventsAtRisk risk = EventsAtRisk.of(answers);
+    if (risk.isEmpty() || lossAccepted) {
+      return risk;
+    }
+    List<String> unheard = unheard(members);
+    throw new SetupException(
+        "Events that were confirmed as saved may be on those disks alone:%s%n%s%sIf one of those disks can be brought back, do that: it loses nothing. If not, run this again with --accept-loss."
+            .formatted(
+                risk.describe(),
+                risk.lanesWithoutMajority().isEmpty()
+                    ? ""
+                    : "The lanes of %s have lost a majority of their disks. "
+                        .formatted(String.join(", ", risk.lanesWithoutMajority())),
+                unheard.isEmpty()
+                    ? ""
+                    : "First start %s, which did not answer and may have them. "
+                        .formatted(String.join(", ", unheard))));
+  }
+
+  /** Asks all nodes before it tells any, so that a refusal has changed nothing. */
+  private EventsAtRisk tellAll(MembersResponse members, boolean lossAccepted) {
+    EventsAtRisk risk = assess(members, body(names).put("repeated", true), lossAccepted);
+    client.postToAll(
+        members.answering(),
+        PATH,
+        body(names).put("repeated", true).put("accept_loss", lossAccepted));
+    return risk;
+  }
+
+  /** What finals still wait for, and what the operator can do about it. */
+  private Optional<String> awaited(MembersResponse members, EventsAtRisk risk) {
+    List<String> unheard = unheard(members);
+    Optional<String> stall = members.stalls().stream().findFirst();
+    if (!unheard.isEmpty() && (!risk.isEmpty() || stall.isPresent())) {
+      return Optional.of(
+          "Waiting to hear from %s. Start each, with its own disk or an empty one. If its disk is lost too, run this again and name it as well."
+              .formatted(String.join(", ", unheard)));
+    } else if (!risk.lanesWithoutMajority().isEmpty()
+        && members.answering().size() < members.replicas()) {
+      return Optional.of(
+          "Waiting for %d nodes to run, since every lane needs that many voters. Start %s with an empty disk, on any machine."
+              .formatted(members.replicas(), String.join(" or ", silent(members))));
+    } else if (!risk.isEmpty() || stall.isPresent()) {
+      return Optional.of(
+          "Waiting for finals to resume. "
+              + stall.orElse("The lanes are going on without their lost disks."));
+    }
+    long frontierMicros = client.frontierMicros();
+    resumedAtMicros = resumedAtMicros > 0 ? resumedAtMicros : frontierMicros;
+    return frontierMicros > resumedAtMicros
+        ? Optional.empty()
+        : Optional.of(
+            "Waiting for the frontier to move. `tidemark status` says what holds it back.");
+  }
+
+  /** The named nodes that can be removed. It says why each of the others stays a member. */
+  private List<String> removable(MembersResponse members) {
+    names.stream()
+        .filter(members::answered)
+        .forEach(name -> waiting.say(name + " runs again, and stays a member."));
+    List<String> silent = silent(members);
+    Optional<String> objection = silent.isEmpty() ? Optional.empty() : removal(silent).objection();
+    if (objection.isEmpty()) {
+      return silent;
+    }
+    waiting.say(
+        "Not removing %s, which stays a member and keeps its seat in each lane. Start it with an empty disk, or add a node and run this again. %s"
+            .formatted(String.join(" or ", silent), objection.get()));
+    return List.of();
+  }
+
+  private List<String> silent(MembersResponse members) {
+    return names.stream().filter(name -> !members.answered(name)).toList();
+  }
+
+  private List<String> unheard(MembersResponse members) {
+    return members.nodes().stream()
+        .map(row -> row.get("name").asText())
+        .filter(name -> !names.contains(name) && !members.answered(name))
+        .toList();
+  }
+
+  private RemoveMembers removal(List<String> nodes) {
+    return new RemoveMembers(client, nodes, waiting);
+  }
+
+  private ObjectNode outcome(ObjectNode moved, List<String> removed, EventsAtRisk risk) {
+    Set<String> staying = new TreeSet<>(names);
+    removed.forEach(staying::remove);
+    staying.forEach(moved.putArray("stay_members")::add);
+    return risk.addTo(moved);
+  }
+
+  private static ObjectNode body(List<String> nodes) {
+    ObjectNode body = MembersClient.JSON.createObjectNode();
+    nodes.forEach(body.putArray("nodes")::add);
+    return body;
+  }
+}

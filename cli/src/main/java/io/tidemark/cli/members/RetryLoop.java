@@ -1,0 +1,65 @@
+package io.tidemark.cli.members;
+
+import io.tidemark.server.runtime.SetupException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Repeats a step until it is done, and shows what it waits for whenever that changes. */
+final class RetryLoop {
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(300);
+  private static final Duration BETWEEN_LINES = Duration.ofSeconds(2);
+  private static final Duration BETWEEN_REMINDERS = Duration.ofSeconds(20);
+
+  private final PrintWriter out;
+  private final long startedNanos = System.nanoTime();
+  private String lastLine;
+  private long lastLineNanos;
+
+  RetryLoop(PrintWriter out) {
+    this.out = out;
+  }
+
+  static SetupException interrupted() {
+    Thread.currentThread().interrupt();
+    return new SetupException("Interrupted. Run the same command again to go on.");
+  }
+
+  /** The step returns what it still waits for, in words, or nothing once it is done. */
+  void until(Supplier<Optional<String>> step) {
+    lastLine = null;
+    while (true) {
+      Optional<String> awaited;
+      try {
+        awaited = step.get();
+      } catch (MembersClient.Unavailable e) {
+        awaited = Optional.of("Waiting for the cluster: " + e.getMessage());
+      }
+      if (awaited.isEmpty()) {
+        return;
+      }
+      show(awaited.get());
+      try {
+        Thread.sleep(BETWEEN_TRIES.toMillis());
+      } catch (InterruptedException e) {
+        throw interrupted();
+      }
+    }
+  }
+
+  void say(String line) {
+    lastLine = line;
+    lastLineNanos = System.nanoTime();
+    out.printf(Locale.ROOT, "%6.1f s  %s%n", (lastLineNanos - startedNanos) / 1e9, line);
+    out.flush();
+  }
+
+  private void show(String line) {
+    Duration pause = line.equals(lastLine) ? BETWEEN_REMINDERS : BETWEEN_LINES;
+    if (lastLine == null || System.nanoTime() - lastLineNanos > pause.toNanos()) {
+      say(line);
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package io.tidemark.cli.use;
+
+/** What the commands that use a cluster exit with, beyond every command's 1 and 2. */
+final class ExitCodes {
+  static final int OK = 0;
+
+  /** The cluster answered, but with no: not saved, not final, not ready or not found. */
+  static final int NO = 3;
+
+  static final String USUAL = "1 if the cluster can't be reached; 2 for a bad option.";
+
+  private ExitCodes() {}
+}

@@ -1,0 +1,71 @@
+package io.tidemark.cli.use;
+
+import io.tidemark.time.Micros;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
+import java.util.Locale;
+import picocli.CommandLine;
+
+/** Times, money and counts, as people read and write them. */
+public final class TextFormats {
+  private static final DateTimeFormatter INSTANT = utc("yyyy-MM-dd'T'HH:mm:ss.SSS'Z'");
+  private static final DateTimeFormatter TIME_OF_DAY = utc("HH:mm:ss.SSS");
+
+  private TextFormats() {}
+
+  /** In a form that {@code --window} and {@code --from} take. */
+  static String instant(long micros) {
+    return INSTANT.format(Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
+  }
+
+  public static String timeOfDay(long micros) {
+    return TIME_OF_DAY.format(Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
+  }
+
+  public static String money(long cents) {
+    return String.format(Locale.ROOT, "%,.2f", BigDecimal.valueOf(cents, 2));
+  }
+
+  public static String count(long number) {
+    return String.format(Locale.ROOT, "%,d", number);
+  }
+
+  public static String millis(long micros) {
+    return count(Math.round(micros / 1000.0)) + " ms";
+  }
+
+  private static DateTimeFormatter utc(String pattern) {
+    return DateTimeFormatter.ofPattern(pattern, Locale.ROOT).withZone(ZoneOffset.UTC);
+  }
+
+  static final class TimeConverter implements CommandLine.ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      if (text.matches("\\d{1,18}")) {
+        return Long.valueOf(text);
+      }
+      try {
+        Instant instant = Instant.parse(text);
+        return instant.getEpochSecond() * Micros.SECOND + instant.getNano() / 1000;
+      } catch (DateTimeParseException e) {
+        throw new CommandLine.TypeConversionException(
+            "'" + text + "' is not a time. Give microseconds, or one like 2027-01-04T13:40:00Z.");
+      }
+    }
+  }
+
+  static final class DurationConverter implements CommandLine.ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      try {
+        return Micros.parse(text);
+      } catch (IllegalArgumentException e) {
+        throw new CommandLine.TypeConversionException(e.getMessage());
+      }
+    }
+  }
+}

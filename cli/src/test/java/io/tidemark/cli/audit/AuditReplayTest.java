@@ -1,0 +1,76 @@
+package io.tidemark.cli.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AuditReplayTest {
+  private static final long START = 1_800_000_000L * Micros.SECOND;
+  private static final long[] TIMES = {
+    0,
+    5_000,
+    10_000,
+    20_000,
+    490_000,
+    740_000,
+    990_000,
+    1_000_000,
+    1_250_000,
+    60_000_000,
+    120_000_000
+  };
+  private static final long[] WIDTHS = {0, 1, 5_000, 10_000, 20_000, 200_000, 499_999, 500_000};
+
+  @TempDir Path folder;
+
+  /** The budget is so small that the sorts need more than one pass. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void matchesTheReferenceOnAndBesideEveryBoundary(boolean matchDevice) throws Exception {
+    AuditReplay replay =
+        new AuditReplay(
+            Settings.of(Map.of("match_device", "" + matchDevice)), WindowSpan.ALL, folder, 4_000);
+    StringBuilder records = new StringBuilder();
+    SplittableRandom random = new SplittableRandom(1);
+    for (int i = 0; i < 6_000; i++) {
+      Event copy = anyCopy(random);
+      replay.add(copy);
+      records.append(Ndjson.record(copy));
+    }
+    List<String> lines = new ArrayList<>();
+    replay.run(result -> lines.add(Ndjson.result(result).strip()));
+
+    Path file = Files.writeString(folder.resolve("records.ndjson"), records);
+    assertThat(lines)
+        .hasSizeGreaterThan(100)
+        .containsExactlyInAnyOrderElementsOf(
+            matchDevice
+                ? ReferenceProgram.results(file, "--match-device")
+                : ReferenceProgram.results(file));
+  }
+
+  private static Event anyCopy(SplittableRandom random) {
+    String id = "e" + random.nextInt(60);
+    String key = "m\"\\/" + random.nextInt(40);
+    long earliest = START + TIMES[random.nextInt(TIMES.length)] + random.nextInt(-1, 2);
+    Event event =
+        random.nextBoolean()
+            ? Event.signal(id, key)
+            : Event.authorization(id, key, random.nextInt(-300, 900));
+    return event
+        .withStamp(new Stamp(earliest, earliest + WIDTHS[random.nextInt(WIDTHS.length)]))
+        .withDevice(random.nextBoolean() ? null : "d" + random.nextInt(2));
+  }
+}

@@ -1,0 +1,105 @@
+package io.tidemark.cli.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidemark.cli.Main;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+
+/** What an operator does in these tests: runs commands, and calls nodes over HTTP. */
+final class OperatorCalls {
+  record Outcome(int exit, String out, String err) {}
+
+  static final ObjectMapper JSON = new ObjectMapper();
+
+  private final HttpClient http;
+  private final String token;
+
+  OperatorCalls(SSLContext tls, String token) {
+    var builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    http = (tls == null ? builder : builder.sslContext(tls)).build();
+    this.token = token;
+  }
+
+  static Outcome tidemark(Object... words) {
+    var out = new StringWriter();
+    var err = new StringWriter();
+    int exit =
+        Main.commandLine()
+            .setOut(new PrintWriter(out, true))
+            .setErr(new PrintWriter(err, true))
+            .execute(Stream.of(words).map(String::valueOf).toArray(String[]::new));
+    return new Outcome(exit, out.toString(), err.toString());
+  }
+
+  static void succeed(Object... words) {
+    Outcome outcome = tidemark(words);
+    assertThat(outcome.exit).as(outcome.err).isZero();
+  }
+
+  static void until(Callable<Boolean> condition) throws Exception {
+    for (long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos(); ; Thread.sleep(100)) {
+      assertThat(System.nanoTime() - deadline).as("waited for two minutes").isNegative();
+      try {
+        if (condition.call()) {
+          return;
+        }
+      } catch (IOException notListeningYet) {
+        continue;
+      }
+    }
+  }
+
+  HttpResponse<String> call(String method, String url, String body) throws Exception {
+    var request =
+        HttpRequest.newBuilder(URI.create(url))
+            .timeout(Duration.ofMinutes(2))
+            .header("Content-Type", "application/json")
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  JsonNode get(String url) throws Exception {
+    return JSON.readTree(call("GET", url, "").body());
+  }
+
+  void awaitReady(String node) throws Exception {
+    until(() -> get(node + "/v1/status").path("ready").asBoolean());
+  }
+
+  /** Sends an authorization for the key {@code m}, and returns its receipt. */
+  JsonNode send(String node, String id, long amount) throws Exception {
+    String event =
+        "[{\"id\": \"%s\", \"key\": \"m\", \"kind\": \"authorization\", \"amount\": %d}]"
+            .formatted(id, amount);
+    return JSON.readTree(call("POST", node + "/v1/events", event).body()).path(0);
+  }
+
+  /** Sends until it is saved. Returns the path of its window's result. */
+  String save(String node, String id, long amount) throws Exception {
+    until(() -> send(node, id, amount).path("status").asText().equals("saved"));
+    return "/v1/windows/"
+        + get(node + "/v1/keys/m/events/" + id + "?wait=60s").path("window").asLong()
+        + "/keys/m";
+  }
+
+  void awaitFinalSum(String node, String resultPath, long sum) throws Exception {
+    String url = node + resultPath + "?wait=5s";
+    until(() -> get(url).at("/totals/status").asText().equals("final"));
+    assertThat(get(url).at("/totals/sum").asLong()).isEqualTo(sum);
+  }
+}

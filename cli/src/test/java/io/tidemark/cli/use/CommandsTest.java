@@ -1,0 +1,169 @@
+package io.tidemark.cli.use;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cli.Main;
+import io.tidemark.server.http.HttpTestClient;
+import io.tidemark.server.http.OnCluster;
+import io.tidemark.server.http.SavedEventsFixture;
+import io.tidemark.server.http.SharedClusters;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@OnCluster
+class CommandsTest {
+  private record Run(int exit, String out, String err) {}
+
+  private final String window = "--window=" + SavedEventsFixture.window();
+
+  @Test
+  void sendTakesCsvAndSuggestsHowToReadIt(@TempDir Path folder) throws IOException {
+    String csv = Files.readString(Path.of("../examples/events.csv")).replace("m4", "csv-");
+    Path file = Files.writeString(folder.resolve("events.csv"), csv);
+
+    Run send = run("send", file.toString());
+
+    assertThat(send.exit()).isZero();
+    assertThat(send.out()).contains("Saved 5 of 5 events.", "tidemark get --dir");
+    assertThat(run("get", "csv-2", "--event", "a2", "--wait", "100s").out())
+        .contains("35.00", "phone-9");
+  }
+
+  @Test
+  void sendStopsAtAnUnknownColumnUnlessItIsIgnored(@TempDir Path folder) throws IOException {
+    String csv = "id,key,kind,timestamp\ns1,columns,signal,2020-01-01T00:00:00Z\n";
+    String file = Files.writeString(folder.resolve("rows.csv"), csv).toString();
+    String json = "{\"id\": \"s2\", \"key\": \"columns\", \"kind\": \"signal\", \"till\": 4}";
+    String lines = Files.writeString(folder.resolve("lines"), json).toString();
+
+    Run stopped = run("send", file);
+
+    assertThat(stopped.exit()).isNotZero();
+    assertThat(stopped.err()).contains("Nothing was sent", "--ignore 'timestamp'");
+    assertThat(SharedClusters.node(0).get("/v1/keys/columns/events/s1?kind=signal").status())
+        .isNotEqualTo(200);
+    assertThat(run("send", file, "--ignore", "timestamp").out()).contains("Saved 1 of 1");
+    assertThat(run("send", lines).err()).contains("Line 1: malformed", "'till'");
+    assertThat(run("send", lines, "--ignore", "till").exit()).isZero();
+  }
+
+  @Test
+  void sendNamesBadLinesAndSavesTheRest(@TempDir Path folder) throws IOException {
+    String lines =
+        """
+        {"id": "s1", "key": "lines", "kind": "signal"}
+
+        {"id": "s2", "key":
+        {"id": "s3", "key": "lines", "kind": "signal", "sent": 5}
+        """;
+    String file = Files.writeString(folder.resolve("events"), lines).toString();
+
+    Run send = run("send", file);
+
+    assertThat(send.exit()).isEqualTo(3);
+    assertThat(send.err()).contains("Line 3: malformed", "Line 4: past-horizon");
+    assertThat(run("send", file, "--json").out().lines())
+        .map(line -> HttpTestClient.parse(line).get("status").asText())
+        .containsExactly("saved", "refused", "refused");
+  }
+
+  @Test
+  void getShowsATableOrJsonAndTellsFinalFromProvisional() {
+    assertThat(run("get", window, "..").out())
+        .containsPattern("\\.\\. +final +2 +47.00 +3 +final +1 +2 +3");
+    assertThat(HttpTestClient.parse(run("get", window, "a+b c", "--json").out()).get("totals"))
+        .isEqualTo(SavedEventsFixture.TOTALS);
+    assertThat(run("get", window).out()).contains(SavedEventsFixture.KEYS);
+    assertThat(run("get", window, "m42").exit()).isZero();
+    assertThat(run("get", "--window=2200-01-01T00:00:00Z", "--wait=0", "m42").exit()).isEqualTo(3);
+    assertThat(run("get", "m42", "--event=none", "--wait=0").exit()).isEqualTo(3);
+    assertThat(run("get", "--window=noon").exit()).isEqualTo(2);
+  }
+
+  @Test
+  void pairsListsByGrade() {
+    Run pairs = run("pairs", window, "a/b", "--grade", "likely");
+
+    assertThat(pairs.out())
+        .containsSubsequence("s-likely", "s-certain")
+        .doesNotContain("s-possible");
+    assertThat(pairs.err()).contains("2 pairs, final.");
+    assertThat(run("pairs", window, "a/b", "--limit=1", "--json").out()).hasLineCount(1);
+  }
+
+  @Test
+  void tailFollowsFromAGivenTime() {
+    Run tail = run("tail", "100%", "--from=" + SavedEventsFixture.window(), "--count=2", "--json");
+
+    assertThat(tail.out().lines())
+        .map(
+            line -> HttpTestClient.parse(line).get("window").asLong() - SavedEventsFixture.window())
+        .containsExactly(0L, Micros.SECOND);
+  }
+
+  @Test
+  void statusGoesRoundADeadNodeAndFailsPlainlyWithoutOne() {
+    String dead = "--url=127.0.0.1:1";
+
+    assertThat(runAlone("status", dead + "," + SharedClusters.plain().address(1)).out())
+        .contains("Final up to", "Waiting for", "frankfurt-0");
+    assertThat(runAlone("status", dead))
+        .matches(run -> run.exit() == 1 && run.err().startsWith("No node could answer."));
+  }
+
+  @Test
+  void statusSaysThatWitnessesSpanRegionsInASmallCluster() {
+    assertThat(run("status").out()).containsPattern("Witnesses +span regions.* virginia");
+  }
+
+  @Test
+  void statusNamesTheHoldThatFinalsWaitFor() {
+    HttpTestClient node = SharedClusters.node(1);
+    try {
+      SharedClusters.await(
+          () ->
+              node.call("PUT", "/v1/holds/backfill", "{\"from\": " + SharedClusters.now() + "}")
+                      .status()
+                  == 200);
+      SharedClusters.await(
+          () -> run("status").out().contains("us-west-0: The hold 'backfill' keeps"));
+    } finally {
+      node.call("DELETE", "/v1/holds/backfill", "");
+    }
+  }
+
+  @Test
+  void aSecureClusterWantsItsAuthorityAndAToken() {
+    var secure = SharedClusters.secure();
+    String url = "--url=" + secure.address(0);
+    String authority = "--ca=" + secure.file().security().authority();
+
+    assertThat(runAlone("status", url, authority).err()).contains("--token");
+    assertThat(runAlone("status", url, "--token=" + secure.token()).exit()).isEqualTo(1);
+    assertThat(runAlone("status", url, authority, "--token=" + secure.token()).exit()).isZero();
+    assertThat(runAlone("status", "--dir=" + secure.dir()).exit()).isZero();
+  }
+
+  private static Run run(String... arguments) {
+    String dir = "--dir=" + SharedClusters.plain().dir();
+    return runAlone(Stream.concat(Stream.of(arguments), Stream.of(dir)).toArray(String[]::new));
+  }
+
+  private static Run runAlone(String... arguments) {
+    var out = new StringWriter();
+    var err = new StringWriter();
+    int exit =
+        Main.commandLine()
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(err))
+            .execute(arguments);
+    return new Run(exit, out.toString(), err.toString());
+  }
+}

@@ -1,0 +1,88 @@
+package io.tidemark.cli.use;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.cli.Main;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.event.Kind;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Interest;
+import io.tidemark.query.Position;
+import io.tidemark.query.Subscription;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.server.http.HttpTestClient;
+import io.tidemark.server.http.SharedClusters;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every kind of reader starts on a node that is cut off from the others, but not from clients. */
+@Tag("slow")
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CutOffNodeTest {
+  private static final String PAYMENT =
+      "[{\"id\": \"a1\", \"key\": \"shop\", \"kind\": \"authorization\", \"amount\": 4200}]";
+
+  @Test
+  void itSaysThatItCannotKnowAndItsReadersMoveOn(@TempDir Path dir) throws Exception {
+    try (LocalCluster cluster =
+            LocalCluster.start(new LocalSpec(dir).nodes(3).perProcess(3)).awaitReady();
+        TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
+      HttpTestClient cutOff = new HttpTestClient(cluster.address(0), null);
+      HttpTestClient healthy = new HttpTestClient(cluster.address(1), null);
+      CompletableFuture<Long> subscribed = firstSum(client);
+      cluster.faults().cut(Set.of(0));
+      SharedClusters.await(() -> healthy.post("/v1/events", PAYMENT).status() == 200);
+
+      CompletableFuture<String> tailed = CompletableFuture.supplyAsync(() -> tail(cluster));
+      assertThat(cutOff.get("/v1/keys/shop/events/a1").problem()).isEqualTo("503 unavailable");
+      assertThat(cutOff.firstEvents(2, "/v1/results"))
+          .singleElement()
+          .extracting(HttpTestClient.SentEvent::data)
+          .matches(problem -> problem.get("code").asText().equals("behind"))
+          .matches(problem -> problem.get("retry").asBoolean());
+      JsonNode result = HttpTestClient.parse(tailed.get());
+      assertThat(result.at("/totals/sum_high").asLong()).isEqualTo(4200);
+      assertThat(subscribed.get()).isEqualTo(4200);
+      assertThat(client.findEvent("shop", Kind.AUTHORIZATION, "a1", null, Duration.ZERO).get())
+          .isPresent();
+    }
+  }
+
+  private static String tail(LocalCluster cluster) {
+    var out = new StringWriter();
+    String urls = "--url=" + String.join(",", cluster.addresses());
+    Main.commandLine().setOut(new PrintWriter(out)).execute("tail", urls, "--json", "--count=1");
+    return out.toString();
+  }
+
+  private static CompletableFuture<Long> firstSum(TidemarkClient client) {
+    CompletableFuture<Long> sum = new CompletableFuture<>();
+    client.subscribe(
+        Interest.ALL_FINALS,
+        Position.at(0),
+        new Subscription.Listener() {
+          @Override
+          public void onFinal(ResultBlock block, int owner) {
+            sum.complete(block.toList().get(0).totals().sumHigh());
+          }
+
+          @Override
+          public void onEnd(Answer why) {
+            sum.completeExceptionally(new AssertionError(why));
+          }
+        });
+    return sum;
+  }
+}

@@ -1,0 +1,255 @@
+package io.tidemark.client;
+
+import io.tidemark.binary.Frame;
+import io.tidemark.binary.ReceiptCodec;
+import io.tidemark.event.EventCursor;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
+import io.tidemark.event.Refusal;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Sends one batch, and what is left of it again, until each of its events has an outcome. */
+final class BatchDelivery implements InFlightLimiter.Waiter {
+  private static final long TIMEOUT_MICROS = 500 * Micros.MILLI;
+  private static final long BETWEEN_TRIES_MICROS = 100 * Micros.MILLI;
+
+  /**
+   * With more attempts open, the whole cluster is slow, and each further one waits twice as long.
+   */
+  private static final int EAGER_ATTEMPTS = 3;
+
+  private final BatchProducer producer;
+  private final Loop loop;
+  private final InFlightLimiter limiter;
+  private final int wanted;
+  private final byte[] run;
+  private final int count;
+  private final BatchListener listener;
+  private final long deadlineMicros;
+  private final List<Attempt> open = new ArrayList<>(2);
+  private Attempt newest;
+  private Cancellable timer = Cancellable.NOTHING;
+  private String trouble = "No receipt came in time.";
+  private boolean inLine;
+  private boolean settled;
+
+  /** Made only if the first attempt does not settle everything. */
+  private BatchOutcomes outcomes;
+
+  BatchDelivery(BatchProducer producer, int wanted, byte[] run, int count, BatchListener listener) {
+    this.producer = producer;
+    this.loop = producer.loop();
+    this.limiter = producer.limiter();
+    this.wanted = wanted;
+    this.run = run;
+    this.count = count;
+    this.listener = listener;
+    this.deadlineMicros = loop.nowMicros() + producer.deadlineMicros();
+  }
+
+  @Override
+  public long deadlineMicros() {
+    return deadlineMicros;
+  }
+
+  /** A first try that left no time for a second could well end in doubt. */
+  @Override
+  public long lastCallMicros() {
+    return newest == null ? deadlineMicros - producer.deadlineMicros() / 8 : deadlineMicros;
+  }
+
+  @Override
+  public void onTurn() {
+    inLine = false;
+    if (settled || outcomes != null && !outcomes.wantsResend()) {
+      return;
+    }
+    Optional<NodeSelector.Choice> choice =
+        newest == null
+            ? producer.nodeSelector().first(wanted)
+            : producer.nodeSelector().next(newest.choice, this::isOpenAt);
+    choice.ifPresentOrElse(this::send, () -> wakeIn(BETWEEN_TRIES_MICROS));
+  }
+
+  @Override
+  public void onTooLate(Receipt.Refused why) {
+    inLine = false;
+    if (!settled && outcomes().wantsResend()) {
+      outcomes.record(outcomes.toResend(), new Receipts(why, Map.of()));
+      if (open.isEmpty()) {
+        settle(outcomes.outcome(trouble));
+      }
+    }
+  }
+
+  private boolean isOpenAt(int node) {
+    return open.stream().anyMatch(attempt -> attempt.choice.node() == node);
+  }
+
+  private void send(NodeSelector.Choice choice) {
+    int[] positions = outcomes == null ? null : outcomes.toResend();
+    byte[] events = positions == null ? run : select(positions);
+    newest = new Attempt(choice, positions, events.length);
+    open.add(newest);
+    limiter.sent(choice.node(), events.length);
+    producer.connectionTo(choice.node()).call(Frame.SUBMIT, events, ReceiptCodec::read, newest);
+    wakeIn(TIMEOUT_MICROS << Math.max(0, open.size() - EAGER_ATTEMPTS));
+  }
+
+  private byte[] select(int[] positions) {
+    EventWriter selected = new EventWriter(run.length / count * positions.length + 64);
+    EventCursor cursor = new EventCursor(run);
+    for (int position = 0; selected.count() < positions.length && cursor.next(); position++) {
+      if (position == positions[selected.count()]) {
+        selected.add(cursor);
+      }
+    }
+    return selected.toBytes();
+  }
+
+  private void wakeIn(long micros) {
+    timer.cancel();
+    timer =
+        loop.schedule(Math.max(0, Math.min(micros, deadlineMicros - loop.nowMicros())), this::wake);
+  }
+
+  private void wake() {
+    if (open.contains(newest)) {
+      recordRefusal(newest, unavailable("No receipt came in time."));
+    }
+    if (loop.nowMicros() >= deadlineMicros) {
+      open.forEach(attempt -> outcomes().record(attempt.positions, null));
+      settle(outcomes().outcome(trouble));
+    } else {
+      wakeIn(Micros.NEVER);
+      if (outcomes().wantsResend() && !inLine) {
+        inLine = true;
+        limiter.join(this);
+      }
+    }
+  }
+
+  /** A node that is only overloaded is as good as any other. */
+  private void recordRefusal(Attempt attempt, Receipt.Refused why) {
+    limiter.failed(attempt.choice.node(), attempt.sentAtMicros, why);
+    if (why.refusal() != Refusal.OVERLOADED) {
+      producer.nodeSelector().failed(attempt.choice.node());
+    }
+  }
+
+  private static Receipt.Refused unavailable(String why) {
+    return new Receipt.Refused(Refusal.UNAVAILABLE, "No node could be reached. " + why);
+  }
+
+  /**
+   * {@code receipts} is null if there are none; {@code left} is whether the node may have read it.
+   */
+  private void onEnd(Attempt attempt, Receipts receipts, boolean left) {
+    open.remove(attempt);
+    boolean conclusive = receipts != null && isConclusive(receipts);
+    if (!conclusive) {
+      recordRefusal(
+          attempt,
+          receipts != null
+                  && receipts.usual() instanceof Receipt.Refused refused
+                  && !BatchOutcomes.isConclusive(refused)
+              ? refused
+              : unavailable(trouble));
+    } else if (loop.nowMicros() < attempt.sentAtMicros + TIMEOUT_MICROS) {
+      producer.nodeSelector().succeeded(attempt.choice.node());
+      limiter.saved(attempt.choice.node(), attempt.bytes);
+    }
+    limiter.ended(attempt.choice.node(), attempt.bytes);
+    if (left) {
+      listener.onAttempt(attempt.choice.node(), attempt.positions, receipts);
+    }
+    if (settled) {
+      tellIfDone();
+    } else if (conclusive && outcomes == null) {
+      settle(receipts);
+    } else {
+      if (left) {
+        outcomes().record(attempt.positions, receipts);
+      }
+      review(attempt);
+    }
+  }
+
+  private void review(Attempt ended) {
+    if (outcomes().wantsResend()) {
+      if (ended == newest) {
+        wakeIn(newest.sentAtMicros + BETWEEN_TRIES_MICROS - loop.nowMicros());
+      }
+    } else if (open.isEmpty() || outcomes.isCertain()) {
+      settle(outcomes.outcome(trouble));
+    }
+  }
+
+  private void settle(Receipts outcome) {
+    settled = true;
+    timer.cancel();
+    producer.release(run.length);
+    listener.onSettled(outcome);
+    tellIfDone();
+  }
+
+  private void tellIfDone() {
+    if (open.isEmpty()) {
+      listener.onDone();
+    }
+  }
+
+  private boolean isConclusive(Receipts receipts) {
+    return (BatchOutcomes.isConclusive(receipts.usual()) || receipts.exceptions().size() == count)
+        && receipts.exceptions().values().stream().allMatch(BatchOutcomes::isConclusive);
+  }
+
+  private BatchOutcomes outcomes() {
+    if (outcomes == null) {
+      outcomes = new BatchOutcomes(count);
+    }
+    return outcomes;
+  }
+
+  private final class Attempt implements PendingCall<Receipts> {
+    private final NodeSelector.Choice choice;
+    private final int[] positions;
+    private final int bytes;
+    private final long sentAtMicros = loop.nowMicros();
+
+    Attempt(NodeSelector.Choice choice, int[] positions, int bytes) {
+      this.bytes = bytes;
+      this.choice = choice;
+      this.positions = positions;
+    }
+
+    @Override
+    public void onReply(Receipts receipts) {
+      onEnd(this, receipts, true);
+    }
+
+    @Override
+    public void onRejected(Frame.ErrorCode problem, String detail) {
+      Refusal refusal =
+          switch (problem) {
+            case MALFORMED -> Refusal.MALFORMED;
+            case OVERLOADED -> Refusal.OVERLOADED;
+            default -> Refusal.UNAVAILABLE;
+          };
+      onReply(new Receipts(new Receipt.Refused(refusal, detail), Map.of()));
+    }
+
+    @Override
+    public void onLost(boolean mayHaveArrived, String why) {
+      trouble = why;
+      onEnd(this, null, mayHaveArrived);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.tidemark.client;
+
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
+import io.tidemark.event.Refusal;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** What is known of each event of a batch, from all its attempts together. */
+final class BatchOutcomes {
+  private final int count;
+  private final Receipt[] known;
+
+  /** Neither saved nor refused for good. */
+  private final BitSet wanted = new BitSet();
+
+  /** In an attempt that ended without saying whether it saved them. */
+  private final BitSet doubtful = new BitSet();
+
+  BatchOutcomes(int count) {
+    this.count = count;
+    this.known = new Receipt[count];
+    wanted.set(0, count);
+  }
+
+  /** Whether a receipt leaves nothing to gain from another try. */
+  static boolean isConclusive(Receipt receipt) {
+    return receipt instanceof Receipt.Saved
+        || receipt instanceof Receipt.Refused refused && !refused.refusal().tryAnotherNode();
+  }
+
+  /** Takes an attempt's end, in the terms of {@link BatchListener#onAttempt}. */
+  void record(int[] positions, Receipts receipts) {
+    for (int i = 0; i < (positions == null ? count : positions.length); i++) {
+      int position = positions == null ? i : positions[i];
+      Receipt receipt = receipts == null ? null : receipts.get(i);
+      if (receipt == null || receipt instanceof Receipt.Unknown) {
+        doubtful.set(position);
+      } else if (wanted.get(position) || receipt instanceof Receipt.Saved && !isCertain(position)) {
+        known[position] = receipt;
+        wanted.set(position, !isConclusive(receipt));
+      }
+    }
+  }
+
+  boolean wantsResend() {
+    return !wanted.isEmpty();
+  }
+
+  /** The events to send again; null for all. */
+  int[] toResend() {
+    return wanted.cardinality() == count ? null : wanted.stream().toArray();
+  }
+
+  /** Whether no attempt that is still open could change the outcome. */
+  boolean isCertain() {
+    return IntStream.range(0, count).allMatch(this::isCertain);
+  }
+
+  /** Saved, or so wrong in itself that every node refuses every copy. */
+  private boolean isCertain(int position) {
+    return known[position] instanceof Receipt.Saved
+        || known[position] instanceof Receipt.Refused refused
+            && (refused.refusal() == Refusal.MALFORMED
+                || refused.refusal() == Refusal.TOO_UNCERTAIN);
+  }
+
+  /** {@code trouble} is why the last attempt without receipts failed. */
+  Receipts outcome(String trouble) {
+    Receipt usual = outcome(0, trouble);
+    Map<Integer, Receipt> exceptions = new HashMap<>();
+    for (int position = 1; position < count; position++) {
+      Receipt receipt = outcome(position, trouble);
+      if (!receipt.equals(usual)) {
+        exceptions.put(position, receipt);
+      }
+    }
+    return new Receipts(usual, exceptions);
+  }
+
+  private Receipt outcome(int position, String trouble) {
+    Receipt receipt = known[position];
+    if (doubtful.get(position) && !isCertain(position)) {
+      String last =
+          receipt instanceof Receipt.Refused refused
+              ? "Another was refused: " + refused.detail()
+              : trouble;
+      return new Receipt.Unknown(
+          "A copy may have been saved; look the event up, or send it again with the same 'sent'. "
+              + last);
+    }
+    return receipt != null
+        ? receipt
+        : new Receipt.Refused(Refusal.UNAVAILABLE, "No node could be reached. " + trouble);
+  }
+}

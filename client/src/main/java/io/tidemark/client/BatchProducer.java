@@ -1,0 +1,92 @@
+package io.tidemark.client;
+
+import io.tidemark.binary.Frame;
+import io.tidemark.cluster.MemberState;
+import java.util.concurrent.Semaphore;
+
+/** Starts each batch's {@link BatchDelivery}, and bounds the bytes that have not settled. */
+final class BatchProducer {
+  private final SelectorLoop loop;
+  private final ClusterMetadata nodes;
+  private final InFlightLimiter limiter;
+  private final NodeSelector nodeSelector;
+  private final long deadlineMicros;
+  private final int maxBytes;
+  private final Semaphore room;
+  private volatile boolean draining;
+
+  BatchProducer(SelectorLoop loop, ClusterMetadata nodes, ClientConfig config) {
+    this.loop = loop;
+    this.nodes = nodes;
+    this.limiter = new InFlightLimiter(nodes.layout().nodes(MemberState.ACTIVE), loop);
+    nodes.onChange(() -> limiter.setTargets(nodes.layout().nodes(MemberState.ACTIVE)));
+    this.nodeSelector = new NodeSelector(nodes, limiter, loop);
+    this.deadlineMicros = config.deadline.toNanos() / 1000;
+    this.maxBytes = config.maxBytesInFlight;
+    this.room = new Semaphore(maxBytes);
+  }
+
+  /** The largest batch that can ever be sent. */
+  int maxBatchBytes() {
+    return Math.min(
+        maxBytes, Frame.MAX_REQUEST_BYTES - Frame.SUBMIT.header(Long.MAX_VALUE, 0).length);
+  }
+
+  boolean tryReserve(int bytes) {
+    return room.tryAcquire(bytes) && keep(bytes);
+  }
+
+  /** Waits for room, which every deadline makes. The loop itself can't wait, and may get false. */
+  boolean reserve(int bytes) {
+    if (loop.isCurrent()) {
+      return tryReserve(bytes);
+    }
+    room.acquireUninterruptibly(bytes);
+    return keep(bytes);
+  }
+
+  /** Asked only once the room is held: so either {@link #drain} waits for it, or this throws. */
+  private boolean keep(int bytes) {
+    if (draining) {
+      room.release(bytes);
+      throw new TidemarkException(TidemarkException.CLOSED);
+    }
+    return true;
+  }
+
+  void release(int bytes) {
+    room.release(bytes);
+  }
+
+  /** Takes nothing more, and waits until nothing is in flight. */
+  void drain() {
+    draining = true;
+    room.acquireUninterruptibly(maxBytes);
+    room.release(maxBytes);
+  }
+
+  /** Any thread may call it, with room reserved for the run. */
+  void deliver(int node, byte[] run, int count, BatchListener listener) {
+    loop.execute(() -> limiter.join(new BatchDelivery(this, node, run, count, listener)));
+  }
+
+  SelectorLoop loop() {
+    return loop;
+  }
+
+  InFlightLimiter limiter() {
+    return limiter;
+  }
+
+  NodeSelector nodeSelector() {
+    return nodeSelector;
+  }
+
+  NodeConnection connectionTo(int node) {
+    return nodes.forSending(node).connection();
+  }
+
+  long deadlineMicros() {
+    return deadlineMicros;
+  }
+}

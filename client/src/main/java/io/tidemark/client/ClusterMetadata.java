@@ -1,0 +1,218 @@
+package io.tidemark.client;
+
+import io.tidemark.binary.ClusterDirectory;
+import io.tidemark.binary.Frame;
+import io.tidemark.binary.Welcome;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The cluster as one client sees it. Each node gets two links, so that a receipt never queues
+ * behind a large answer, nor an ask behind a batch.
+ *
+ * <p>Nodes announce changes to the members on every open connection, and the client then fetches
+ * the directory again. While no connection is open, it asks by itself now and then.
+ */
+final class ClusterMetadata {
+  private static final long REFRESH_PERIOD_MICROS = 5 * Micros.SECOND;
+
+  /** What a seed has told us. */
+  record Bootstrap(String address, Welcome welcome, ClusterDirectory directory) {}
+
+  private final SelectorLoop loop;
+  private final ClientConfig config;
+  private final Bootstrap seed;
+  private final int region;
+  private final List<NodeLink> forSending = new ArrayList<>();
+  private final List<NodeLink> forReading = new ArrayList<>();
+  private final List<Runnable> listeners = new ArrayList<>();
+  private volatile Layout layout;
+  private List<String> addresses;
+  private long refreshedAtMicros;
+  private int newestAnnounced;
+  private int nextToIntroduce;
+
+  ClusterMetadata(SelectorLoop loop, ClientConfig config, Bootstrap seed) {
+    this.loop = loop;
+    this.config = config;
+    this.seed = seed;
+    this.layout = seed.directory().layout();
+    this.addresses = seed.directory().addresses();
+    Cluster cluster = layout.cluster();
+    this.region =
+        config.region == null
+            ? cluster.region(seed.welcome().node())
+            : cluster.regions().names().indexOf(config.region);
+    if (region < 0) {
+      throw new IllegalArgumentException(
+          "There is no region '%s'; choose one of %s."
+              .formatted(config.region, cluster.regions().names()));
+    }
+    addLinks();
+    loop.execute(() -> loop.every(REFRESH_PERIOD_MICROS, this::refreshIfOutOfTouch));
+  }
+
+  /** Asks the node at {@code address} about its cluster. Call it on the loop. */
+  static CompletableFuture<Bootstrap> introduce(
+      SelectorLoop loop, ClientConfig config, String address) {
+    NodeConnection seed = new NodeConnection(loop, config, address, 0, welcome -> true);
+    return seed.call(Frame.DESCRIBE, new WireWriter(), ClusterDirectory::read)
+        .thenCombine(
+            seed.welcome(), (directory, welcome) -> new Bootstrap(address, welcome, directory))
+        .whenComplete((introduction, failure) -> seed.close("Done"));
+  }
+
+  /** The newest that this client knows. Any thread may call it. */
+  Layout layout() {
+    return layout;
+  }
+
+  /** The listener is called on the loop, after {@link #layout} has changed. */
+  void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  int region() {
+    return region;
+  }
+
+  Welcome rights() {
+    return seed.welcome();
+  }
+
+  NodeLink forSending(int node) {
+    return forSending.get(node);
+  }
+
+  NodeLink forReading(int node) {
+    return forReading.get(node);
+  }
+
+  /** The active nodes, from the nearest region to the farthest. */
+  IntStream byDistance() {
+    return Arrays.stream(layout.cluster().regions().byDistanceFrom(region))
+        .flatMap(each -> Arrays.stream(layout.nodesIn(each)));
+  }
+
+  void close(String why) {
+    links().forEach(link -> link.close(why));
+  }
+
+  private Stream<NodeLink> links() {
+    return Stream.concat(forSending.stream(), forReading.stream());
+  }
+
+  private void addLinks() {
+    for (int next = forSending.size(); next < addresses.size(); next++) {
+      int node = next;
+      forSending.add(new NodeLink(loop, () -> open(node)));
+      forReading.add(new NodeLink(loop, () -> open(node)));
+    }
+  }
+
+  private NodeConnection open(int node) {
+    Cluster cluster = layout.cluster();
+    long delay =
+        config.simulateDistance
+            ? cluster.regions().roundTripMicros(region, cluster.region(node)) / 2
+            : 0;
+    NodeConnection connection =
+        new NodeConnection(
+            loop,
+            config,
+            addressOf(node),
+            delay,
+            welcome -> welcome.node() == node && welcome.cluster() == seed.welcome().cluster());
+    connection.onLayoutVersion(
+        version -> {
+          if (version > Math.max(newestAnnounced, layout.version())) {
+            newestAnnounced = version;
+            describe(connection);
+          }
+        });
+    // A node that can't be reached may have been removed, or replaced at another address.
+    connection
+        .welcome()
+        .exceptionally(
+            failure -> {
+              refresh();
+              return null;
+            });
+    return connection;
+  }
+
+  /** The seed's address is known to work, even through a tunnel, until that node moves. */
+  private String addressOf(int node) {
+    boolean isSeed =
+        node == seed.welcome().node()
+            && addresses.get(node).equals(seed.directory().addresses().get(node));
+    return isSeed ? seed.address() : addresses.get(node);
+  }
+
+  private void refreshIfOutOfTouch() {
+    if (newestAnnounced > layout.version() || links().noneMatch(NodeLink::isOpen)) {
+      refresh();
+    }
+  }
+
+  private void refresh() {
+    if (loop.nowMicros() < refreshedAtMicros + REFRESH_PERIOD_MICROS / 2) {
+      return;
+    }
+    refreshedAtMicros = loop.nowMicros();
+    List<NodeLink> open = links().filter(NodeLink::isOpen).toList();
+    if (open.isEmpty()) {
+      reintroduce();
+    } else {
+      describe(open.get(ThreadLocalRandom.current().nextInt(open.size())).connection());
+    }
+  }
+
+  private void describe(NodeConnection connection) {
+    connection
+        .call(Frame.DESCRIBE, new WireWriter(), ClusterDirectory::read)
+        .thenAccept(this::adopt);
+  }
+
+  /** The seeds are tried too: one may be a name that leads to whichever nodes there are now. */
+  private void reintroduce() {
+    List<String> known =
+        Stream.concat(config.seeds.stream(), byDistance().mapToObj(this::addressOf))
+            .distinct()
+            .toList();
+    introduce(loop, config, known.get(nextToIntroduce++ % known.size()))
+        .thenAccept(
+            other -> {
+              if (other.welcome().cluster() == seed.welcome().cluster()) {
+                adopt(other.directory());
+              }
+            });
+  }
+
+  private void adopt(ClusterDirectory directory) {
+    if (directory.history().size() < layout.version()) {
+      return;
+    }
+    Layout newer = layout.upTo(directory.history());
+    addresses = directory.addresses();
+    if (newer.version() > layout.version()) {
+      addLinks();
+      layout = newer;
+      for (int node : newer.nodes(MemberState.REMOVED)) {
+        Stream.of(forSending(node), forReading(node))
+            .forEach(link -> link.close("The node has been removed"));
+      }
+      listeners.forEach(Runnable::run);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.tidemark.client;
+
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Refusal;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Gathers single events, from any threads, into batches for one node. */
+final class EventAccumulator {
+  private static final int FULL_BYTES = 128 << 10;
+
+  /** More than any event that {@link #fits} can take. */
+  private static final int MAX_EVENT_BYTES = 640;
+
+  private final BatchProducer producer;
+  private final int node;
+  private final long lingerMicros;
+  private final EventWriter run = new EventWriter(1024);
+  private List<CompletableFuture<Receipt>> futures = new ArrayList<>();
+
+  EventAccumulator(BatchProducer producer, int node, long lingerMicros) {
+    this.producer = producer;
+    this.node = node;
+    this.lingerMicros = lingerMicros;
+  }
+
+  CompletableFuture<Receipt> add(Event event) {
+    if (!fits(event.id())
+        || !fits(event.key())
+        || event.kind() == null
+        || event.device() != null && !fits(event.device())) {
+      return refuse(
+          Refusal.MALFORMED,
+          "An event needs a kind, and an id and a key of 1 to "
+              + Event.MAX_NAME_LENGTH
+              + " characters; so does its device, if it has one.");
+    }
+    if (!producer.reserve(MAX_EVENT_BYTES)) {
+      return refuse(
+          Refusal.OVERLOADED,
+          "Too much is in flight, and a callback can't wait for room. Send from another thread.");
+    }
+    // Whole milliseconds, so that neighbours in a batch share one value on the wire.
+    return append(
+        event.sent() != null ? event : event.withSent(System.currentTimeMillis() * Micros.MILLI));
+  }
+
+  private synchronized CompletableFuture<Receipt> append(Event event) {
+    int before = run.size();
+    run.add(event);
+    producer.release(MAX_EVENT_BYTES - (run.size() - before));
+    CompletableFuture<Receipt> future = new CompletableFuture<>();
+    futures.add(future);
+    if (run.size() >= FULL_BYTES) {
+      flush();
+    } else if (run.count() == 1) {
+      producer.loop().execute(() -> producer.loop().schedule(lingerMicros, this::flush));
+    }
+    return future;
+  }
+
+  synchronized void flush() {
+    if (run.count() > 0) {
+      List<CompletableFuture<Receipt>> waiting = futures;
+      producer.deliver(
+          node,
+          run.toBytes(),
+          run.count(),
+          outcome -> {
+            for (int position = 0; position < waiting.size(); position++) {
+              waiting.get(position).complete(outcome.get(position));
+            }
+          });
+      futures = new ArrayList<>();
+      run.clear();
+    }
+  }
+
+  private static boolean fits(String name) {
+    return name != null && name.length() <= Event.MAX_NAME_LENGTH;
+  }
+
+  private static CompletableFuture<Receipt> refuse(Refusal refusal, String detail) {
+    return CompletableFuture.completedFuture(new Receipt.Refused(refusal, detail));
+  }
+}

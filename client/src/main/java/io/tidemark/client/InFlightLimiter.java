@@ -1,0 +1,140 @@
+package io.tidemark.client;
+
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Refusal;
+import io.tidemark.time.Alarm;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps a backlog in the client, where it costs the cluster nothing. Each node has a limit on the
+ * bytes that it owes receipts for, which halves when it refuses or is slow and grows as it saves.
+ * Batches that find no room wait in one line, oldest first. So the tries that a struggling cluster
+ * sees do not grow with the number of batches that wait.
+ */
+final class InFlightLimiter {
+  /** A batch that wants to be sent. */
+  interface Waiter {
+    long deadlineMicros();
+
+    /** When it is no longer worth sending. */
+    long lastCallMicros();
+
+    /** Some node has room. */
+    void onTurn();
+
+    void onTooLate(Receipt.Refused why);
+  }
+
+  private static final long MAX_BYTES = 8 << 20;
+  private static final long MIN_BYTES = 8 << 10;
+
+  /** How long a node is left alone after it has let a batch down. */
+  private static final long REST_MICROS = 30 * Micros.MILLI;
+
+  /** If a batch was saved this recently, the cluster works and is only too slow. */
+  private static final long RECENTLY_MICROS = 2 * Micros.SECOND;
+
+  private static final Receipt.Refused OVERLOADED =
+      new Receipt.Refused(
+          Refusal.OVERLOADED,
+          "The cluster takes less than this client is given. Slow down, and send it again.");
+
+  private record NodeLimit(long deadlineMicros, long order, Waiter waiter) {}
+
+  private final Loop loop;
+  private final Alarm alarm;
+  private long[] limit = {};
+  private long[] owed = {};
+  private long[] cutAt = {};
+  private int[] targets;
+  private final Queue<NodeLimit> line =
+      new PriorityQueue<>(
+          Comparator.comparingLong(NodeLimit::deadlineMicros).thenComparing(NodeLimit::order));
+  private long joined;
+  private long savedAtMicros = Micros.BEGINNING;
+  private Receipt.Refused lastRefusal = OVERLOADED;
+
+  InFlightLimiter(int[] targets, Loop loop) {
+    this.loop = loop;
+    alarm = new Alarm(loop, this::callNext);
+    setTargets(targets);
+  }
+
+  /** Names the nodes that take events, in ascending order. */
+  void setTargets(int[] nodes) {
+    targets = nodes;
+    int known = limit.length;
+    int size = Math.max(known, nodes[nodes.length - 1] + 1);
+    limit = Arrays.copyOf(limit, size);
+    owed = Arrays.copyOf(owed, size);
+    cutAt = Arrays.copyOf(cutAt, size);
+    Arrays.fill(limit, known, size, MAX_BYTES);
+    Arrays.fill(cutAt, known, size, Micros.BEGINNING);
+  }
+
+  boolean hasRoom(int node) {
+    return owed[node] < limit[node] && loop.nowMicros() >= cutAt[node] + REST_MICROS;
+  }
+
+  /** Gives the waiter its turn, at once if it can. */
+  void join(Waiter waiter) {
+    if (line.isEmpty() && anyHasRoom()) {
+      waiter.onTurn();
+    } else {
+      line.add(new NodeLimit(waiter.deadlineMicros(), joined++, waiter));
+      alarm.ringBy(loop.nowMicros() + REST_MICROS / 3);
+    }
+  }
+
+  void sent(int node, int bytes) {
+    owed[node] += bytes;
+  }
+
+  /** An attempt is over, however it went. */
+  void ended(int node, int bytes) {
+    owed[node] -= bytes;
+    if (!line.isEmpty()) {
+      alarm.ringBy(loop.nowMicros());
+    }
+  }
+
+  void saved(int node, int bytes) {
+    limit[node] = Math.min(MAX_BYTES, limit[node] + bytes / 2);
+    savedAtMicros = loop.nowMicros();
+  }
+
+  /** Attempts that left before the last cut tell nothing new, so one trouble makes one cut. */
+  void failed(int node, long sentAtMicros, Receipt.Refused why) {
+    lastRefusal = why;
+    if (sentAtMicros > cutAt[node]) {
+      limit[node] = Math.max(MIN_BYTES, Math.min(limit[node], owed[node]) / 2);
+      cutAt[node] = loop.nowMicros();
+    }
+  }
+
+  private void callNext() {
+    while (!line.isEmpty()) {
+      if (line.peek().waiter().lastCallMicros() <= loop.nowMicros()) {
+        line.remove()
+            .waiter()
+            .onTooLate(
+                loop.nowMicros() - savedAtMicros < RECENTLY_MICROS ? OVERLOADED : lastRefusal);
+      } else if (anyHasRoom()) {
+        line.remove().waiter().onTurn();
+      } else {
+        alarm.ringBy(loop.nowMicros() + REST_MICROS / 3);
+        return;
+      }
+    }
+  }
+
+  private boolean anyHasRoom() {
+    return IntStream.of(targets).anyMatch(this::hasRoom);
+  }
+}

@@ -1,0 +1,233 @@
+package io.tidemark.client;
+
+import io.tidemark.binary.Frame;
+import io.tidemark.binary.Welcome;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+
+/** One connection to one node: the greeting, then calls and their replies. It is never reopened. */
+final class NodeConnection {
+  private static final long CONNECT_TIMEOUT_MICROS = 5 * Micros.SECOND;
+
+  /** A node that owes a reply and says nothing for this long is taken as gone. */
+  private static final long SILENCE_MICROS = 20 * Micros.SECOND;
+
+  private static final long MAX_UNSENT_BYTES = 2L * Frame.MAX_REQUEST_BYTES;
+
+  private record Pending<T>(Function<WireReader, T> decoder, PendingCall<T> call) {
+    Runnable decode(WireReader body) {
+      T reply = decoder.apply(body);
+      return () -> call.onReply(reply);
+    }
+  }
+
+  private final SelectorLoop loop;
+  private final String address;
+  private final Predicate<Welcome> isExpected;
+  private final long delayMicros;
+  private final FrameSocket socket;
+  private final Cancellable watchdog;
+  private final CompletableFuture<Welcome> welcome = new CompletableFuture<>();
+  private final Map<Long, Pending<?>> pending = new LinkedHashMap<>();
+  private final List<Runnable> untilWelcome = new ArrayList<>();
+  private long lastCall = Frame.CONNECTION;
+  private long heardAtMicros;
+  private boolean closed;
+  private boolean saidGoodbye;
+  private IntConsumer onLayoutVersion = version -> {};
+
+  /** {@code delayMicros} is the simulated time that traffic takes each way. */
+  NodeConnection(
+      SelectorLoop loop,
+      ClientConfig config,
+      String address,
+      long delayMicros,
+      Predicate<Welcome> isExpected) {
+    this.loop = loop;
+    this.address = address;
+    this.delayMicros = delayMicros;
+    this.isExpected = isExpected;
+    this.heardAtMicros = loop.nowMicros();
+    this.watchdog = loop.every(Micros.SECOND, this::checkSilence);
+    this.socket =
+        new FrameSocket(
+            loop,
+            frame -> travel(() -> onFrame(new WireReader(frame))),
+            why -> travel(() -> close(why)));
+    socket.connect(address, config.tls);
+    socket.write(ByteBuffer.allocate(Integer.BYTES).putInt(Frame.MAGIC).array());
+    write(
+        Frame.HELLO,
+        Frame.CONNECTION,
+        new WireWriter().varint(Frame.VERSION).optional(config.token).toBytes());
+  }
+
+  /** Completes when the node has greeted us, or can't be reached. */
+  CompletableFuture<Welcome> welcome() {
+    return welcome;
+  }
+
+  /** The listener hears the version of the node's layout, whenever that has changed. */
+  void onLayoutVersion(IntConsumer listener) {
+    onLayoutVersion = listener;
+  }
+
+  boolean isOpen() {
+    return !closed && welcome.isDone();
+  }
+
+  /** Whether the node has said that it is shutting down. */
+  boolean saidGoodbye() {
+    return saidGoodbye;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Returns a way to withdraw the call. It is told of its end only in a later turn. */
+  <T> Cancellable call(
+      Frame type, byte[] body, Function<WireReader, T> decoder, PendingCall<T> call) {
+    if (closed || socket.unsentBytes() > MAX_UNSENT_BYTES) {
+      return loop.schedule(0, () -> call.onLost(false, address + " is not taking requests."));
+    }
+    if (pending.isEmpty() && isOpen()) {
+      heardAtMicros = loop.nowMicros();
+    }
+    long id = ++lastCall;
+    pending.put(id, new Pending<>(decoder, call));
+    send(type, id, body);
+    return () -> {
+      if (pending.remove(id) != null) {
+        send(Frame.CANCEL, id, new byte[0]);
+      }
+    };
+  }
+
+  /** The same, for a caller that only needs the reply or an exception. */
+  <T> CompletableFuture<T> call(Frame type, WireWriter body, Function<WireReader, T> decoder) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    call(
+        type,
+        body.toBytes(),
+        decoder,
+        new PendingCall<T>() {
+          @Override
+          public void onReply(T reply) {
+            future.complete(reply);
+          }
+
+          @Override
+          public void onRejected(Frame.ErrorCode problem, String detail) {
+            future.completeExceptionally(new TidemarkException(detail));
+          }
+
+          @Override
+          public void onLost(boolean mayHaveArrived, String why) {
+            future.completeExceptionally(new TidemarkException(why));
+          }
+        });
+    return future;
+  }
+
+  void close(String cause) {
+    if (closed) {
+      return;
+    }
+    boolean wasOpen = isOpen();
+    String why = address + ": " + cause + (cause.endsWith(".") ? "" : ".");
+    closed = true;
+    socket.close();
+    watchdog.cancel();
+    untilWelcome.clear();
+    welcome.completeExceptionally(new TidemarkException(why));
+    pending.values().forEach(each -> loop.execute(() -> each.call().onLost(wasOpen, why)));
+    pending.clear();
+  }
+
+  /** Nothing leaves before the welcome, so a failure until then has surely saved nothing. */
+  private void send(Frame type, long id, byte[] body) {
+    if (isOpen()) {
+      travel(() -> write(type, id, body));
+    } else {
+      untilWelcome.add(() -> send(type, id, body));
+    }
+  }
+
+  private void write(Frame type, long id, byte[] body) {
+    socket.write(type.header(id, body.length));
+    socket.write(body);
+  }
+
+  private void travel(Runnable arrival) {
+    if (delayMicros == 0) {
+      arrival.run();
+    } else {
+      loop.schedule(delayMicros, arrival);
+    }
+  }
+
+  private void onFrame(WireReader frame) {
+    heardAtMicros = loop.nowMicros();
+    try {
+      Frame type = frame.oneOf(Frame.values());
+      long id = frame.varint();
+      if (type == Frame.GOODBYE) {
+        saidGoodbye = true;
+      } else if (type == Frame.MEMBERS) {
+        onLayoutVersion.accept(frame.natural());
+      } else if (id == Frame.CONNECTION) {
+        onGreeting(type, frame);
+      } else if (pending.containsKey(id)) {
+        Runnable tell =
+            type == Frame.ERROR
+                ? rejection(pending.get(id).call(), frame)
+                : pending.get(id).decode(frame);
+        pending.remove(id);
+        loop.execute(tell);
+      }
+    } catch (MalformedException e) {
+      close("The reply can't be read. " + e.getMessage());
+    }
+  }
+
+  private static Runnable rejection(PendingCall<?> call, WireReader error) {
+    Frame.ErrorCode problem = error.oneOf(Frame.ErrorCode.values());
+    String detail = error.string();
+    return () -> call.onRejected(problem, detail);
+  }
+
+  private void onGreeting(Frame type, WireReader body) {
+    if (type != Frame.WELCOME) {
+      body.oneOf(Frame.ErrorCode.values());
+      close(body.string());
+      return;
+    }
+    Welcome greeting = Welcome.read(body);
+    if (!isExpected.test(greeting)) {
+      close("Another node, or another cluster, is at this address");
+    } else if (welcome.complete(greeting)) {
+      untilWelcome.forEach(Runnable::run);
+      untilWelcome.clear();
+    }
+  }
+
+  private void checkSilence() {
+    long limit = isOpen() ? SILENCE_MICROS : CONNECT_TIMEOUT_MICROS;
+    if ((!isOpen() || !pending.isEmpty()) && loop.nowMicros() - heardAtMicros > limit) {
+      close("No reply for " + Micros.format(limit));
+    }
+  }
+}

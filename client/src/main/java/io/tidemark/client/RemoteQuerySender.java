@@ -1,0 +1,74 @@
+package io.tidemark.client;
+
+import io.tidemark.binary.Frame;
+import io.tidemark.query.Answer;
+import io.tidemark.query.AnswerCodec;
+import io.tidemark.query.Query;
+import io.tidemark.query.QueryCodec;
+import io.tidemark.query.QuerySender;
+import io.tidemark.time.Cancellable;
+import io.tidemark.wire.WireWriter;
+import java.util.function.Consumer;
+
+/** Carries a query straight to its owner or, while that can't be reached, through another node. */
+final class RemoteQuerySender implements QuerySender {
+  private final ClusterMetadata nodes;
+
+  RemoteQuerySender(ClusterMetadata nodes) {
+    this.nodes = nodes;
+  }
+
+  @Override
+  public Cancellable ask(int node, Query query, long waitMicros, Consumer<Answer> reply) {
+    byte[] body =
+        QueryCodec.write(new WireWriter().varint(node).varint(waitMicros), query).toBytes();
+    Asked asked = new Asked(reply);
+    asked.call =
+        nodes.forReading(wayTo(node)).connection().call(Frame.ASK, body, AnswerCodec::read, asked);
+    return asked;
+  }
+
+  private int wayTo(int owner) {
+    if (nodes.forReading(owner).probe()) {
+      return owner;
+    }
+    return nodes
+        .byDistance()
+        .filter(node -> nodes.forReading(node).probe())
+        .findFirst()
+        .orElse(owner);
+  }
+
+  private static final class Asked implements PendingCall<Answer>, Cancellable {
+    private Consumer<Answer> reply;
+    private Cancellable call;
+
+    Asked(Consumer<Answer> reply) {
+      this.reply = reply;
+    }
+
+    @Override
+    public void onReply(Answer answer) {
+      reply.accept(answer);
+    }
+
+    @Override
+    public void onRejected(Frame.ErrorCode problem, String detail) {
+      reply.accept(
+          problem == Frame.ErrorCode.OVERLOADED
+              ? new Answer.Unavailable(detail)
+              : new Answer.Invalid(detail));
+    }
+
+    @Override
+    public void onLost(boolean mayHaveArrived, String why) {
+      reply.accept(new Answer.Unavailable(why));
+    }
+
+    @Override
+    public void cancel() {
+      reply = answer -> {};
+      call.cancel();
+    }
+  }
+}

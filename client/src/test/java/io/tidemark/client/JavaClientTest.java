@@ -1,0 +1,414 @@
+package io.tidemark.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.binary.Frame;
+import io.tidemark.cluster.Layout;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Kind;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
+import io.tidemark.event.Refusal;
+import io.tidemark.query.Answer;
+import io.tidemark.query.AnswerCodec;
+import io.tidemark.query.Interest;
+import io.tidemark.query.Position;
+import io.tidemark.query.Query;
+import io.tidemark.query.QueryCodec;
+import io.tidemark.query.Subscription;
+import io.tidemark.result.Grade;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Pair;
+import io.tidemark.result.Result;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
+import io.tidemark.server.runtime.Permission;
+import io.tidemark.server.security.Credentials;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import io.tidemark.wire.WireWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The Java client against real processes, with TLS and tokens. */
+@Timeout(180)
+class JavaClientTest {
+  private static final int VICTIM = 0;
+  private static final Duration WAIT = Duration.ofSeconds(60);
+
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) {
+    cluster =
+        LocalCluster.start(
+            new LocalSpec(dir).nodes(3).perProcess(2).alone(Set.of(VICTIM)).secure(true));
+  }
+
+  @BeforeEach
+  void repair() {
+    if (!cluster.running(VICTIM)) {
+      cluster.startNode(VICTIM);
+    }
+    cluster.awaitReady();
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aListenerThatThrowsStillGetsTheLaterWindows() throws Exception {
+    try (TidemarkClient client = connect(cluster.token())) {
+      long window =
+          client
+              .layout()
+              .settings()
+              .windowOf(
+                  ((Receipt.Saved) client.send(Event.signal("s", "thrower")).get())
+                      .stamp()
+                      .midpoint());
+      CompletableFuture<Void> wentOn = new CompletableFuture<>();
+      client.subscribe(
+          Interest.ALL_FINALS.withKeys(KeyFilter.only(List.of("thrower"))),
+          Position.at(window),
+          new Subscription.Listener() {
+            @Override
+            public void onFinal(ResultBlock block, int owner) {
+              throw new IllegalStateException("A listener's own bug.");
+            }
+
+            @Override
+            public void onCompleteBefore(long next) {
+              if (next > window + 2 * Micros.SECOND) {
+                wentOn.complete(null);
+              }
+            }
+
+            @Override
+            public void onEnd(Answer why) {
+              wentOn.completeExceptionally(new AssertionError(why));
+            }
+          });
+      assertThat(wentOn).succeedsWithin(WAIT);
+    }
+  }
+
+  @Test
+  void everySendThatRacesCloseIsAnsweredOrTurnedDown() throws Exception {
+    for (int round = 0; round < 3; round++) {
+      TidemarkClient client =
+          TidemarkClient.connect(config(cluster.token()).maxBytesInFlight(1 << 11));
+      List<CompletableFuture<Receipt>> receipts = new CopyOnWriteArrayList<>();
+      // With so little room, most of the senders are waiting for some when the client closes.
+      List<Thread> senders =
+          Stream.generate(() -> new Thread(() -> sendUntilClosed(client, receipts)))
+              .limit(8)
+              .toList();
+      senders.forEach(Thread::start);
+      client.send(Event.signal("s", "racer")).get();
+      client.close();
+      for (Thread sender : senders) {
+        sender.join();
+      }
+      assertThat(CompletableFuture.allOf(receipts.toArray(CompletableFuture<?>[]::new)))
+          .succeedsWithin(WAIT);
+    }
+  }
+
+  private static void sendUntilClosed(
+      TidemarkClient client, List<CompletableFuture<Receipt>> receipts) {
+    assertThatThrownBy(
+            () -> {
+              while (true) {
+                receipts.add(client.send(Event.signal("s", "racer")));
+              }
+            })
+        .hasMessage("The client is closed.");
+  }
+
+  @Test
+  void nothingIsMissedOrRepeatedWhenTheNearestNodeIsKilledAndTheSubscriberStartsAgain()
+      throws Exception {
+    Finals finals = new Finals();
+    List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
+    Position position;
+    try (TidemarkClient client = connect(cluster.token())) {
+      ResultStream stream =
+          client.subscribe(Interest.ALL_FINALS, Position.at(now() - Micros.SECOND), finals);
+      sendSome(client, receipts);
+      finals.awaitCompleteAfter(now());
+      sendSome(client, receipts);
+      cluster.kill(VICTIM);
+      sendSome(client, receipts);
+      finals.awaitCompleteAfter(now());
+      sendSome(client, receipts);
+      stream.pause();
+      position = stream.position().get();
+    }
+    try (TidemarkClient client = connect(cluster.token())) {
+      client.subscribe(Interest.ALL_FINALS, position, finals);
+      finals.awaitCompleteAfter(now() + Micros.SECOND);
+    }
+
+    assertThat(receipts).allMatch(receipt -> receipt.join() instanceof Receipt.Saved);
+    List<Result> results =
+        finals.results.stream().filter(result -> result.key().startsWith("kill-")).toList();
+    assertThat(results)
+        .extracting(result -> result.key() + "@" + result.window())
+        .doesNotHaveDuplicates();
+    assertThat(results.stream().mapToLong(result -> result.totals().count()).sum())
+        .isEqualTo(receipts.size());
+  }
+
+  @Test
+  void aBatchForAPausedNodeIsSavedElsewhereAndEveryAttemptIsReported() throws Exception {
+    long sent = now();
+    EventWriter run = new EventWriter(64);
+    run.add(Event.authorization("a1", "paused", 700).withSent(sent));
+    run.add(Event.authorization("a2", "", 1).withSent(sent));
+    Attempts attempts = new Attempts();
+    try (TidemarkClient client = connect(cluster.token())) {
+      client.warmUp().get();
+      cluster.pause(VICTIM);
+      try {
+        assertThat(client.trySend(VICTIM, run.toBytes(), run.count(), attempts)).isTrue();
+        assertThat(attempts.outcome.get().get(0)).isInstanceOf(Receipt.Saved.class);
+        assertThat(attempts.outcome.get().get(1))
+            .hasFieldOrPropertyWithValue("refusal", Refusal.MALFORMED);
+        assertThat(attempts.nodes).doesNotContain(VICTIM);
+      } finally {
+        cluster.resume(VICTIM);
+      }
+      attempts.done.get();
+      assertThat(attempts.nodes).containsOnlyOnce(VICTIM);
+
+      Answer.Found found =
+          client.findEvent("paused", Kind.AUTHORIZATION, "a1", sent, WAIT).get().orElseThrow();
+      assertThat(
+              client
+                  .result("paused", found.event().stamp().window(Micros.SECOND), WAIT)
+                  .get()
+                  .totals()
+                  .sum())
+          .isEqualTo(700);
+    }
+  }
+
+  @Test
+  void aHoldKeepsAWindowOpenForEventsWithTheirOwnStamps() throws Exception {
+    // A node that stalls for 400 ms loses its lane, and its holds with it. This one shares its
+    // process with a majority, so nobody can take the lane meanwhile.
+    ClientConfig steady = config(cluster.token()).region(regionOf(VICTIM + 1));
+    try (TidemarkClient client = TidemarkClient.connect(steady)) {
+      client.warmUp().get();
+      long past = now() - 10 * Micros.SECOND;
+      Held refused = client.hold(client.homeNode(), "late", past).get();
+      assertThat(((Held.Not) refused).why().refusal()).isEqualTo(Refusal.FRONTIER_PASSED);
+      long stopped = ((Held.At) client.holdAsFarAs(client.homeNode(), "late", past).get()).from();
+      assertThat(stopped).isGreaterThan(past);
+      long time = stopped + Micros.MILLI;
+      assertThat(client.hold(client.homeNode(), "late", time).get()).isEqualTo(new Held.At(time));
+      Stamp stamp = new Stamp(time, time + 1);
+      long window = stamp.window(Micros.SECOND);
+      assertThat(client.result("held", window, Duration.ofSeconds(3)).get().stage())
+          .isEqualTo(Stage.PROVISIONAL);
+
+      var authorization = client.send(Event.authorization("a", "held", 5).withStamp(stamp));
+      var signal = client.send(Event.signal("s", "held").withStamp(stamp));
+      assertThat(List.of(authorization.get(), signal.get())).containsOnly(new Receipt.Saved(stamp));
+      assertThat(client.liftHold(client.homeNode(), "late").get()).isTrue();
+
+      assertThat(client.result("held", window, WAIT).get().stage()).isEqualTo(Stage.FINAL);
+      assertThat(client.pairs("held", window, Grade.POSSIBLE, null, 10).get().pairs())
+          .containsExactly(new Pair("a", "s", Grade.CERTAIN));
+    }
+  }
+
+  @Test
+  void aStrangerIsToldWhyItIsNotLetIn() throws Exception {
+    assertThatThrownBy(() -> connect("guess"))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("token is missing or unknown");
+    assertThatThrownBy(
+            () ->
+                TidemarkClient.connect(
+                    new ClientConfig(cluster.addresses()).token(cluster.token())))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("certification path");
+    try (TidemarkClient reader = connect(token(Permission.READ))) {
+      assertThatThrownBy(() -> reader.send(Event.signal("s", "m")))
+          .isInstanceOf(TidemarkException.class)
+          .hasMessageContaining("right to send");
+    }
+  }
+
+  @Test
+  void aBadFrameEndsItsConnectionWithAReason() throws Exception {
+    try (RawClient client = new RawClient(cluster)) {
+      client.write(Frame.HELLO, 0, new WireWriter().varint(99));
+      assertThat(client.readError(0)).startsWith("UNSUPPORTED_VERSION").contains("99");
+      assertThat(client.isClosedByNode()).isTrue();
+    }
+    try (RawClient client = new RawClient(cluster)) {
+      client.write(Frame.SUBMIT, 1, new WireWriter());
+      assertThat(client.readError(0)).startsWith("MALFORMED").contains("HELLO");
+    }
+    try (RawClient client = new RawClient(cluster).greet(cluster.token())) {
+      client.write(new WireWriter().int32(-1).toBytes());
+      assertThat(client.readError(0)).startsWith("TOO_LARGE").contains("4294967295", "8388608");
+    }
+  }
+
+  @Test
+  void aBadCallFailsAloneAndAnAskIsForwardedToItsOwner() throws Exception {
+    try (RawClient client = new RawClient(cluster).greet(token(Permission.READ))) {
+      client.write(Frame.SUBMIT, 1, new WireWriter());
+      assertThat(client.readError(1)).startsWith("FORBIDDEN");
+      client.write(Frame.HOLD, 2, new WireWriter().string("name").int64(now()).bool(false));
+      assertThat(client.readError(2)).startsWith("FORBIDDEN");
+      client.write(Frame.ASK, 3, new WireWriter().varint(77));
+      assertThat(client.readError(3)).startsWith("MALFORMED");
+
+      var query =
+          new Query.KeyResult(
+              new Layout(cluster.cluster()).partitionOf("idle"),
+              "idle",
+              cluster.cluster().settings().windowOf(now()));
+      client.write(
+          Frame.ASK,
+          4,
+          QueryCodec.write(new WireWriter().varint(2).varint(10 * Micros.SECOND), query));
+      assertThat(AnswerCodec.read(client.read(Frame.ANSWER, 4)))
+          .hasFieldOrPropertyWithValue("owner", 2);
+    }
+    try (RawClient client = new RawClient(cluster).greet(token(Permission.SEND))) {
+      client.write(Frame.ASK, 1, new WireWriter());
+      assertThat(client.readError(1)).startsWith("FORBIDDEN");
+      client.write(Frame.SUBMIT, 2, new WireWriter().int8(0).varint(50));
+      assertThat(client.readError(2)).startsWith("MALFORMED");
+    }
+  }
+
+  @Test
+  void aFrameWithTooManyEventsIsRefusedWhole() throws Exception {
+    EventWriter run = new EventWriter(1 << 20);
+    for (int i = 0; i <= Frame.MAX_SUBMIT_EVENTS; i++) {
+      run.add(Event.signal("", ""));
+    }
+    try (RawClient client = new RawClient(cluster).greet(token(Permission.SEND))) {
+      client.write(Frame.SUBMIT, 1, new WireWriter().raw(run.toBytes()));
+      assertThat(client.readError(1)).startsWith("MALFORMED").contains("65537 events");
+    }
+  }
+
+  @Test
+  void aHoldNeedsItsOwnRightAndAProperName() throws Exception {
+    try (TidemarkClient sender = connect(token(Permission.SEND));
+        TidemarkClient holder = connect(token(Permission.HOLD))) {
+      assertThat(sender.mayHold()).isFalse();
+      assertThatThrownBy(() -> sender.hold(sender.homeNode(), "h", now()).get())
+          .hasMessageContaining("right to hold");
+      assertThatThrownBy(() -> sender.liftHold(sender.homeNode(), "h").get())
+          .hasMessageContaining("right to hold");
+
+      assertThat(holder.mayHold()).isTrue();
+      Held held = holder.hold(holder.homeNode(), "h".repeat(1 << 20), Micros.NEVER).get();
+      assertThat(((Held.Not) held).why().refusal()).isEqualTo(Refusal.MALFORMED);
+    }
+  }
+
+  private static void sendSome(TidemarkClient client, List<CompletableFuture<Receipt>> receipts) {
+    for (int i = 0; i < 5_000; i++) {
+      receipts.add(client.send(Event.authorization("a" + receipts.size(), "kill-" + i % 100, i)));
+    }
+  }
+
+  private static TidemarkClient connect(String token) throws IOException {
+    return TidemarkClient.connect(config(token));
+  }
+
+  private static ClientConfig config(String token) {
+    return new ClientConfig(cluster.addresses())
+        .region(regionOf(VICTIM))
+        .token(token)
+        .tls(cluster.sslContext());
+  }
+
+  private static String regionOf(int node) {
+    return cluster.cluster().regions().names().get(cluster.cluster().region(node));
+  }
+
+  private static String token(Permission permission) {
+    return new Credentials(cluster.dir()).token(permission);
+  }
+
+  private static long now() {
+    return System.currentTimeMillis() * Micros.MILLI;
+  }
+
+  private static final class Finals implements Subscription.Listener {
+    final List<Result> results = new CopyOnWriteArrayList<>();
+    final BlockingQueue<Long> completeBefore = new LinkedBlockingQueue<>();
+
+    void awaitCompleteAfter(long time) throws InterruptedException {
+      while (completeBefore.take() <= time) {}
+    }
+
+    @Override
+    public void onFinal(ResultBlock block, int owner) {
+      results.addAll(block.toList());
+    }
+
+    @Override
+    public void onCompleteBefore(long window) {
+      completeBefore.add(window);
+    }
+
+    @Override
+    public void onEnd(Answer why) {
+      completeBefore.add(Micros.NEVER);
+    }
+  }
+
+  private static final class Attempts implements BatchListener {
+    final List<Integer> nodes = new CopyOnWriteArrayList<>();
+    final CompletableFuture<Receipts> outcome = new CompletableFuture<>();
+    final CompletableFuture<Void> done = new CompletableFuture<>();
+
+    @Override
+    public void onAttempt(int node, int[] positions, Receipts receipts) {
+      nodes.add(node);
+    }
+
+    @Override
+    public void onSettled(Receipts receipts) {
+      outcome.complete(receipts);
+    }
+
+    @Override
+    public void onDone() {
+      done.complete(null);
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.tidemark.connect;
+
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.TidemarkClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigDef.Importance;
+import org.apache.kafka.common.config.ConfigDef.Range;
+import org.apache.kafka.common.config.ConfigDef.Type;
+import org.apache.kafka.common.config.ConfigDef.ValidString;
+import org.apache.kafka.connect.errors.ConnectException;
+
+/** The connectors' settings. */
+final class ConnectorOptions extends AbstractConfig {
+  static final String VERSION = "0.1.0";
+
+  static final String NODES = "tidemark.nodes";
+  static final String REGION = "tidemark.region";
+  static final String TOKEN = "tidemark.token";
+  static final String AUTHORITY = "tidemark.authority";
+  static final String HOLD_MS = "tidemark.hold.ms";
+  static final String IGNORE = "tidemark.ignore";
+  static final String TOPIC = "topic";
+  static final String FROM = "tidemark.from";
+  static final String FINAL = "tidemark.final";
+
+  /** Set by the sink for each task, and the same after a restart. */
+  static final String TASK = "tidemark.task";
+
+  static final ConfigDef SINK =
+      common()
+          .define(
+              HOLD_MS,
+              Type.LONG,
+              0,
+              Range.atLeast(0),
+              Importance.MEDIUM,
+              "For records with their own stamps: how late, or out of order, they may be. Every final waits this long. 0 places no hold.")
+          .define(
+              IGNORE,
+              Type.LIST,
+              "",
+              Importance.MEDIUM,
+              "Fields to leave out. Any other that an event does not have makes the record malformed.");
+
+  static final ConfigDef SOURCE =
+      common()
+          .define(TOPIC, Type.STRING, Importance.HIGH, "The topic that gets the finals.")
+          .define(
+              FROM,
+              Type.LONG,
+              0,
+              Range.atLeast(0),
+              Importance.MEDIUM,
+              "The first window, in microseconds since the Unix epoch. 0 starts with the oldest that is kept.")
+          .define(
+              FINAL,
+              Type.STRING,
+              "pairs",
+              ValidString.in("pairs", "totals"),
+              Importance.MEDIUM,
+              "'pairs' writes whole results; 'totals' writes the totals alone, and sooner.");
+
+  ConnectorOptions(ConfigDef definition, Map<String, String> values) {
+    super(definition, values, false);
+  }
+
+  private static ConfigDef common() {
+    return new ConfigDef()
+        .define(
+            NODES,
+            Type.LIST,
+            Importance.HIGH,
+            "Addresses of a few nodes, such as http://127.0.0.1:7400.")
+        .define(
+            REGION,
+            Type.STRING,
+            null,
+            Importance.MEDIUM,
+            "The worker's region. By default, that of the first node that answers.")
+        .define(TOKEN, Type.PASSWORD, null, Importance.MEDIUM, "A token, if the cluster has them.")
+        .define(
+            AUTHORITY,
+            Type.STRING,
+            null,
+            Importance.MEDIUM,
+            "A PEM file with the authority that signed the nodes' certificates.");
+  }
+
+  TidemarkClient connect() {
+    ClientConfig config =
+        new ClientConfig(getList(NODES))
+            .region(getString(REGION))
+            .token(getPassword(TOKEN) == null ? null : getPassword(TOKEN).value())
+            .deadline(Duration.ofSeconds(5));
+    try {
+      return TidemarkClient.connect(
+          getString(AUTHORITY) == null ? config : config.trust(Path.of(getString(AUTHORITY))));
+    } catch (IOException e) {
+      throw new ConnectException(e.getMessage(), e);
+    }
+  }
+}

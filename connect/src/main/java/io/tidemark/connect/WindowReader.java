@@ -1,0 +1,79 @@
+package io.tidemark.connect;
+
+import io.tidemark.client.ResultStream;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Interest;
+import io.tidemark.query.Position;
+import io.tidemark.query.Subscription;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Result;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/** A subscription that another thread reads a window at a time. It pauses while that one lags. */
+final class WindowReader implements Subscription.Listener {
+  private static final int WINDOWS_AHEAD = 4;
+
+  private final NavigableMap<Long, List<ResultBlock>> partial = new TreeMap<>();
+  private final BlockingQueue<List<ResultBlock>> whole = new LinkedBlockingQueue<>();
+  private final CompletableFuture<ResultStream> stream = new CompletableFuture<>();
+  private volatile Answer end;
+
+  private WindowReader() {}
+
+  static WindowReader subscribe(TidemarkClient client, Stage stage, long fromMicros) {
+    WindowReader windows = new WindowReader();
+    windows.stream.complete(
+        client.subscribe(
+            new Interest(stage, KeyFilter.ALL, false), Position.at(fromMicros), windows));
+    return windows;
+  }
+
+  /** The next window's results in order of key, or none if it does not come soon. */
+  List<Result> next() throws InterruptedException {
+    if (whole.size() < WINDOWS_AHEAD) {
+      stream.join().resume();
+    }
+    List<ResultBlock> blocks = whole.poll(200, TimeUnit.MILLISECONDS);
+    return blocks == null
+        ? List.of()
+        : blocks.stream()
+            .flatMap(block -> block.toList().stream())
+            .sorted(Comparator.comparing(Result::key))
+            .toList();
+  }
+
+  /** Why no more windows will come, or null. */
+  Answer end() {
+    return whole.isEmpty() ? end : null;
+  }
+
+  @Override
+  public void onFinal(ResultBlock block, int owner) {
+    partial.computeIfAbsent(block.window(), window -> new ArrayList<>()).add(block);
+  }
+
+  @Override
+  public void onCompleteBefore(long window) {
+    whole.addAll(partial.headMap(window).values());
+    partial.headMap(window).clear();
+    if (whole.size() >= WINDOWS_AHEAD) {
+      stream.thenAccept(ResultStream::pause);
+    }
+  }
+
+  @Override
+  public void onEnd(Answer why) {
+    end = why;
+  }
+}

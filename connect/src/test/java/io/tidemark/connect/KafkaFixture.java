@@ -1,0 +1,177 @@
+package io.tidemark.connect;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.connect.cli.ConnectDistributed;
+
+/** A real broker and a real Connect worker, each in a process of its own. */
+final class KafkaFixture implements AutoCloseable {
+  private final Path dir;
+  private final int brokerPort;
+  private final int restPort;
+  private final Process broker;
+  private Process worker;
+
+  KafkaFixture(Path dir) throws IOException {
+    this.dir = Files.createDirectories(dir);
+    int controllerPort;
+    try (var first = new ServerSocket(0);
+        var second = new ServerSocket(0);
+        var third = new ServerSocket(0)) {
+      brokerPort = first.getLocalPort();
+      controllerPort = second.getLocalPort();
+      restPort = third.getLocalPort();
+    }
+    broker =
+        start(
+            "broker",
+            """
+        process.roles=broker,controller
+        node.id=0
+        log.dirs=data
+        listeners=PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d
+        controller.listener.names=CONTROLLER
+        controller.quorum.voters=0@127.0.0.1:%2$d
+        offsets.topic.replication.factor=1
+        offsets.topic.num.partitions=1
+        transaction.state.log.replication.factor=1
+        transaction.state.log.min.isr=1
+        transaction.state.log.num.partitions=1
+        group.initial.rebalance.delay.ms=0
+        """
+                .formatted(brokerPort, controllerPort));
+  }
+
+  String bootstrap() {
+    return "127.0.0.1:" + brokerPort;
+  }
+
+  void createTopic(String name, int partitions) throws Exception {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap()))) {
+      admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1))).all().get();
+    }
+  }
+
+  void startWorker() throws IOException {
+    worker =
+        start(
+            "worker",
+            """
+        bootstrap.servers=%s
+        listeners=http://127.0.0.1:%d
+        group.id=workers
+        plugin.discovery=service_load
+        exactly.once.source.support=enabled
+        key.converter=org.apache.kafka.connect.storage.StringConverter
+        value.converter=org.apache.kafka.connect.json.JsonConverter
+        value.converter.schemas.enable=false
+        config.storage.topic=configs
+        config.storage.replication.factor=1
+        offset.storage.topic=offsets
+        offset.storage.replication.factor=1
+        offset.storage.partitions=1
+        status.storage.topic=statuses
+        status.storage.replication.factor=1
+        status.storage.partitions=1
+        offset.flush.interval.ms=3000
+        session.timeout.ms=6000
+        heartbeat.interval.ms=1000
+        scheduled.rebalance.max.delay.ms=0
+        consumer.session.timeout.ms=6000
+        consumer.heartbeat.interval.ms=1000
+        """
+                .formatted(bootstrap(), restPort));
+  }
+
+  void killWorker() {
+    if (worker != null) {
+      worker.destroyForcibly().onExit().join();
+    }
+  }
+
+  /** Returns false while the worker is still starting. */
+  boolean tryToAdd(String connector, Map<String, String> config) throws InterruptedException {
+    try {
+      var request =
+          HttpRequest.newBuilder(
+                  URI.create(
+                      "http://127.0.0.1:" + restPort + "/connectors/" + connector + "/config"))
+              .header("Content-Type", "application/json")
+              .PUT(
+                  HttpRequest.BodyPublishers.ofString(
+                      new ObjectMapper().writeValueAsString(config)))
+              .build();
+      HttpResponse<String> response =
+          HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString());
+      if (response.statusCode() == 400) {
+        throw new AssertionError(response.body());
+      }
+      return response.statusCode() < 300;
+    } catch (IOException notYet) {
+      return false;
+    }
+  }
+
+  String workerLog() throws IOException {
+    return Files.readString(dir.resolve("worker.log"));
+  }
+
+  @Override
+  public void close() {
+    killWorker();
+    broker.destroyForcibly().onExit().join();
+  }
+
+  private Process start(String role, String properties) throws IOException {
+    Files.writeString(dir.resolve(role + ".properties"), properties);
+    return new ProcessBuilder(
+            System.getProperty("java.home") + "/bin/java",
+            "-Xmx512m",
+            "-XX:+UseSerialGC",
+            "-XX:TieredStopAtLevel=1",
+            "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
+            "-cp",
+            System.getProperty("java.class.path"),
+            KafkaFixture.class.getName(),
+            role)
+        .directory(dir.toFile())
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(dir.resolve(role + ".log").toFile()))
+        .start();
+  }
+
+  /** Runs the broker or the worker, until the test's process ends. */
+  public static void main(String[] args) {
+    ProcessHandle.current()
+        .parent()
+        .orElseThrow()
+        .onExit()
+        .thenRun(() -> Runtime.getRuntime().halt(0));
+    String[] properties = {args[0] + ".properties"};
+    if (args[0].equals("broker")) {
+      kafka.tools.StorageTool.execute(
+          new String[] {
+            "format",
+            "-t",
+            org.apache.kafka.common.Uuid.randomUuid().toString(),
+            "-c",
+            properties[0]
+          },
+          System.out);
+      kafka.Kafka.main(properties);
+    } else {
+      ConnectDistributed.main(properties);
+    }
+  }
+}

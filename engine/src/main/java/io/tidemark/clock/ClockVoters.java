@@ -1,0 +1,98 @@
+package io.tidemark.clock;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Who has a say about the time: the active and the leaving members of the newest layout, but for
+ * those that an operator has declared gone. Each region has one voting group, because a whole
+ * region can be wrong together. With fewer than three regions, nodes are dealt to voting groups
+ * instead.
+ */
+public final class ClockVoters {
+  /** The voting group of a node that has no say. */
+  static final int NONE = -1;
+
+  private static final int MAX_ASSIGNED_GROUPS = 5;
+
+  private final Supplier<Layout> newest;
+  private Layout layout;
+  private Set<Integer> gone = Set.of();
+  private int version;
+  private int[][] nodesByGroup;
+  private int[] groupByNode;
+
+  public ClockVoters(Supplier<Layout> newest) {
+    this.newest = newest;
+  }
+
+  /** The nodes that have a say, in order. */
+  static int[] voters(Layout layout) {
+    return IntStream.of(layout.members())
+        .filter(node -> layout.state(node) != MemberState.JOINING)
+        .toArray();
+  }
+
+  /** From now on the voting groups are dealt as if these nodes had been removed. */
+  public void leaveOut(Set<Integer> declaredGone) {
+    if (!gone.equals(declaredGone)) {
+      gone = declaredGone;
+      assignGroups();
+    }
+  }
+
+  /** Grows whenever the voting groups are dealt anew. */
+  public int version() {
+    followLayout();
+    return version;
+  }
+
+  public int count() {
+    followLayout();
+    return nodesByGroup.length;
+  }
+
+  public int[] nodes(int seat) {
+    followLayout();
+    return nodesByGroup[seat];
+  }
+
+  int of(int node) {
+    followLayout();
+    return node < groupByNode.length ? groupByNode[node] : NONE;
+  }
+
+  private void followLayout() {
+    if (layout != newest.get()) {
+      assignGroups();
+    }
+  }
+
+  private void assignGroups() {
+    layout = newest.get();
+    version++;
+    int[] left = IntStream.of(voters(layout)).filter(node -> !gone.contains(node)).toArray();
+    // If only joining nodes are left, the time is not known until a voter comes back empty.
+    int[] voters = left.length > 0 ? left : voters(layout);
+    int[] regions =
+        IntStream.of(voters).map(layout.cluster()::region).distinct().sorted().toArray();
+    boolean byRegion = regions.length >= 3;
+    int count = byRegion ? regions.length : Math.min(voters.length, MAX_ASSIGNED_GROUPS);
+    IntUnaryOperator seatOf =
+        byRegion
+            ? node -> Arrays.binarySearch(regions, layout.cluster().region(node))
+            : node -> Arrays.binarySearch(voters, node) % count;
+    groupByNode = new int[layout.cluster().size()];
+    Arrays.fill(groupByNode, NONE);
+    IntStream.of(voters).forEach(node -> groupByNode[node] = seatOf.applyAsInt(node));
+    nodesByGroup = new int[count][];
+    Arrays.setAll(
+        nodesByGroup,
+        seat -> IntStream.of(voters).filter(node -> groupByNode[node] == seat).toArray());
+  }
+}

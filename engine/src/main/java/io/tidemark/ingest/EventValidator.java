@@ -1,0 +1,160 @@
+package io.tidemark.ingest;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventCursor;
+import io.tidemark.event.IdCodec;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Refusal;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import io.tidemark.wire.LittleEndian;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * The contract's reasons to refuse the events of one batch. Each method returns null if there is
+ * none.
+ */
+final class EventValidator {
+  /** Wording a refusal costs the node's loop far more than saving an event, so later ones share. */
+  static final int MAX_DETAILED_REFUSALS = 1_000;
+
+  private final Settings settings;
+  private final Map<String, Receipt.Refused> shared = new HashMap<>();
+  private int detailedRefusals;
+
+  EventValidator(Settings settings) {
+    this.settings = settings;
+  }
+
+  Receipt.Refused judgeForm(EventCursor event) {
+    if (!isName(event.array(), event.keyOffset(), event.keyLength())) {
+      return badName("key");
+    }
+    if (event.isIdPacked()
+        ? IdCodec.textLength(event.flags(), event.idLength()) < 0
+        : !isName(event.array(), event.idOffset(), event.idLength())) {
+      return badName("id");
+    }
+    if (event.hasDevice() && !isName(event.array(), event.deviceOffset(), event.deviceLength())) {
+      return badName("device");
+    }
+    if (event.amount() <= -Event.AMOUNT_LIMIT || event.amount() >= Event.AMOUNT_LIMIT) {
+      return refuse(
+          Refusal.MALFORMED,
+          "The amount is %d cents; it must be below 10^11 in size.",
+          event.amount());
+    }
+    if (event.hasStamp() && !(isTime(event.earliest()) && isTime(event.latest()))
+        || event.hasSent() && !isTime(event.sent())) {
+      return refuse(
+          Refusal.MALFORMED, "A time is out of range. Give microseconds since the Unix epoch.");
+    }
+    if (event.hasStamp() && event.latest() < event.earliest()) {
+      return refuse(Refusal.MALFORMED, "'latest' is before 'earliest'. Swap them.");
+    }
+    return null;
+  }
+
+  /**
+   * @param now the node's trusted clock
+   * @param earliest what the copy would be saved with
+   */
+  Receipt.Refused judgeTimes(EventCursor event, Stamp now, long earliest) {
+    long horizon = settings.horizonMicros();
+    if (event.hasStamp()) {
+      long width = event.latest() - earliest;
+      if (width > settings.maxUncertaintyMicros()) {
+        return refuse(
+            Refusal.TOO_UNCERTAIN,
+            "The stamp is %s wide; the limit is %s. Narrow it, or leave it out.",
+            text(width),
+            text(settings.maxUncertaintyMicros()));
+      }
+      if (now.earliest() - earliest > horizon) {
+        return tooOld("earliest", now.earliest() - earliest);
+      }
+      if (earliest > now.latest()) {
+        return refuse(
+            Refusal.IN_THE_FUTURE,
+            "'earliest' is %s ahead of this node's clock. Check the producer's clock.",
+            text(earliest - now.latest()));
+      }
+    }
+    if (event.hasSent()) {
+      // All saved copies then lie within two horizons of each other, so only one of them counts.
+      long age = Math.max(now.earliest(), earliest) - event.sent();
+      if (age > horizon) {
+        return tooOld("sent", age);
+      }
+      if (event.sent() - earliest > horizon) {
+        return refuse(
+            Refusal.IN_THE_FUTURE,
+            "'sent' is %s after the stamp; the limit is %s. Check the producer's clock.",
+            text(event.sent() - earliest),
+            text(horizon));
+      }
+    }
+    return null;
+  }
+
+  Receipt.Refused frontierPassed(String field, long timeMicros, long frontier) {
+    return refuse(
+        Refusal.FRONTIER_PASSED,
+        "'%s' is %s behind this node's frontier, %d. Place a hold sooner, or raise 'grace'.",
+        field,
+        text(frontier - timeMicros),
+        frontier);
+  }
+
+  private Receipt.Refused tooOld(String field, long ageMicros) {
+    return refuse(
+        Refusal.PAST_HORIZON,
+        "'%s' is %s ago; the horizon is %s. It is too late to count this event.",
+        field,
+        text(ageMicros),
+        text(settings.horizonMicros()));
+  }
+
+  static boolean isName(byte[] bytes, int offset, int length) {
+    if (length == 0 || length > Event.MAX_NAME_LENGTH) {
+      return false;
+    }
+    long outside = 0;
+    int end = offset + length;
+    // Eight bytes at a time: a byte's top bit ends up set if it is below ' ' or above '~'.
+    for (; offset + Long.BYTES <= end; offset += Long.BYTES) {
+      long word = LittleEndian.getLong(bytes, offset);
+      outside |= word | word - 0x2020202020202020L | word + 0x0101010101010101L;
+    }
+    for (; offset < end; offset++) {
+      outside |= bytes[offset] - ' ' | '~' - bytes[offset];
+    }
+    return (outside & 0x8080808080808080L) == 0;
+  }
+
+  private static boolean isTime(long timeMicros) {
+    return timeMicros > Micros.BEGINNING && timeMicros < Micros.NEVER;
+  }
+
+  Receipt.Refused badName(String field) {
+    return refuse(Refusal.MALFORMED, "'%s' must be 1 to 64 printable ASCII characters.", field);
+  }
+
+  private static String text(long micros) {
+    return java.math.BigDecimal.valueOf(micros, 3).stripTrailingZeros().toPlainString() + " ms";
+  }
+
+  private Receipt.Refused refuse(Refusal refusal, String detail, Object... values) {
+    if (detailedRefusals++ < MAX_DETAILED_REFUSALS) {
+      return new Receipt.Refused(refusal, String.format(Locale.ROOT, detail, values));
+    }
+    return shared.computeIfAbsent(
+        detail,
+        like ->
+            new Receipt.Refused(
+                refusal, "One of many like this: " + String.format(Locale.ROOT, like, values)));
+  }
+}

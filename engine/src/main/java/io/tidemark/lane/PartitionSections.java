@@ -1,0 +1,81 @@
+package io.tidemark.lane;
+
+import io.tidemark.cluster.Proposal;
+import io.tidemark.event.EventCursor;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.function.Consumer;
+
+/**
+ * Walks over runs of events that are each labelled with a partition, in an entry or a feed. Before
+ * an entry's runs there may be proposals to change the cluster, which are for every node.
+ */
+public final class PartitionSections {
+  /** In place of a partition: the section is one {@link Proposal}. */
+  private static final int PROPOSAL = Integer.MAX_VALUE - 1;
+
+  private Consumer<Proposal> onProposal = proposal -> {};
+  private final WireReader in;
+  private int start;
+  private int partition;
+  private int offset;
+  private int length;
+
+  public PartitionSections(byte[] bytes, int offset, int length) {
+    in = new WireReader(bytes, offset, length);
+  }
+
+  public static void write(WireWriter out, int partition, byte[] events, int offset, int length) {
+    out.varint(partition).varint(length).raw(events, offset, length);
+  }
+
+  public static void write(WireWriter out, Proposal proposal) {
+    out.varint(PROPOSAL).bytes(proposal.writeTo(new WireWriter()).toBytes());
+  }
+
+  /** Has {@link #next} hand over the proposals that it passes. */
+  public PartitionSections onProposal(Consumer<Proposal> listener) {
+    onProposal = listener;
+    return this;
+  }
+
+  /** Moves to the next run of events. */
+  public boolean next() {
+    while (in.remaining() > 0) {
+      start = in.position();
+      partition = in.below(Integer.MAX_VALUE);
+      length = in.count();
+      offset = in.skip(length);
+      if (partition != PROPOSAL) {
+        return true;
+      }
+      onProposal.accept(Proposal.read(new WireReader(in.array(), offset, length)));
+    }
+    return false;
+  }
+
+  /** Copies this section, with its label. */
+  public void copyTo(WireWriter out) {
+    out.raw(in.array(), start, in.position() - start);
+  }
+
+  public EventCursor events() {
+    return new EventCursor(in.array(), offset, length);
+  }
+
+  public int partition() {
+    return partition;
+  }
+
+  public byte[] array() {
+    return in.array();
+  }
+
+  public int offset() {
+    return offset;
+  }
+
+  public int length() {
+    return length;
+  }
+}

@@ -1,0 +1,72 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.lane.LaneEntry;
+import io.tidemark.lane.store.TermEnd;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A stretch of the leader's log, perhaps empty.
+ *
+ * @param synced how much of its log the leader has on its own disk, if that and the receiver's are
+ *     a quorum; else 0
+ * @param after the entry before the first
+ * @param skipTo if the receiver may skip all up to {@code after}, where the terms up to there end;
+ *     else empty
+ */
+record AppendEntries(
+    long term,
+    long committed,
+    long synced,
+    LogPosition after,
+    List<TermEnd> skipTo,
+    long[] terms,
+    List<LaneEntry> entries) {
+  static AppendEntries read(WireReader in) {
+    long term = Terms.read(in);
+    long committed = LogPosition.natural(in);
+    long synced = LogPosition.natural(in);
+    LogPosition after = LogPosition.read(in);
+    List<TermEnd> skipTo = in.list(TermEnd::read);
+    if (skipTo.stream().anyMatch(end -> end.number() > after.number())
+        || !skipTo.isEmpty() && skipTo.get(skipTo.size() - 1).number() != after.number()) {
+      throw new MalformedException("A skip does not end at entry " + after.number() + ".");
+    }
+    long[] terms = new long[in.count()];
+    List<LaneEntry> entries = new ArrayList<>();
+    for (int i = 0; i < terms.length; i++) {
+      terms[i] = Terms.read(in);
+      entries.add(entry(in));
+    }
+    return new AppendEntries(term, committed, synced, after, skipTo, terms, entries);
+  }
+
+  WireWriter writeTo(WireWriter out) {
+    after.writeTo(Terms.write(out, term).varint(committed).varint(synced));
+    out.list(skipTo, (to, end) -> end.writeTo(to));
+    out.varint(terms.length);
+    for (int i = 0; i < terms.length; i++) {
+      Terms.write(out, terms[i]).bytes(entries.get(i).bytes());
+    }
+    return out;
+  }
+
+  int entryBytes() {
+    int bytes = 0;
+    for (LaneEntry entry : entries) {
+      bytes += entry.bytes().length;
+    }
+    return bytes;
+  }
+
+  private static LaneEntry entry(WireReader in) {
+    byte[] bytes = in.bytes();
+    if (bytes.length < LaneEntry.HEADER_BYTES) {
+      throw new MalformedException("An entry has only " + bytes.length + " bytes.");
+    }
+    return new LaneEntry(bytes);
+  }
+}

@@ -1,0 +1,125 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.lane.Lane;
+import io.tidemark.time.Micros;
+import io.tidemark.time.SilenceLimit;
+
+/**
+ * A lane's time limits. They stretch while elections are frequent, and shrink again when there are
+ * none.
+ */
+final class ElectionTimeouts {
+  private static final int NOBODY = -1;
+  private static final int FREE_ELECTIONS = 2;
+  private static final int MAX_DOUBLINGS = 3;
+  private static final long MAX_BACKOFF_DECAY_MICROS = 5 * Micros.SECOND;
+
+  private final AwakeClock clock;
+  private final SilenceLimit leaderSilence = new SilenceLimit(Lane.IDLE_PERIOD_MICROS);
+  private int leader = NOBODY;
+  private long leaderHeardAtMicros = Micros.BEGINNING;
+  private int formerLeader = NOBODY;
+  private long formerLeaderHeardAtMicros = Micros.BEGINNING;
+  private int elections;
+  private long changedAtMicros;
+
+  ElectionTimeouts(AwakeClock clock) {
+    this.clock = clock;
+  }
+
+  void noteElection() {
+    elections = Math.min(elections + 1, FREE_ELECTIONS + MAX_DOUBLINGS);
+    changedAtMicros = clock.nowMicros();
+  }
+
+  /**
+   * {@code delayMicros} is how slow the links are. While they are slow, no election is forgotten.
+   */
+  void tick(long delayMicros) {
+    if (delayMicros > silenceTimeoutMicros() / 2) {
+      changedAtMicros = clock.nowMicros();
+    } else if (elections > 0 && clock.nowMicros() - changedAtMicros > backoffDecayMicros()) {
+      elections--;
+      changedAtMicros = clock.nowMicros();
+    }
+  }
+
+  /** Notes entries, or a sign of life, from the lane's leader. */
+  void heardLeader(int node) {
+    if (node == leader) {
+      noteSilenceSince(leaderHeardAtMicros);
+    } else {
+      formerLeader = leader;
+      formerLeaderHeardAtMicros = leaderHeardAtMicros;
+    }
+    leader = node;
+    leaderHeardAtMicros = clock.nowMicros();
+  }
+
+  /** Notes a report. One from a leader that has just been replaced shows that it was only late. */
+  void heardReport(int node, boolean leads) {
+    if (node == formerLeader) {
+      noteSilenceSince(formerLeaderHeardAtMicros);
+      formerLeader = NOBODY;
+    } else if (node == leader && !leads) {
+      noteSilenceSince(leaderHeardAtMicros);
+      leader = NOBODY;
+    }
+  }
+
+  /** A silence that no limit would have borne was a real failure, and no reason to wait longer. */
+  private void noteSilenceSince(long heardAtMicros) {
+    if (clock.nowMicros() - heardAtMicros < 2 * silenceTimeoutMicros()) {
+      leaderSilence.heard(clock.nowMicros(), clock.nowMicros() - heardAtMicros);
+    }
+  }
+
+  /** How long a leader may be silent. */
+  long silenceTimeoutMicros() {
+    return stretched(400);
+  }
+
+  /**
+   * When to give up on a leader that has just been heard. Silence holds nothing up until an entry
+   * that finals wait for is due, so only then is a shorter one enough, for a leader that has been
+   * punctual.
+   */
+  long leaderDeadlineMicros(long awaitedEntryDueAtMicros) {
+    long now = clock.nowMicros();
+    long overdueAt = awaitedEntryDueAtMicros + stretched(100);
+    return overdueAt < now || elections > FREE_ELECTIONS
+        ? now + silenceTimeoutMicros()
+        : Math.min(
+            now + silenceTimeoutMicros(),
+            Math.max(overdueAt, now + leaderSilence.micros(now, silenceTimeoutMicros())));
+  }
+
+  /** How much longer than their round trip a message and its answer may take between holders. */
+  long contactTimeoutMicros() {
+    return stretched(600);
+  }
+
+  /** How long a leader waits for an entry to be committed. */
+  long commitTimeoutMicros() {
+    return stretched(3_000);
+  }
+
+  /** How far a home node may lag, beyond its round trip, and still count as well. */
+  long homeLagMicros() {
+    return stretched(300);
+  }
+
+  /** How long it must be well before it gets its lane back. */
+  long probationMicros() {
+    return stretched(500);
+  }
+
+  /** So long without an election cancels one, or a node that fails often would slow takeovers. */
+  private long backoffDecayMicros() {
+    return Math.min(MAX_BACKOFF_DECAY_MICROS, 4 * silenceTimeoutMicros());
+  }
+
+  private long stretched(long millis) {
+    return millis * Micros.MILLI << Math.max(0, elections - FREE_ELECTIONS);
+  }
+}

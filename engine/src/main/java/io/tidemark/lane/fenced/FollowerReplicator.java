@@ -1,0 +1,211 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Tuning;
+import io.tidemark.lane.Lane;
+import io.tidemark.lane.LaneEntry;
+import io.tidemark.lane.store.LaneLog;
+import io.tidemark.lane.store.TermEnd;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Streams the leader's log to one follower, without waiting for answers, up to a window of bytes.
+ */
+final class FollowerReplicator {
+
+  /** Counted for each message, so that small ones fill the window too. */
+  private static final int MESSAGE_BYTES = 4 << 10;
+
+  private static final long PROBE_AFTER_MICROS =
+      Lane.IDLE_PERIOD_MICROS + AwakeClock.TICK_MICROS / 2;
+
+  private record Sent(long upTo, int bytes) {}
+
+  final LanePeer peer;
+  private final LaneReplica replica;
+  private final LaneHolders holders;
+  private final LaneLog log;
+  private final AwakeClock clock;
+  private final Tuning tuning;
+  private final long term;
+  private final long openedAtMicros;
+  private final Deque<Sent> inFlight = new ArrayDeque<>();
+  private long inFlightBytes;
+  private long sent;
+  private long sentAtMicros;
+
+  /** The committed entry that the follower is to skip to, or -1; and where terms end before it. */
+  private long skipAt = -1;
+
+  private List<TermEnd> skipTo = List.of();
+
+  private long rewoundAtMicros;
+  private boolean reading;
+  private boolean pumping;
+  private long awaited;
+  private long awaitedSinceMicros;
+
+  FollowerReplicator(
+      LanePeer peer, LaneReplica replica, LaneHolders holders, AwakeClock clock, Tuning tuning) {
+    this.holders = holders;
+    this.tuning = tuning;
+    this.peer = peer;
+    this.replica = replica;
+    this.log = replica.log;
+    this.clock = clock;
+    term = log.term();
+    openedAtMicros = clock.stamp();
+    sent = firstGuess();
+    sentAtMicros = clock.nowMicros();
+    awaited = log.last();
+    awaitedSinceMicros = clock.nowMicros();
+  }
+
+  /**
+   * A follower's vote says where its log ends. If it lacks only a few entries they are sent at
+   * once, which saves a new leader the round trip in which the follower would report the gap.
+   */
+  private long firstGuess() {
+    LogPosition end = peer.current() == null ? LogPosition.START : peer.current().end();
+    boolean nearlyAll =
+        end.number() > log.base()
+            && end.number() < log.last()
+            && log.committed() - end.number() <= tuning.get(SizeLimit.CATCH_UP_ENTRIES);
+    return nearlyAll && log.termAt(end.number()) == end.term() ? end.number() : log.last();
+  }
+
+  /**
+   * How much the follower has on its disk. It is 0 again when the follower restarts. A report from
+   * before this pipe does not count: a former holder's is old, and its disk may since have gone.
+   */
+  long synced() {
+    HolderReport report = peer.current();
+    return report != null && report.term() == term && peer.echoedMicros() > openedAtMicros
+        ? report.synced()
+        : 0;
+  }
+
+  /** How long the follower has been taking over entries that the leader has. */
+  long lagMicros() {
+    return clock.nowMicros() - awaitedSinceMicros;
+  }
+
+  boolean hasSentAll() {
+    return sent == log.last();
+  }
+
+  void onReport(HolderReport report) {
+    while (!inFlight.isEmpty() && inFlight.peek().upTo() <= synced()) {
+      inFlightBytes -= inFlight.poll().bytes();
+    }
+    if (synced() >= awaited) {
+      awaited = log.last();
+      awaitedSinceMicros = clock.nowMicros();
+    }
+    // Gaps that it found before the last rewind reached it have been seen to.
+    if (report.term() == term
+        && report.is(HolderReport.GAP)
+        && peer.echoedMicros() > rewoundAtMicros) {
+      rewoundAtMicros = clock.stamp();
+      sent = Math.min(report.received(), log.last());
+      inFlight.clear();
+      inFlightBytes = 0;
+      if (log.committed() - sent > (sent == 0 ? 0 : tuning.get(SizeLimit.CATCH_UP_ENTRIES))) {
+        skip();
+        send(List.of());
+      }
+    }
+    pump();
+  }
+
+  /** An empty message shows that the leader lives, and lets the follower notice what was lost. */
+  void tick() {
+    pump();
+    if (clock.nowMicros() - sentAtMicros > PROBE_AFTER_MICROS) {
+      send(List.of());
+    }
+  }
+
+  /** Lets the follower commit without waiting for its acknowledgement to go there and back. */
+  void announceSync() {
+    if (isQuorumWithLeader()) {
+      send(List.of());
+    }
+  }
+
+  private boolean isQuorumWithLeader() {
+    return holders.configuration().isQuorum(node -> node == holders.self || node == peer.node);
+  }
+
+  void pump() {
+    if (pumping) {
+      return;
+    }
+    pumping = true;
+    for (long before = -1;
+        sent != before
+            && !reading
+            && sent < log.last()
+            && inFlightBytes < tuning.get(SizeLimit.REPLICATION_WINDOW_BYTES); ) {
+      before = sent;
+      read();
+    }
+    pumping = false;
+  }
+
+  private void read() {
+    if (sent < log.base()) {
+      skip();
+    }
+    long after = sent;
+    reading = true;
+    log.read(
+        after,
+        log.last(),
+        tuning.get(SizeLimit.REPLICATION_BATCH_BYTES),
+        entries -> {
+          reading = false;
+          // If there are none the first is damaged, and is being repaired.
+          if (log.term() == term && sent == after && after >= log.base() && !entries.isEmpty()) {
+            send(entries);
+            pump();
+          }
+        });
+  }
+
+  /** The follower starts from the present, and its store fetches the older entries by itself. */
+  private void skip() {
+    skipTo = log.termEnds(sent);
+    sent = log.committed();
+    skipAt = sent;
+  }
+
+  private void send(List<LaneEntry> entries) {
+    if (sent < log.base()) {
+      skip();
+    }
+    long after = sent;
+    long[] terms = new long[entries.size()];
+    Arrays.setAll(terms, i -> log.termAt(after + 1 + i));
+
+    AppendEntries append =
+        new AppendEntries(
+            term,
+            log.committed(),
+            isQuorumWithLeader() ? replica.saved().matched() : 0,
+            new LogPosition(log.termAt(after), after),
+            after == skipAt ? skipTo : List.of(),
+            terms,
+            entries);
+    sent = after + entries.size();
+    sentAtMicros = clock.nowMicros();
+    if (!entries.isEmpty()) {
+      inFlight.add(new Sent(sent, append.entryBytes() + MESSAGE_BYTES));
+      inFlightBytes += inFlight.getLast().bytes();
+    }
+    peer.send(append);
+  }
+}

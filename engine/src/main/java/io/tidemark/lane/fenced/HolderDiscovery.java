@@ -1,0 +1,99 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.cluster.Availability;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.host.Host;
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Finds out, by hellos, which nodes hold a lane; and founds the lane if none ever did. */
+final class HolderDiscovery {
+  private static final long SEARCH_PERIOD_MICROS = Micros.SECOND;
+  private static final long IDLE_PERIOD_MICROS = 5 * Micros.SECOND;
+
+  private final Host host;
+  private final LaneHolders holders;
+  private final Availability available;
+
+  HolderDiscovery(Host host, LaneHolders holders, Availability available) {
+    this.host = host;
+    this.holders = holders;
+    this.available = available;
+  }
+
+  /** For a process that is starting: asks those that must answer before it can go on. */
+  void askUnanswered(long periodMicros) {
+    List<Integer> nodes =
+        holders.configuration().exists() ? holders.configuration().voters() : likelyHolders();
+    ask(nodes.stream().filter(node -> !hasAnswered(node)), periodMicros);
+  }
+
+  /** For one that hears from no leader: the lane may have moved on without it. */
+  void search() {
+    ask(everyLead(), SEARCH_PERIOD_MICROS);
+  }
+
+  /** For a former holder, which keeps its copy until the present holders have all of it. */
+  void keepTrack() {
+    ask(everyLead(), IDLE_PERIOD_MICROS);
+  }
+
+  /**
+   * The home founds its lane once all who would know of an earlier life have denied one. The usual
+   * holders must answer. Stand-ins are waited for only until they count as away.
+   *
+   * @param own why this node has no copy
+   */
+  void foundIfNew(LaneHello.Copy own) {
+    // A joining node's lane has saved no event, so nothing of it can be in unreadable data.
+    boolean joining = host.layout().state(holders.lane) == MemberState.JOINING;
+    boolean mayBeNew = joining || holders.mayBeUninitialized() && !mayBeInUnreadableData(own);
+    if (holders.self == holders.lane
+        && !holders.configuration().exists()
+        && mayBeNew
+        && holders.usual().stream().allMatch(this::hasAnswered)
+        && holders.firstStandIns().stream().allMatch(node -> hasAnswered(node) || isAway(node))) {
+      holders.adopt(LaneConfiguration.founding(holders.usual()));
+    }
+  }
+
+  /** A lane that has saved anything was known to most of its holders, and soon to every node. */
+  private boolean mayBeInUnreadableData(LaneHello.Copy own) {
+    return own == LaneHello.Copy.FORGOTTEN
+        || holders.peers().stream().anyMatch(peer -> peer.hasSaid(LaneHello.Copy.FORGOTTEN))
+        || LaneConfiguration.isMajority(
+            holders.usual(),
+            node ->
+                node == holders.self
+                    ? own == LaneHello.Copy.UNREADABLE
+                    : holders.peer(node).hasSaid(LaneHello.Copy.UNREADABLE));
+  }
+
+  private Stream<Integer> everyLead() {
+    return Stream.concat(holders.configuration().voters().stream(), likelyHolders().stream());
+  }
+
+  private List<Integer> likelyHolders() {
+    List<Integer> standIns = holders.self == holders.lane ? holders.firstStandIns() : List.of();
+    return Stream.of(holders.usual(), holders.placed(available), standIns)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private void ask(Stream<Integer> nodes, long periodMicros) {
+    nodes
+        .filter(node -> node != holders.self && host.layout().isMember(node))
+        .map(holders::peer)
+        .filter(peer -> peer.sinceOwnHelloMicros() >= periodMicros)
+        .forEach(peer -> peer.sendHello(LaneMessageHeader.Kind.HELLO));
+  }
+
+  private boolean hasAnswered(int node) {
+    return node == holders.self || holders.hasInformed(holders.peer(node));
+  }
+
+  private boolean isAway(int node) {
+    return holders.peer(node).silenceMicros() > host.layout().settings().awayAfterMicros();
+  }
+}

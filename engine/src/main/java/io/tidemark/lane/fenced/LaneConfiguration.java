@@ -1,0 +1,162 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.lane.Lane.Loss;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * Which nodes hold a lane. While they change it is a joint configuration, and a quorum is a
+ * majority of the old holders together with a majority of the next. A node keeps the newest that it
+ * has heard of, by generation, then term, then version.
+ *
+ * @param generation how often an operator's word has replaced holders that had no quorum left
+ * @param term of the last leader that adopted or made this configuration
+ * @param holders in order of preference for leading
+ * @param next the holders after the change that is under way, or none
+ */
+record LaneConfiguration(
+    int generation, long term, long version, List<Integer> holders, List<Integer> next, Loss loss) {
+
+  /** What a node knows of a lane that it has never heard of. */
+  static final LaneConfiguration NONE =
+      new LaneConfiguration(0, 0, 0, List.of(), List.of(), Loss.NONE);
+
+  private static final Comparator<LaneConfiguration> AGE =
+      Comparator.comparingInt(LaneConfiguration::generation)
+          .thenComparingLong(LaneConfiguration::term)
+          .thenComparingLong(LaneConfiguration::version);
+
+  static LaneConfiguration founding(List<Integer> holders) {
+    return new LaneConfiguration(0, 0, 1, holders, List.of(), Loss.NONE);
+  }
+
+  static LaneConfiguration read(WireReader in) {
+    LaneConfiguration read =
+        new LaneConfiguration(
+            in.natural(),
+            Terms.read(in),
+            LogPosition.natural(in),
+            in.list(WireReader::natural),
+            in.list(WireReader::natural),
+            in.bool() ? new Loss(in.natural(), LogPosition.natural(in), in.int64()) : Loss.NONE);
+    if (read.holders.isEmpty() && !read.equals(NONE)) {
+      throw new MalformedException("A lane's configuration has no holders.");
+    }
+    return read;
+  }
+
+  void writeTo(WireWriter out) {
+    Terms.write(out.varint(generation), term).varint(version);
+    out.list(holders, (to, node) -> to.varint(node))
+        .list(next, (to, node) -> to.varint(node))
+        .bool(loss.count() > 0);
+    if (loss.count() > 0) {
+      out.varint(loss.count()).varint(loss.keptEntries()).int64(loss.resumeAtMicros());
+    }
+  }
+
+  boolean isNewerThan(LaneConfiguration other) {
+    return AGE.compare(this, other) > 0;
+  }
+
+  boolean exists() {
+    return !holders.isEmpty();
+  }
+
+  /** If no node has heard of the lane, it was with its usual holders, or will be. */
+  LaneConfiguration orFounding(int[] usualHolders) {
+    return exists() ? this : founding(listOf(usualHolders));
+  }
+
+  /** Whether an operator's word made it, and no leader has stamped it yet. */
+  boolean isForced() {
+    return generation > 0 && term == 0;
+  }
+
+  /** Whether it shows that the lane has had a leader. */
+  boolean hasRun() {
+    return term > 0 || generation > 0;
+  }
+
+  boolean isJoint() {
+    return !next.isEmpty();
+  }
+
+  /** A new leader's stamp, which outranks whatever earlier leaders began and did not finish. */
+  LaneConfiguration adoptedIn(long newTerm) {
+    return new LaneConfiguration(generation, newTerm, version, holders, next, loss);
+  }
+
+  LaneConfiguration changingTo(List<Integer> nextHolders) {
+    return new LaneConfiguration(generation, term, version + 1, holders, nextHolders, loss);
+  }
+
+  LaneConfiguration changed() {
+    return new LaneConfiguration(generation, term, version + 1, next, List.of(), loss);
+  }
+
+  LaneConfiguration forcedTo(List<Integer> voters, Loss lastLoss) {
+    return new LaneConfiguration(generation + 1, 0, 1, voters, List.of(), lastLoss);
+  }
+
+  /** All whose votes count: the holders, and the next ones. */
+  List<Integer> voters() {
+    return isJoint() ? Stream.concat(holders.stream(), next.stream()).distinct().toList() : holders;
+  }
+
+  boolean hasVoter(int node) {
+    return holders.contains(node) || next.contains(node);
+  }
+
+  boolean isQuorum(IntPredicate test) {
+    return isMajority(holders, test) && (!isJoint() || isMajority(next, test));
+  }
+
+  /**
+   * Whether an entry could have been committed with its only copies on those nodes. The next
+   * holders are a quorum by themselves only once the change is finished, and the leader that
+   * stamped this configuration would know of that, unless its own disk is among the lost.
+   */
+  boolean mayHaveLostEntries(IntPredicate lost, int lane) {
+    return isMajority(holders, lost)
+        || isMajority(next, lost)
+            && (!hasVoter(Terms.ownerOf(term, lane)) || lost.test(Terms.ownerOf(term, lane)));
+  }
+
+  /** The highest value that a quorum has reached. */
+  long reachedByQuorum(IntToLongFunction value) {
+    long reached = reachedByMajority(holders, value);
+    return isJoint() ? Math.min(reached, reachedByMajority(next, value)) : reached;
+  }
+
+  static boolean isMajority(List<Integer> nodes, IntPredicate test) {
+    int count = 0;
+    for (int node : nodes) {
+      count += test.test(node) ? 1 : 0;
+    }
+    return 2 * count > nodes.size();
+  }
+
+  static List<Integer> listOf(int[] nodes) {
+    List<Integer> list = new ArrayList<>(nodes.length);
+    for (int node : nodes) {
+      list.add(node);
+    }
+    return list;
+  }
+
+  private static long reachedByMajority(List<Integer> nodes, IntToLongFunction value) {
+    long[] values = new long[nodes.size()];
+    Arrays.setAll(values, i -> value.applyAsLong(nodes.get(i)));
+    Arrays.sort(values);
+    return values.length == 0 ? 0 : values[(values.length - 1) / 2];
+  }
+}

@@ -1,0 +1,58 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.host.Host;
+import io.tidemark.wire.WireReader;
+
+/**
+ * Swaps what two nodes know of a lane's membership. It needs no session, and any node answers it.
+ *
+ * @param nonce of the process or the poll that asks, which the reply repeats; 0 in a reply that
+ *     nobody asked for
+ * @param copy in a reply, what the sender has of the lane
+ * @param committed in a reply, the last entry that the sender has and knows to be committed
+ * @param admitted in a reply, whether the sender has heard from the lane's voters since it started
+ */
+record LaneHello(
+    long nonce, LaneMembership membership, Copy copy, long committed, boolean admitted) {
+  enum Copy {
+    /** It has never held the whole log, as on an empty disk. */
+    BLANK,
+    /** It is blank, and the node has set aside data that it could not read, perhaps this lane's. */
+    UNREADABLE,
+    /** It is blank, and its directory is damaged. That is saved only once all lanes have run. */
+    FORGOTTEN,
+    PRESENT
+  }
+
+  private static final Copy[] COPIES = Copy.values();
+
+  static LaneHello request(long nonce, LaneMembership membership) {
+    return new LaneHello(nonce, membership, Copy.BLANK, 0, false);
+  }
+
+  static LaneHello read(WireReader in) {
+    return new LaneHello(
+        in.int64(), LaneMembership.read(in), in.oneOf(COPIES), LogPosition.natural(in), in.bool());
+  }
+
+  byte[] toBytes(LaneMessageHeader address) {
+    return membership
+        .writeTo(address.message(96).int64(nonce))
+        .varint(copy.ordinal())
+        .varint(committed)
+        .bool(admitted)
+        .toBytes();
+  }
+
+  /** Sends this as the reply to a message, both directly and by the way that the message came. */
+  void replyTo(LaneMessageHeader asked, int hop, Host host) {
+    byte[] message =
+        toBytes(
+            new LaneMessageHeader(
+                asked.lane(), host.self(), asked.sender(), LaneMessageHeader.Kind.HELLO_REPLY));
+    host.network().send(asked.sender(), message, 0);
+    if (hop != asked.sender()) {
+      host.network().send(hop, message, 0);
+    }
+  }
+}

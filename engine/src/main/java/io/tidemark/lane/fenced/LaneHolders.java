@@ -1,0 +1,298 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.cluster.Availability;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.host.Host;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The nodes that take part in a lane, as this node sees them, and the rules for who may lead.
+ *
+ * <p>A holder votes by fencing its log at a term. The term's owner leads once a quorum has done so,
+ * if its log covers all of theirs.
+ */
+final class LaneHolders {
+  final int lane;
+  final int self;
+  private final Host host;
+  private final AwakeClock clock;
+  private final LaneReplica replica;
+  private final Map<Integer, LanePeer> peers = new TreeMap<>();
+  private long helloNonce;
+  private Incarnation own = Incarnation.NONE;
+
+  LaneHolders(Host host, AwakeClock clock, LaneReplica replica, int lane) {
+    this.host = host;
+    this.clock = clock;
+    this.replica = replica;
+    this.lane = lane;
+    self = host.self();
+    helloNonce = host.random().nextLong() | 1;
+    refreshPeers();
+  }
+
+  LaneConfiguration configuration() {
+    return replica.membership().configuration();
+  }
+
+  LaneReplica.State saved() {
+    return replica.saved();
+  }
+
+  long membershipSavedAtMicros() {
+    return replica.membershipSavedAtMicros();
+  }
+
+  /** This process's incarnation, or {@code NONE} before it has taken one. */
+  Incarnation own() {
+    return own;
+  }
+
+  /** Takes an incarnation above that one and all that are known here, and ends every session. */
+  void raiseIncarnationAbove(Incarnation rival) {
+    LaneMembership known = replica.membership().with(self, rival);
+    own = known.incarnationOf(self).next(host.random());
+    peers.values().forEach(LanePeer::endSession);
+    adopt(known.with(self, own));
+  }
+
+  /** Gives up its incarnation and every session. Replies to earlier hellos no longer count. */
+  void withdrawClaim() {
+    own = Incarnation.NONE;
+    // It stays odd, and so differs from the 0 of a reply that nobody asked for.
+    helloNonce += 2;
+    for (LanePeer peer : peers.values()) {
+      peer.endSession();
+      peer.forgetHelloReply();
+    }
+  }
+
+  /** Whether this process's incarnation is on its disk, so that it may send reports. */
+  boolean maySendReports() {
+    return own.number() > 0 && saved().membership().incarnationOf(self).equals(own);
+  }
+
+  void adopt(LaneMembership membership) {
+    if (membership != replica.membership()) {
+      replica.save(membership);
+      refreshPeers();
+    }
+  }
+
+  void adopt(LaneConfiguration configuration) {
+    adopt(replica.membership().with(configuration));
+  }
+
+  /** For any node but this one. */
+  LanePeer peer(int node) {
+    LanePeer peer = peers.get(node);
+    if (peer == null) {
+      peer = new LanePeer(this, new HolderRoutes(host, clock, node, this::goBetweens), clock, node);
+      peer.expect(replica.membership().incarnationOf(node));
+      peers.put(node, peer);
+    }
+    return peer;
+  }
+
+  /** All that this process has had to do with. */
+  Collection<LanePeer> peers() {
+    return peers.values();
+  }
+
+  List<LanePeer> otherVoters() {
+    List<LanePeer> others = new ArrayList<>();
+    for (int node : configuration().voters()) {
+      if (node != self) {
+        others.add(peer(node));
+      }
+    }
+    return others;
+  }
+
+  /**
+   * Whether a starting process has had that node's answer. A voter needs one that names it as such:
+   * then either it sees a later process's fence, or that process sees that it is a voter.
+   */
+  boolean hasInformed(LanePeer peer) {
+    return isVoter() ? peer.namesThisVoter() : peer.answeredHello();
+  }
+
+  /** Whether those nodes are all of the voters that are not gone. */
+  boolean hasHeardAll(IntPredicate heard) {
+    return configuration().voters().stream()
+        .allMatch(node -> node == self || isGone(node) || heard.test(node));
+  }
+
+  boolean isVoter() {
+    return configuration().hasVoter(self);
+  }
+
+  boolean isGone(int node) {
+    return replica.membership().incarnationOf(node).isGone();
+  }
+
+  /** Whether a node's disk is known to lack what it once acknowledged. */
+  boolean isLost(int node) {
+    if (node == self) {
+      return replica.state().blank();
+    }
+    HolderReport report = peer(node).lastKnown();
+    return isGone(node) || report != null && report.is(HolderReport.BLANK);
+  }
+
+  /** Whether the lane has ever had a leader, as far as is known here. */
+  boolean hasLived() {
+    return configuration().hasRun()
+        || !mayBeUninitialized()
+        || replica.end().number() > 0
+        || otherVoters().stream()
+            .anyMatch(peer -> peer.lastKnown() != null && peer.lastKnown().end().number() > 0);
+  }
+
+  /** A change to the members is accepted only once every lane that is counted has run. */
+  boolean mayBeUninitialized() {
+    return host.layout().version() == 0 || host.layout().state(lane) == MemberState.JOINING;
+  }
+
+  /** The holders that the layout gives when all are well. */
+  List<Integer> usual() {
+    return LaneConfiguration.listOf(host.layout().holders(lane));
+  }
+
+  /** The nodes that would stand in first, and so would know of a lane that has moved away. */
+  List<Integer> firstStandIns() {
+    List<Integer> usual = usual();
+    return placed(node -> !usual.contains(node));
+  }
+
+  List<Integer> placed(Availability available) {
+    return LaneConfiguration.listOf(host.layout().holders(lane, available));
+  }
+
+  LaneHello hello() {
+    return LaneHello.request(helloNonce, saved().membership());
+  }
+
+  boolean answers(LaneHello reply) {
+    return reply.nonce() == helloNonce;
+  }
+
+  LaneMessageHeader address(int to, LaneMessageHeader.Kind kind) {
+    return new LaneMessageHeader(lane, self, to, kind);
+  }
+
+  int ownerOf(long term) {
+    return Terms.ownerOf(term, lane);
+  }
+
+  /** The peer that a term belongs to; null if it is this node, or one that was never heard of. */
+  LanePeer owner(long term) {
+    return peers.get(ownerOf(term));
+  }
+
+  long longestRoundTripMicros() {
+    return otherVoters().stream().mapToLong(LanePeer::roundTripMicros).max().orElse(0);
+  }
+
+  /** How long a message takes to the nearest voter other than the leader; 0 if there is none. */
+  long oneWayToFollowerMicros(LanePeer leader) {
+    long least = Micros.NEVER;
+    for (int node : configuration().holders()) {
+      if (node != self && node != leader.node) {
+        least = Math.min(least, peer(node).roundTripMicros() / 2);
+      }
+    }
+    return least == Micros.NEVER ? 0 : least;
+  }
+
+  /** The delay within which a quorum last answered. */
+  long delayMicros() {
+    return -configuration().reachedByQuorum(node -> node == self ? 0 : -peer(node).delayMicros());
+  }
+
+  /** Whether the node that the term belongs to has said that it will not lead in it. */
+  boolean ownerGaveUp(long term) {
+    HolderReport report = owner(term) == null ? null : owner(term).current();
+    return report != null && report.term() == term && report.is(HolderReport.LEADERLESS);
+  }
+
+  /** Whether a quorum, this node among them, has fenced at its term and backs its log. */
+  boolean elect(HolderReport own) {
+    IntPredicate backs =
+        node -> {
+          HolderReport report = node == self ? own : peer(node).current();
+          return report != null && report.term() == own.term() && report.backs(own.end());
+        };
+    // A holder that missed a lane's birth would later pass for a lost disk, and use up the slack.
+    boolean premature =
+        own.end().number() == 0 && !otherVoters().stream().allMatch(this::isInitialized);
+    // After a forced change, any one voter may have the only copy of the last entries.
+    boolean enough =
+        configuration().isQuorum(backs) && (!configuration().isForced() || hasHeardAll(backs));
+    return isVoter() && backs.test(self) && enough && !premature;
+  }
+
+  /**
+   * Who should lead next, or -1 unless a quorum is leaderless: the best log, and among equals the
+   * nearest to home that does not feed the relays. That one learns of a commit half a round trip
+   * sooner as a follower. All who see the same reports choose alike, and vote without being asked.
+   */
+  int successor(HolderReport own, long slackMicros) {
+    Map<Integer, HolderReport> leaderless = new LinkedHashMap<>();
+    for (int node : configuration().voters()) {
+      HolderReport report =
+          node == self ? own : peer(node).inTouch(slackMicros) ? peer(node).current() : null;
+      if (report != null && report.term() == own.term() && report.is(HolderReport.LEADERLESS)) {
+        leaderless.put(node, report);
+      }
+    }
+    // A forced lane's first leader needs every voter, so the best log of a mere quorum may not do.
+    if (configuration().isForced() && !hasHeardAll(leaderless::containsKey)) {
+      return -1;
+    }
+    LogPosition best =
+        leaderless.values().stream()
+            .map(HolderReport::end)
+            .reduce(LogPosition.START, LogPosition::max);
+    leaderless.values().removeIf(report -> !report.backs(best));
+    return !configuration().isQuorum(leaderless::containsKey)
+        ? -1
+        : leaderless.keySet().stream()
+            .filter(node -> leaderless.get(node).end().equals(best))
+            .min(Comparator.comparing(this::feedsRelays))
+            .orElse(-1);
+  }
+
+  private boolean feedsRelays(int node) {
+    return node != lane && node == host.layout().feeder(lane, configuration().holders());
+  }
+
+  private boolean isInitialized(LanePeer peer) {
+    return isGone(peer.node) || peer.current() != null && !peer.current().is(HolderReport.BLANK);
+  }
+
+  private void refreshPeers() {
+    otherVoters();
+    peers.values().forEach(peer -> peer.expect(replica.membership().incarnationOf(peer.node)));
+  }
+
+  private List<Integer> goBetweens() {
+    Layout layout = host.layout();
+    return Stream.concat(
+            configuration().voters().stream(), IntStream.of(layout.goBetweens(lane)).boxed())
+        .distinct()
+        .filter(layout::isMember)
+        .toList();
+  }
+}

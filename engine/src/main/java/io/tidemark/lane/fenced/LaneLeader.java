@@ -1,0 +1,304 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Host;
+import io.tidemark.host.Milestone;
+import io.tidemark.lane.FrontierSteps;
+import io.tidemark.lane.LaneEntry;
+import io.tidemark.time.Micros;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** One term of leading: appends, counts acknowledgements, changes holders, knows when to stop. */
+final class LaneLeader implements LaneRole {
+  /** An entry that came this long after the last is likely to be left alone for as long. */
+  private static final long IDLE_GAP_MICROS = 50 * Micros.MILLI;
+
+  private final Host host;
+  private final LaneReplica replica;
+  private final LaneHolders holders;
+  private final AwakeClock clock;
+  private final ElectionTimeouts timeouts;
+  private final Map<Integer, FollowerReplicator> replicators = new TreeMap<>();
+  private final long inherited;
+  private final long sinceMicros;
+  private List<Integer> learners = List.of();
+
+  /** The configuration may change again only once a quorum of it has this entry. */
+  private long barrier;
+
+  private long preferredWellSinceMicros;
+  private long appendedAtMicros;
+
+  /** An entry whose sync the followers should hear of at once, and not with the next. Or 0. */
+  private long urgent;
+
+  private boolean urgentForFinals;
+
+  private long urgentWindowEndMicros;
+
+  LaneLeader(
+      Host host,
+      LaneReplica replica,
+      LaneHolders holders,
+      AwakeClock clock,
+      ElectionTimeouts timeouts) {
+    this.host = host;
+    this.replica = replica;
+    this.holders = holders;
+    this.clock = clock;
+    this.timeouts = timeouts;
+    inherited = replica.log.last();
+    sinceMicros = clock.nowMicros();
+    preferredWellSinceMicros = sinceMicros;
+    install(holders.configuration().adoptedIn(replica.log.term()));
+  }
+
+  void append(LaneEntry entry) {
+    Settings settings = host.layout().settings();
+    long before = replica.log.frontierAt(replica.log.last());
+    replica.append(entry);
+    replicators.values().forEach(FollowerReplicator::pump);
+    if (settings.endsWindow(before, entry.frontier())) {
+      urgentWindowEndMicros = settings.windowOf(entry.frontier());
+      host.reached(Milestone.PROMISED, urgentWindowEndMicros);
+    }
+    if (FrontierSteps.passes(host.layout(), before, entry.frontier())
+        || clock.nowMicros() - appendedAtMicros > IDLE_GAP_MICROS) {
+      urgent = replica.log.last();
+      urgentForFinals |= FrontierSteps.nextAwaitedMicros(host.layout(), before) <= entry.frontier();
+    }
+    appendedAtMicros = clock.nowMicros();
+  }
+
+  /** Nobody appends to a closed lane, but each of its leaders needs one entry of its own. */
+  void sealIfClosed() {
+    if (replica.log.frontierAt(inherited) >= Micros.NEVER) {
+      append(
+          new LaneEntry(
+              LaneEntry.header(Micros.NEVER, replica.log.reachAt(inherited), 0).toBytes()));
+    }
+  }
+
+  /**
+   * Tells the follower that feeds the relays. If finals wait for the entry it tells all followers,
+   * since the relays' stand-ins read from the others.
+   */
+  private void announceSync() {
+    urgent = 0;
+    if (urgentWindowEndMicros != 0) {
+      host.reached(Milestone.SYNCED, urgentWindowEndMicros);
+      urgentWindowEndMicros = 0;
+    }
+    int feeder = host.layout().feeder(holders.lane, holders.configuration().holders());
+    for (FollowerReplicator replicator : replicators.values()) {
+      if (urgentForFinals || replicator.peer.node == feeder || feeder == holders.self) {
+        replicator.announceSync();
+      }
+    }
+    urgentForFinals = false;
+  }
+
+  void onReport(LanePeer from, HolderReport report) {
+    if (replicators.containsKey(from.node)) {
+      replicators.get(from.node).onReport(report);
+    }
+  }
+
+  void tick() {
+    replicators.values().forEach(FollowerReplicator::tick);
+  }
+
+  /** Commits what a quorum has synced. The leader's own disk is just one of them. */
+  void commit() {
+    if (urgent > 0 && replica.saved().matched() >= urgent) {
+      announceSync();
+    }
+    long number = syncedByQuorum();
+    // An inherited entry could still lose to a later term's, until one of this term seals it.
+    if (number > inherited) {
+      replica.commit(number);
+    }
+    if (holders.configuration().isJoint() && isSettled()) {
+      install(holders.configuration().changed());
+    }
+  }
+
+  /**
+   * Whether a quorum has saved the configuration, and all entries from before it. Each node of that
+   * quorum must have both: what a learner reported before it knew that it votes may since be lost.
+   */
+  boolean isSettled() {
+    LaneConfiguration configuration = holders.configuration();
+    return configuration.isQuorum(
+        node -> installedOn(node) == configuration.version() && syncedOn(node) >= barrier);
+  }
+
+  /** Starts a change of holders. The present configuration must be settled, and not joint. */
+  void changeTo(List<Integer> next) {
+    install(holders.configuration().changingTo(next));
+  }
+
+  /** Learners get entries as the voters do, but their acknowledgements don't count. */
+  void setLearners(List<Integer> nodes) {
+    if (!nodes.equals(learners)) {
+      learners = nodes;
+      updateReplicators();
+    }
+  }
+
+  List<Integer> learners() {
+    return learners;
+  }
+
+  /** Whether a follower votes or could, and has all but the newest entries. */
+  boolean keepsUp(int node) {
+    FollowerReplicator replicator = replicators.get(node);
+    HolderReport report = replicator == null ? null : replicator.peer.current();
+    // When every disk is slow, that follower's is no worse than this one.
+    return report != null
+        && report.is(HolderReport.VOTES)
+        && !report.is(HolderReport.BLANK)
+        && replicator.synced() > inherited
+        && replicator.lagMicros()
+            <= replicator.peer.roundTripMicros()
+                + timeouts.homeLagMicros()
+                + 2 * replica.syncTimeMicros();
+  }
+
+  /**
+   * Whether it hears no quorum, has long been unable to commit, or lags while others don't. If all
+   * lag, the cause is load, and an election would only add to it. If the others lack a quorum of
+   * their own, nobody else could be elected, so it bears with them for as long as with a commit.
+   */
+  boolean isFailing(long longestWaitMicros) {
+    boolean replaceable =
+        withoutThisNode(
+            peer ->
+                peer.silenceMicros()
+                    < peer.roundTripMicros() + 2 * timeouts.contactTimeoutMicros());
+    long limit = replaceable ? timeouts.contactTimeoutMicros() : timeouts.commitTimeoutMicros();
+    boolean deaf = !withQuorum(peer -> peer.silenceMicros() < peer.roundTripMicros() + limit);
+    boolean lags =
+        !withQuorum(peer -> peer.inTouch(limit))
+            && withoutThisNode(
+                peer -> peer.lastKnown() != null && peer.lastKnown().is(HolderReport.RESPONSIVE));
+    return clock.nowMicros() - sinceMicros > limit
+        && (deaf || lags || longestWaitMicros > timeouts.commitTimeoutMicros());
+  }
+
+  /** Whether a quorum has answered within that time. */
+  boolean hearsQuorum(long withinMicros) {
+    return withQuorum(peer -> peer.silenceMicros() < withinMicros);
+  }
+
+  /** Whether it has led for long, and a quorum of others would know the time. */
+  boolean couldHandOver() {
+    return clock.nowMicros() - sinceMicros > timeouts.commitTimeoutMicros()
+        && withoutThisNode(
+            peer ->
+                peer.inTouch(timeouts.contactTimeoutMicros())
+                    && peer.current() != null
+                    && peer.current().is(HolderReport.VOTES)
+                    && !peer.current().is(HolderReport.NO_TRUSTED_TIME));
+  }
+
+  /**
+   * At every tick: the holder to hand the lane over to now, or -1. That is the preferred leader,
+   * once it has kept up for a while and wants it; or any that keeps up, if this node is stopping or
+   * holds the lane no more.
+   *
+   * @param windowEndIsNear whether a hand-over that can wait should wait
+   */
+  int successor(boolean stopping, boolean windowEndIsNear) {
+    int preferred = preferredLeader();
+    if (!couldLead(preferred)) {
+      preferredWellSinceMicros = clock.nowMicros();
+    }
+    if (stopping && !windowEndIsNear || !holders.isVoter()) {
+      return holders.configuration().voters().stream()
+          .filter(node -> couldLead(node) && couldLeadAtOnce(node))
+          .min(
+              Comparator.comparing(
+                      (Integer node) -> holders.peer(node).reports(HolderReport.DEFERS))
+                  .thenComparing(node -> node != preferred))
+          .orElse(-1);
+    }
+    boolean ready =
+        !windowEndIsNear
+            && clock.nowMicros() - preferredWellSinceMicros > timeouts.probationMicros()
+            && holders.configuration().holders().contains(preferred)
+            && couldLeadAtOnce(preferred)
+            && !holders.peer(preferred).reports(HolderReport.DEFERS);
+    return ready ? preferred : -1;
+  }
+
+  /** Nothing waits for a closed lane, so it is not worth moving. */
+  private int preferredLeader() {
+    boolean closed = replica.log.frontierAt(replica.log.last()) >= Micros.NEVER;
+    return closed
+        ? holders.lane
+        : host.layout().preferredLeader(holders.lane, holders.configuration().holders());
+  }
+
+  private boolean couldLead(int node) {
+    return keepsUp(node)
+        && !holders.peer(node).current().is(HolderReport.NO_TRUSTED_TIME | HolderReport.STOPPING);
+  }
+
+  private boolean couldLeadAtOnce(int node) {
+    return replicators.get(node).hasSentAll()
+        && holders.peer(node).inTouch(timeouts.homeLagMicros());
+  }
+
+  private void install(LaneConfiguration configuration) {
+    holders.adopt(configuration);
+    barrier = Math.max(replica.log.last(), inherited + 1);
+    updateReplicators();
+  }
+
+  private void updateReplicators() {
+    LaneConfiguration configuration = holders.configuration();
+    replicators
+        .keySet()
+        .removeIf(node -> !configuration.hasVoter(node) && !learners.contains(node));
+    holders.otherVoters().forEach(this::openReplicator);
+    learners.forEach(node -> openReplicator(holders.peer(node)));
+  }
+
+  private void openReplicator(LanePeer peer) {
+    replicators.computeIfAbsent(
+        peer.node, node -> new FollowerReplicator(peer, replica, holders, clock, host.tuning()));
+  }
+
+  private long syncedByQuorum() {
+    return holders.configuration().reachedByQuorum(this::syncedOn);
+  }
+
+  private long syncedOn(int node) {
+    return node == holders.self ? replica.saved().matched() : replicators.get(node).synced();
+  }
+
+  private long installedOn(int node) {
+    if (node == holders.self) {
+      return replica.saved().installed();
+    }
+    HolderReport report = holders.peer(node).current();
+    return report != null && report.term() == replica.log.term() ? report.installed() : 0;
+  }
+
+  private boolean withQuorum(Predicate<LanePeer> test) {
+    return holders
+        .configuration()
+        .isQuorum(node -> node == holders.self || test.test(holders.peer(node)));
+  }
+
+  private boolean withoutThisNode(Predicate<LanePeer> test) {
+    return holders
+        .configuration()
+        .isQuorum(node -> node != holders.self && test.test(holders.peer(node)));
+  }
+}

@@ -1,0 +1,234 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.lane.LaneEntry;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireWriter;
+
+/**
+ * Another node that takes part in one lane, and the session with it. A session is between two
+ * incarnations: every message names both, and nothing that either end said in an earlier session is
+ * believed. Messages also echo the receiver's time, which measures the link.
+ */
+final class LanePeer {
+  /** After so long without a message to it, its earlier silence is no longer held against it. */
+  private static final long SILENCE_EXPIRY_MICROS = 5 * Micros.SECOND;
+
+  private static final long STEADY_MICROS = 1_500 * Micros.MILLI;
+
+  final int node;
+  private final LaneHolders holders;
+  private final HolderRoutes routes;
+  private final AwakeClock clock;
+  private Incarnation incarnation = Incarnation.NONE;
+  private long theirStamp;
+  private long echoedMicros = Micros.BEGINNING;
+  private long answeredAtMicros;
+  private long steadySinceMicros;
+  private long unansweredSinceMicros = Micros.NEVER;
+  private long heardAtMicros = Micros.BEGINNING;
+  private long delayMicros;
+  private boolean newest;
+  private LaneHello helloReply;
+  private HolderReport report;
+  private boolean reportIsCurrent;
+  private LogPosition firstEnd = LogPosition.START;
+  private long reportedAtMicros = Micros.BEGINNING;
+  private long helloAtMicros = Micros.BEGINNING;
+
+  LanePeer(LaneHolders holders, HolderRoutes routes, AwakeClock clock, int node) {
+    this.holders = holders;
+    this.routes = routes;
+    this.clock = clock;
+    this.node = node;
+    answeredAtMicros = clock.nowMicros();
+    steadySinceMicros = answeredAtMicros;
+  }
+
+  void sendHello(LaneMessageHeader.Kind kind) {
+    noteAsked();
+    helloAtMicros = clock.nowMicros();
+    routes.probe(holders.hello().toBytes(holders.address(node, kind)));
+  }
+
+  void send(HolderReport own) {
+    noteAsked();
+    reportedAtMicros = clock.nowMicros();
+    routes.probe(own.writeTo(envelope(LaneMessageHeader.Kind.REPORT, 96)).toBytes());
+  }
+
+  void send(AppendEntries append) {
+    int bytes = append.entryBytes();
+    int count = append.entries().size();
+    WireWriter out =
+        append.writeTo(envelope(LaneMessageHeader.Kind.APPEND, 160 + bytes + 20 * count));
+    routes.send(out.toBytes(), bytes - count * LaneEntry.HEADER_BYTES);
+  }
+
+  /** Starts a new session if that is not the incarnation that this one is with. */
+  void expect(Incarnation newestKnown) {
+    if (!newestKnown.equals(incarnation)) {
+      incarnation = newestKnown;
+      theirStamp = 0;
+      endSession();
+    }
+  }
+
+  void endSession() {
+    echoedMicros = Micros.BEGINNING;
+    reportIsCurrent = false;
+  }
+
+  /**
+   * Takes the envelope of a message that came from {@code hop}, from the expected incarnation.
+   * Returns whether the message belongs to this session.
+   */
+  boolean open(int hop, SessionHeader envelope) {
+    routes.arrivedFrom(hop);
+    heardAtMicros = clock.nowMicros();
+    newest = envelope.stamp() > theirStamp;
+    if (newest) {
+      theirStamp = envelope.stamp();
+      routes.setOutward(envelope.heardBy());
+    }
+    if (!envelope.receiver().equals(holders.own())) {
+      return false;
+    }
+    if (envelope.echo() > echoedMicros) {
+      echoedMicros = envelope.echo();
+      noteAnswer();
+    }
+    delayMicros = Math.max(0, clock.nowMicros() - echoedMicros - roundTripMicros());
+    return true;
+  }
+
+  /** Takes the report in the message just opened, unless a later message has overtaken it. */
+  boolean take(HolderReport received) {
+    if (newest) {
+      firstEnd = reportIsCurrent ? firstEnd : received.end();
+      report = received;
+      reportIsCurrent = true;
+    }
+    return newest;
+  }
+
+  void noteHelloReply(LaneHello reply) {
+    helloReply = reply;
+    noteAnswer();
+  }
+
+  void forgetHelloReply() {
+    helloReply = null;
+  }
+
+  /** Whether it has told this process what it knows of the lane's membership. */
+  boolean answeredHello() {
+    return helloReply != null;
+  }
+
+  /** Whether it has told this process that, on its disk, this node is a voter. */
+  boolean namesThisVoter() {
+    return helloReply != null && helloReply.membership().configuration().hasVoter(holders.self);
+  }
+
+  /** Whether its last reply to a hello said that of its copy. */
+  boolean hasSaid(LaneHello.Copy copy) {
+    return helloReply != null && helloReply.copy() == copy;
+  }
+
+  /** Its latest report in this session, or null. */
+  HolderReport current() {
+    return reportIsCurrent ? report : null;
+  }
+
+  /** Whether its latest report in this session has that flag. */
+  boolean reports(int flag) {
+    return reportIsCurrent && report.is(flag);
+  }
+
+  /** Its latest report in any session, or null. */
+  HolderReport lastKnown() {
+    return report;
+  }
+
+  /** Where its log ended when it first reported in that session. */
+  LogPosition firstEnd() {
+    return firstEnd;
+  }
+
+  /** When the latest message that it is known to have received was sent. */
+  long echoedMicros() {
+    return echoedMicros;
+  }
+
+  /**
+   * Whether messages go both ways, and take at most {@code slackMicros} longer than they should.
+   */
+  boolean inTouch(long slackMicros) {
+    return clock.nowMicros() - echoedMicros < roundTripMicros() + slackMicros;
+  }
+
+  long roundTripMicros() {
+    return routes.roundTripMicros();
+  }
+
+  /** How much longer than the round trip the latest answer took. */
+  long delayMicros() {
+    return delayMicros;
+  }
+
+  /** How long ago it last showed that it had received something new. */
+  long silenceMicros() {
+    return clock.nowMicros() - answeredAtMicros;
+  }
+
+  /** For how long it has been sent messages and has not answered; 0 if none was sent lately. */
+  long unansweredForMicros() {
+    return isSilenceExpired() ? 0 : Math.max(0, clock.nowMicros() - unansweredSinceMicros);
+  }
+
+  /** For how long it has been answering without a break. */
+  long steadyForMicros() {
+    return silenceMicros() > STEADY_MICROS ? 0 : answeredAtMicros - steadySinceMicros;
+  }
+
+  long sinceHeardMicros() {
+    return clock.nowMicros() - heardAtMicros;
+  }
+
+  long sinceOwnReportMicros() {
+    return clock.nowMicros() - reportedAtMicros;
+  }
+
+  long sinceOwnHelloMicros() {
+    return clock.nowMicros() - helloAtMicros;
+  }
+
+  private void noteAsked() {
+    unansweredSinceMicros =
+        isSilenceExpired() ? clock.nowMicros() : Math.min(unansweredSinceMicros, clock.nowMicros());
+  }
+
+  private boolean isSilenceExpired() {
+    return Math.min(sinceOwnReportMicros(), sinceOwnHelloMicros()) > SILENCE_EXPIRY_MICROS;
+  }
+
+  private void noteAnswer() {
+    steadySinceMicros = silenceMicros() > STEADY_MICROS ? clock.nowMicros() : steadySinceMicros;
+    answeredAtMicros = clock.nowMicros();
+    unansweredSinceMicros = Micros.NEVER;
+  }
+
+  private WireWriter envelope(LaneMessageHeader.Kind kind, int capacityBytes) {
+    LaneReplica.State saved = holders.saved();
+    return new SessionHeader(
+            holders.own(),
+            clock.stamp(),
+            saved.membership().incarnationOf(node),
+            theirStamp,
+            routes.inward(),
+            echoedMicros > holders.membershipSavedAtMicros()
+                ? LaneMembership.NONE
+                : saved.membership())
+        .writeTo(holders.address(node, kind).message(capacityBytes));
+  }
+}

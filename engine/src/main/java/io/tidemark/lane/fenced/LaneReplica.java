@@ -1,0 +1,225 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.lane.LaneEntry;
+import io.tidemark.lane.store.LaneLog;
+import io.tidemark.lane.store.LaneStore;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** This node's copy of a lane: what it holds, and how much of that is on its disk. */
+final class LaneReplica {
+  /** Terms have one owner each, so the log's vote is free to record whether the copy is blank. */
+  static final int BLANK = -1;
+
+  private static final int ONCE_WHOLE = 0;
+
+  /**
+   * The copy at some moment.
+   *
+   * @param matched how much of the log is known to be the same as that of the term's leader
+   * @param caughtUp whether it had all that this leader had committed
+   */
+  record State(
+      long term, boolean blank, long matched, boolean caughtUp, LaneMembership membership) {
+    /** See {@link HolderReport#installed}. */
+    long installed() {
+      LaneConfiguration configuration = membership.configuration();
+      return configuration.term() == term ? configuration.version() : 0;
+    }
+  }
+
+  final LaneLog log;
+  private final LaneStore store;
+  private final AwakeClock clock;
+  private final Runnable onSaved;
+  private final List<Runnable> commitListeners = new ArrayList<>();
+  private LaneMembership membership;
+  private long membershipSavedAtMicros;
+  private State saved;
+  private long matched;
+  private long leaderSynced;
+  private boolean behind;
+  private boolean caughtUp;
+  private boolean gap;
+  private long syncTimeMicros;
+
+  LaneReplica(LaneStore store, int lane, AwakeClock clock, Runnable onSaved) {
+    this.store = store;
+    this.clock = clock;
+    this.onSaved = onSaved;
+    log = store.log(lane);
+    matched = log.committed();
+    membership =
+        log.state().length == 0
+            ? LaneMembership.NONE
+            : LaneMembership.read(new WireReader(log.state()));
+    saved = state();
+  }
+
+  LogPosition end() {
+    return new LogPosition(log.termAt(log.last()), log.last());
+  }
+
+  State state() {
+    return new State(log.term(), log.votedFor() == BLANK, matched, caughtUp, membership);
+  }
+
+  State saved() {
+    return saved;
+  }
+
+  LaneMembership membership() {
+    return membership;
+  }
+
+  /** The clock's stamp when the membership on the disk last changed. */
+  long membershipSavedAtMicros() {
+    return membershipSavedAtMicros;
+  }
+
+  void save(LaneMembership newer) {
+    membership = newer;
+    log.saveState(newer.writeTo(new WireWriter()).toBytes());
+    save();
+  }
+
+  /**
+   * Call it before adopting a configuration. After an accepted loss, this copy may have entries
+   * that the lane has gone on without. Only the voters of the forced change itself keep theirs,
+   * since its first leader will have the best of their logs.
+   */
+  void dropWhatWasLost(LaneConfiguration newer, int self) {
+    int missed = newer.loss().count() - membership.configuration().loss().count();
+    if (missed > 1 || missed == 1 && !(newer.isForced() && newer.hasVoter(self))) {
+      long kept = missed == 1 ? newer.loss().keptEntries() : 0;
+      log.truncateAfter(Math.max(kept, log.removed()));
+      matched = log.committed();
+      leaderSynced = 0;
+      save();
+    }
+  }
+
+  boolean hasGap() {
+    return gap;
+  }
+
+  /** How long the latest sync took. */
+  long syncTimeMicros() {
+    return syncTimeMicros;
+  }
+
+  /** From now on, nothing is taken from a leader of an earlier term. */
+  void fence(long term) {
+    log.vote(term, log.votedFor());
+    matched = log.committed();
+    leaderSynced = 0;
+    caughtUp = false;
+    gap = false;
+    save();
+  }
+
+  void markWhole() {
+    log.vote(log.term(), ONCE_WHOLE);
+    save();
+  }
+
+  /** As the leader. */
+  void append(LaneEntry entry) {
+    log.append(log.term(), entry);
+    matched = log.last();
+    save();
+  }
+
+  /** As a follower, from the leader of the current term. */
+  void accept(AppendEntries append) {
+    // While this node was no holder, keep may have taken the entries that it had not committed.
+    matched = Math.min(matched, log.last());
+    LogPosition after = append.after();
+    boolean fits = after.number() <= matched || has(after.number(), after.term());
+    if (!fits && !append.skipTo().isEmpty()) {
+      log.committed(matched);
+      log.skipTo(append.skipTo());
+      fits = true;
+    }
+    gap = !fits;
+    behind = true;
+    if (gap) {
+      return;
+    }
+    long number = after.number();
+    for (int i = 0; i < append.terms().length; i++) {
+      if (++number > matched && !has(number, append.terms()[i])) {
+        log.truncateAfter(number - 1);
+        if (log.last() != number - 1) {
+          throw new IllegalStateException("Entry " + number + " would follow " + log.last() + ".");
+        }
+        log.append(append.terms()[i], append.entries().get(i));
+      }
+    }
+    matched = Math.max(matched, number);
+    behind = matched < append.committed();
+    leaderSynced = Math.max(leaderSynced, append.synced());
+    commit(append.committed());
+    save();
+  }
+
+  /** Takes the leader's committed number. */
+  void commit(long number) {
+    commitUpTo(Math.min(number, matched));
+    if (!caughtUp && number <= matched && log.termAt(log.committed()) == log.term()) {
+      caughtUp = true;
+      // The leader of a closed lane has no later entry whose sync would bring this about.
+      save();
+    }
+  }
+
+  /**
+   * For a follower whose disk and the leader's are a quorum. It need not wait for its own
+   * acknowledgement to go there and back. As for the leader, only an entry of this term counts.
+   */
+  void commitWithLeader() {
+    long number = Math.min(leaderSynced, Math.min(matched, saved.matched()));
+    if (saved.term() == log.term()
+        && number > log.committed()
+        && log.termAt(number) == log.term()) {
+      commitUpTo(number);
+    }
+  }
+
+  /** Whether the leader had committed entries that its last message did not bring this copy to. */
+  boolean isBehind() {
+    return behind;
+  }
+
+  private void commitUpTo(long number) {
+    long before = log.committed();
+    log.committed(number);
+    if (log.committed() > before) {
+      commitListeners.forEach(Runnable::run);
+    }
+  }
+
+  void onCommit(Runnable listener) {
+    commitListeners.add(listener);
+  }
+
+  private boolean has(long number, long term) {
+    return number <= log.last() && log.termAt(number) == term;
+  }
+
+  private void save() {
+    State state = state();
+    long start = clock.nowMicros();
+    store.sync(
+        () -> {
+          if (state.membership() != saved.membership()) {
+            membershipSavedAtMicros = clock.stamp();
+          }
+          saved = state;
+          syncTimeMicros = clock.nowMicros() - start;
+          onSaved.run();
+        });
+  }
+}

@@ -1,0 +1,38 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+
+/**
+ * What every report and append starts with.
+ *
+ * @param stamp the sender's time, which grows with each message
+ * @param receiver the receiver's incarnation, as the sender has it on its disk
+ * @param echo the latest stamp that the sender has had from the receiver
+ * @param heardBy the way by which the sender hears the receiver: see {@link HolderRoutes}
+ * @param membership the sender's, as saved; or {@code NONE} if the receiver is known to have it
+ */
+record SessionHeader(
+    Incarnation sender,
+    long stamp,
+    Incarnation receiver,
+    long echo,
+    int heardBy,
+    LaneMembership membership) {
+
+  static SessionHeader read(WireReader in) {
+    return new SessionHeader(
+        Incarnation.read(in),
+        LogPosition.natural(in),
+        Incarnation.read(in),
+        LogPosition.natural(in),
+        in.natural(),
+        in.bool() ? LaneMembership.read(in) : LaneMembership.NONE);
+  }
+
+  WireWriter writeTo(WireWriter out) {
+    sender.writeTo(out).varint(stamp);
+    receiver.writeTo(out).varint(echo).varint(heardBy).bool(membership != LaneMembership.NONE);
+    return membership == LaneMembership.NONE ? out : membership.writeTo(out);
+  }
+}

@@ -1,0 +1,217 @@
+package io.tidemark.lane.fenced;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+
+/**
+ * The rule for a disk that may be old or empty, which is every disk at every start. A voter takes
+ * no part until every other voter, in the newest configuration that any of them knows, has saved
+ * its incarnation and reported. A node that is no voter needs that of a quorum. Their best log is
+ * its floor: until it has caught up, it backs no log below that.
+ *
+ * <p>The rule covers one lost disk. If a majority is blank while the lane has a history, entries
+ * that only they held are gone, so the blank ones stay out until an operator accepts the loss.
+ */
+final class VoterRecovery {
+  enum Phase {
+    /** It asks the voters for the configuration, and for the node's earlier incarnations. */
+    DISCOVERING,
+    /** It has taken an incarnation, and waits for each voter's report. */
+    CLAIMING,
+    /** Its disk is blank, and so are most of the lane's. */
+    STRANDED,
+    CATCHING_UP,
+    CAUGHT_UP
+  }
+
+  private enum Claim {
+    /** Any later process of this node is sure to find this claim, being a voter itself. */
+    AS_VOTER,
+    AS_VOTER_ABOVE_FENCE,
+    AS_LEARNER
+  }
+
+  private final LaneHolders holders;
+  private final LaneReplica replica;
+  private final Guard guard;
+
+  /** The voters whose reports admitted this process. */
+  private final List<LanePeer> witnesses = new ArrayList<>();
+
+  private Phase phase = Phase.DISCOVERING;
+
+  private Claim claim = Claim.AS_LEARNER;
+
+  /**
+   * An entry that was committed, and that this node has since set aside as unreadable. If the other
+   * holders have lost it too, the lane waits for an operator, and does not go on without it.
+   */
+  private LogPosition setAside;
+
+  /** The last forced change that this process saw before it had a leader, or 0. */
+  private int forcedGeneration;
+
+  /** Keeps a process that has been replaced out of lanes in which its replacement has no part. */
+  interface Guard {
+    /** The node's own lane needs none, since every process takes part in it. */
+    Guard NONE = new Guard() {};
+
+    /** Whether this process may now claim above that incarnation of its node. */
+    default boolean mayOvertake(Incarnation rival) {
+      return true;
+    }
+
+    /** Whether it may now be admitted as a learner, whose claim a quorum has saved. */
+    default boolean mayLearn(Incarnation own) {
+      return true;
+    }
+  }
+
+  VoterRecovery(LaneHolders holders, LaneReplica replica, Guard guard) {
+    this.guard = guard;
+    this.holders = holders;
+    this.replica = replica;
+    setAside =
+        replica
+            .log
+            .committedInSetAsideData()
+            .map(end -> new LogPosition(end.term(), end.number()))
+            .orElse(LogPosition.START);
+  }
+
+  Phase phase() {
+    return phase;
+  }
+
+  /** Whether every node that must be asked has said what it knows of the membership. */
+  boolean hasDiscovered() {
+    return phase != Phase.DISCOVERING
+        || holders.configuration().exists() && hasHeard(holders::hasInformed);
+  }
+
+  /** For a voter or a learner, when the copy, the membership or a peer's report has changed. */
+  void review() {
+    if (phase == Phase.CLAIMING
+        && claim == Claim.AS_LEARNER
+        && holders.isVoter()
+        && !holders.configuration().isForced()) {
+      // Another process of this node has won the seat, so this one's reports must admit nobody.
+      holders.adopt(replica.membership().with(holders.self, holders.own().fenced()));
+      discoverAgain();
+    }
+    if (phase == Phase.DISCOVERING
+        && hasDiscovered()
+        && (holders.configuration().isForced()
+            || guard.mayOvertake(replica.membership().incarnationOf(holders.self)))) {
+      claimAbove(Incarnation.NONE);
+    }
+    if (phase == Phase.CLAIMING
+        && holders.maySendReports()
+        && hasHeard(peer -> peer.current() != null)
+        && (claim == Claim.AS_VOTER && holders.isVoter()
+            || holders.configuration().isForced()
+            || guard.mayLearn(holders.own()))) {
+      takeWitnesses();
+      phase = Phase.CATCHING_UP;
+    }
+    // A voter that was gone may have come back, with its disk or without. Only its report tells.
+    if (phase == Phase.STRANDED && hasHeard(peer -> peer.current() != null)) {
+      takeWitnesses();
+      phase = progress();
+    } else if (phase == Phase.CATCHING_UP) {
+      phase = progress();
+    }
+  }
+
+  /** Starts again with a higher incarnation, since another process has taken this one's number. */
+  void claimAbove(Incarnation rival) {
+    witnesses.clear();
+    phase = Phase.CLAIMING;
+    boolean fenced = replica.membership().incarnationOf(holders.self).isFenced();
+    claim =
+        !holders.isVoter()
+            ? Claim.AS_LEARNER
+            : fenced ? Claim.AS_VOTER_ABOVE_FENCE : Claim.AS_VOTER;
+    holders.raiseIncarnationAbove(rival);
+  }
+
+  /**
+   * Gives up a claim that another process has overtaken. That process may be this one's
+   * replacement, so the next claim must not rest on answers from before it started.
+   */
+  void discoverAgain() {
+    witnesses.clear();
+    phase = Phase.DISCOVERING;
+    holders.withdrawClaim();
+  }
+
+  /** After a forced change of holders, nobody waits for entries that only the others had. */
+  void forgetFormerVoters() {
+    witnesses.removeIf(peer -> !holders.configuration().hasVoter(peer.node));
+  }
+
+  /** Whether it may take entries. */
+  boolean admitted() {
+    return phase == Phase.CATCHING_UP || phase == Phase.CAUGHT_UP;
+  }
+
+  /** A new lane's first voters must not look blank afterwards, or it could strand itself. */
+  boolean votes() {
+    return admitted() && replica.state().blank() == replica.saved().blank();
+  }
+
+  /** Whatever the node acknowledged before this process started is in a log that this covers. */
+  LogPosition floor() {
+    LogPosition floor = setAside;
+    for (LanePeer peer : witnesses) {
+      floor = holders.isGone(peer.node) ? floor : floor.max(peer.firstEnd());
+    }
+    return floor;
+  }
+
+  private void takeWitnesses() {
+    witnesses.clear();
+    holders.otherVoters().stream().filter(peer -> peer.current() != null).forEach(witnesses::add);
+  }
+
+  /** A voter hears from all the others, since its own lost vote could have made any quorum. */
+  private boolean hasHeard(Predicate<LanePeer> heard) {
+    IntPredicate test = node -> heard.test(holders.peer(node));
+    return holders.isVoter() ? holders.hasHeardAll(test) : holders.configuration().isQuorum(test);
+  }
+
+  /** Blank voters that a forced change has brought in catch up from its survivor, if that lasts. */
+  private boolean isStranded() {
+    LaneConfiguration configuration = holders.configuration();
+    if (configuration.isForced()) {
+      forcedGeneration = configuration.generation();
+    }
+    if (forcedGeneration > 0 && forcedGeneration == configuration.generation()) {
+      return configuration.voters().stream().allMatch(holders::isLost);
+    }
+    return configuration.mayHaveLostEntries(holders::isLost, holders.lane) && holders.hasLived();
+  }
+
+  private Phase progress() {
+    boolean blank = replica.state().blank();
+    if (blank && isStranded()) {
+      return Phase.STRANDED;
+    }
+    if (holders.configuration().isForced() || replica.end().covers(setAside)) {
+      setAside = LogPosition.START;
+    }
+    if (!replica.end().covers(floor())) {
+      return Phase.CATCHING_UP;
+    }
+    if (blank) {
+      replica.markWhole();
+    }
+    if (!replica.saved().caughtUp() || replica.saved().blank()) {
+      return Phase.CATCHING_UP;
+    }
+    witnesses.clear();
+    return Phase.CAUGHT_UP;
+  }
+}

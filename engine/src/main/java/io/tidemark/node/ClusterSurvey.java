@@ -1,0 +1,194 @@
+package io.tidemark.node;
+
+import io.tidemark.clock.ClockReadingCodec;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.host.Host;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Asks every node how it is, for the web page and for operators. It goes by way of two nodes in
+ * each row, over connections that feeds keep open anyway. Nodes that are in no row yet, and those
+ * that have not been heard of that way, are asked directly.
+ */
+final class ClusterSurvey {
+  private static final int ASK_ROW = 0;
+  private static final int ASK_NODE = 1;
+  private static final int ANSWER = 2;
+  private static final long ROW_WAIT_MICROS = 300 * Micros.MILLI;
+  private static final long ASK_DIRECTLY_AFTER_MICROS = 600 * Micros.MILLI;
+  private static final long CLUSTER_WAIT_MICROS = 1_200 * Micros.MILLI;
+
+  /** Answers so far. Until they are sent on, their clocks are relative to this node's loop time. */
+  private record Poll(
+      long askedAtMicros,
+      int expected,
+      Map<Integer, PeerStatus> seen,
+      Consumer<Collection<PeerStatus>> done) {}
+
+  private final Host host;
+  private final Supplier<PeerStatus> self;
+  private final Map<Long, Poll> polls = new HashMap<>();
+
+  /** {@code self} gives this node's clock as it reads, not relative to anything. */
+  ClusterSurvey(Host host, Supplier<PeerStatus> self) {
+    this.host = host;
+    this.self = self;
+  }
+
+  void all(Consumer<List<PeerStatus>> done) {
+    Layout layout = host.layout();
+    int column = layout.columnOf(host.self());
+    int[] contacts =
+        IntStream.range(0, layout.rows())
+            .mapToObj(layout::row)
+            .filter(row -> row.length > 0)
+            .flatMapToInt(
+                row -> IntStream.of(row[column % row.length], row[(column + 1) % row.length]))
+            .distinct()
+            .toArray();
+    long id =
+        poll(
+            ASK_ROW,
+            contacts,
+            layout.members().length,
+            CLUSTER_WAIT_MICROS,
+            seen -> {
+              long[] midpoints =
+                  seen.stream()
+                      .map(one -> one.clockTrusted() ? one.narrowed() : one.clock())
+                      .filter(Objects::nonNull)
+                      .mapToLong(Stamp::midpoint)
+                      .sorted()
+                      .toArray();
+              long median = midpoints.length == 0 ? 0 : midpoints[midpoints.length / 2];
+              done.accept(seen.stream().map(one -> shifted(one, -median)).toList());
+            });
+    askDirectly(id, layout.nodes(MemberState.JOINING));
+    host.loop().schedule(ASK_DIRECTLY_AFTER_MICROS, () -> askDirectly(id, layout.members()));
+  }
+
+  /** A poll of its own, so that the answers' journeys are timed from this question. */
+  private void askDirectly(long mainId, int[] nodes) {
+    Poll main = polls.get(mainId);
+    int[] unseen =
+        IntStream.of(nodes)
+            .filter(node -> main != null && !main.seen().containsKey(node))
+            .toArray();
+    if (unseen.length > 0) {
+      poll(
+          ASK_NODE,
+          unseen,
+          unseen.length,
+          CLUSTER_WAIT_MICROS - ASK_DIRECTLY_AFTER_MICROS - Micros.MILLI,
+          seen -> record(mainId, seen));
+    }
+  }
+
+  private void record(long id, Collection<PeerStatus> peerStatuses) {
+    Poll poll = polls.get(id);
+    if (poll != null) {
+      // The sender may know of a node that has joined, or not know of one that has left.
+      peerStatuses.stream()
+          .filter(one -> host.layout().isMember(one.node()))
+          .forEach(one -> poll.seen().putIfAbsent(one.node(), one));
+      if (poll.seen().size() >= poll.expected()) {
+        finish(id);
+      }
+    }
+  }
+
+  void receive(int from, WireReader in) {
+    int type = in.below(ANSWER + 1);
+    long id = in.int64();
+    long now = host.loop().nowMicros();
+    if (type == ASK_NODE) {
+      answer(from, id, now, List.of(shifted(self.get(), -now)));
+    } else if (type == ASK_ROW) {
+      int own = host.layout().rowOf(host.self());
+      int[] row = own < 0 ? new int[] {host.self()} : host.layout().row(own);
+      poll(ASK_NODE, row, row.length, ROW_WAIT_MICROS, seen -> answer(from, id, now, seen));
+    } else if (polls.containsKey(id)) {
+      Poll poll = polls.get(id);
+      long answeredAt = now - (now - poll.askedAtMicros() - in.varint()) / 2;
+      record(id, in.list(one -> shifted(read(one), -answeredAt)));
+    }
+  }
+
+  private static PeerStatus read(WireReader in) {
+    return new PeerStatus(
+        in.natural(),
+        ClockReadingCodec.read(in),
+        ClockReadingCodec.read(in),
+        in.varint(),
+        in.varint(),
+        ReplicaStatus.read(in),
+        in.list(WireReader::natural));
+  }
+
+  private long poll(
+      int type, int[] nodes, int expected, long waitMicros, Consumer<Collection<PeerStatus>> done) {
+    long id = host.random().nextLong();
+    polls.put(id, new Poll(host.loop().nowMicros(), expected, new TreeMap<>(), done));
+    for (int node : nodes) {
+      host.network().send(node, MessageTopic.SURVEY.message().varint(type).int64(id));
+    }
+    host.loop().schedule(waitMicros, () -> finish(id));
+    return id;
+  }
+
+  private void finish(long id) {
+    Poll poll = polls.remove(id);
+    if (poll != null) {
+      poll.done().accept(poll.seen().values());
+    }
+  }
+
+  /** Sends the clocks as they read now, and how long the question was held, to time the journey. */
+  private void answer(int to, long id, long askedAtMicros, Collection<PeerStatus> seen) {
+    long now = host.loop().nowMicros();
+    WireWriter out =
+        MessageTopic.SURVEY
+            .message()
+            .varint(ANSWER)
+            .int64(id)
+            .varint(now - askedAtMicros)
+            .varint(seen.size());
+    for (PeerStatus one : seen) {
+      ClockReadingCodec.write(out.varint(one.node()), shifted(one.clock(), now));
+      ClockReadingCodec.write(out, shifted(one.narrowed(), now))
+          .varint(one.saved())
+          .varint(one.refused());
+      one.copies().writeTo(out).list(one.gone(), (list, node) -> list.varint(node));
+    }
+    host.network().send(to, out);
+  }
+
+  private static Stamp shifted(Stamp clock, long byMicros) {
+    return clock == null ? null : new Stamp(clock.earliest() + byMicros, clock.latest() + byMicros);
+  }
+
+  private static PeerStatus shifted(PeerStatus one, long byMicros) {
+    return new PeerStatus(
+        one.node(),
+        shifted(one.clock(), byMicros),
+        shifted(one.narrowed(), byMicros),
+        one.saved(),
+        one.refused(),
+        one.copies(),
+        one.gone());
+  }
+}

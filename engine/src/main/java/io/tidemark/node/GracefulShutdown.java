@@ -1,0 +1,85 @@
+package io.tidemark.node;
+
+import io.tidemark.ingest.Ingest;
+import io.tidemark.lane.Lanes;
+import io.tidemark.route.FeedRouting;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+
+/**
+ * A planned stop. The node passes on its work while it can still do it, so that no other node has
+ * to wait for a timeout. Safety needs none of this: a node may crash at any point, here too.
+ *
+ * <ol>
+ *   <li>It refuses new events, tells its followers to open other streams, and tells all by gossip
+ *       that it is as good as away.
+ *   <li>It waits for the receipts that it owes.
+ *   <li>It hands over the lanes that it leads.
+ *   <li>It goes on voting, feeding its streams and answering queries for a moment, while stand-ins
+ *       take its place in its lanes, as a relay and as an owner.
+ *   <li>It sends its readers away. Had it done so before a stand-in had caught up, they would have
+ *       had to ask an owner in another region.
+ * </ol>
+ */
+public final class GracefulShutdown {
+  private static final long RECEIPTS_LIMIT_MICROS = Micros.SECOND;
+  private static final long HAND_OVER_LIMIT_MICROS = 2 * Micros.SECOND;
+
+  /** Long enough for its lanes to take on other holders, and for stand-in relays to be feeding. */
+  private static final long LINGER_MICROS = 2 * Micros.SECOND;
+
+  /** The end of that time is left for the answers that send readers away to get out. */
+  private static final long LAST_ANSWERS_MICROS = LINGER_MICROS / 20;
+
+  private static final long POLL_MICROS = 2 * Micros.MILLI;
+
+  /** A node whose loop runs has finished by then, whatever its peers do. */
+  public static final long LIMIT_MICROS =
+      RECEIPTS_LIMIT_MICROS + HAND_OVER_LIMIT_MICROS + LINGER_MICROS;
+
+  private final Loop loop;
+  private final Ingest ingest;
+  private final Lanes lanes;
+  private final QueryTransport queries;
+  private final Runnable done;
+  private boolean lingering;
+
+  private GracefulShutdown(
+      Loop loop, Ingest ingest, Lanes lanes, QueryTransport queries, Runnable done) {
+    this.loop = loop;
+    this.ingest = ingest;
+    this.lanes = lanes;
+    this.queries = queries;
+    this.done = done;
+  }
+
+  static void run(
+      Loop loop,
+      Ingest ingest,
+      Lanes lanes,
+      FeedRouting routing,
+      QueryTransport queries,
+      Runnable done) {
+    ingest.shutDown();
+    routing.announceShutdown();
+    new GracefulShutdown(loop, ingest, lanes, queries, done)
+        .awaitReceipts(loop.nowMicros() + RECEIPTS_LIMIT_MICROS);
+  }
+
+  private void awaitReceipts(long deadlineMicros) {
+    if (ingest.owesReceipts() && loop.nowMicros() < deadlineMicros) {
+      loop.schedule(POLL_MICROS, () -> awaitReceipts(deadlineMicros));
+    } else {
+      loop.schedule(HAND_OVER_LIMIT_MICROS, this::linger);
+      lanes.handOver(this::linger);
+    }
+  }
+
+  private void linger() {
+    if (!lingering) {
+      lingering = true;
+      loop.schedule(LINGER_MICROS - LAST_ANSWERS_MICROS, queries::shutDown);
+      loop.schedule(LINGER_MICROS, done);
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package io.tidemark.node;
+
+import io.tidemark.clock.Clock;
+import io.tidemark.host.Host;
+import io.tidemark.host.ThresholdWaiters;
+import io.tidemark.owner.answers.PendingQueries;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.route.Feeds;
+import io.tidemark.time.Alarm;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/**
+ * Lets the owner deny an event only when it is up to date: when it has heard from every lane since
+ * the look-up arrived. Like Raft's read index, this makes "not found" linearizable. An owner that
+ * is cut off, or that waits for a stalled lane, says that it can't know.
+ */
+final class LinearizableLookUps implements QueryTransport.Local {
+  private static final long POLL_MICROS = 20 * Micros.MILLI;
+  private static final Answer CANNOT_KNOW =
+      new Answer.Unavailable(
+          "This owner has not heard from every lane lately, so it can't tell whether the event was saved. Ask another node, or again soon.");
+
+  /** How far one partition's feeds have come, and the look-ups that wait for that. */
+  private record FeedMarks(ThresholdWaiters completeAsOf, ThresholdWaiters frontier) {}
+
+  private final Host host;
+  private final Clock clock;
+  private final QueryTransport.Local owner;
+  private final IntFunction<Feeds> feedsOfPartition;
+  private final Map<Integer, FeedMarks> awaitedByPartition = new TreeMap<>();
+  private final Alarm alarm;
+
+  LinearizableLookUps(
+      Host host, Clock clock, QueryTransport.Local owner, IntFunction<Feeds> feedsOfPartition) {
+    this.host = host;
+    this.clock = clock;
+    this.owner = owner;
+    this.feedsOfPartition = feedsOfPartition;
+    this.alarm = new Alarm(host.loop(), this::pollFeeds);
+  }
+
+  /** Costs the same however many look-ups wait. */
+  private void pollFeeds() {
+    for (FeedMarks marks : List.copyOf(awaitedByPartition.values())) {
+      marks.completeAsOf().release();
+      marks.frontier().release();
+    }
+    awaitedByPartition.values().removeIf(marks -> !marks.completeAsOf().hasWaiters());
+    if (!awaitedByPartition.isEmpty()) {
+      alarm.ringBy(host.loop().nowMicros() + POLL_MICROS);
+    }
+  }
+
+  private FeedMarks marksOf(int partition) {
+    return new FeedMarks(
+        new ThresholdWaiters(() -> feedsOfPartition.apply(partition).completeAsOfMicros()),
+        new ThresholdWaiters(() -> feedsOfPartition.apply(partition).frontier()));
+  }
+
+  @Override
+  public Cancellable ask(Query query, String token, long waitMicros, Consumer<Answer> reply) {
+    if (!(query instanceof Query.FindEvent find)) {
+      return owner.ask(query, token, waitMicros, reply);
+    }
+    LookUp lookUp = new LookUp(find, token, waitMicros, reply);
+    lookUp.search(waitMicros);
+    return lookUp;
+  }
+
+  private final class LookUp implements Cancellable {
+    private final Query.FindEvent query;
+    private final String token;
+    private final Consumer<Answer> reply;
+    private final long giveUpAtMicros;
+
+    /** When the look-up arrived, or null if this node has no clock that it trusts. */
+    private final Stamp arrival = clock.trusted();
+
+    /** Whichever of these ends first has it confirmed again. */
+    private final List<Cancellable> waits = new ArrayList<>();
+
+    private Cancellable searching = Cancellable.NOTHING;
+
+    LookUp(Query.FindEvent query, String token, long waitMicros, Consumer<Answer> reply) {
+      this.token = token;
+      this.query = query;
+      this.reply = reply;
+      this.giveUpAtMicros =
+          host.loop().nowMicros() + waitMicros + Query.FindEvent.CONFIRMATION_MICROS;
+    }
+
+    void search(long waitMicros) {
+      boolean upToDate = isUpToDate();
+      searching =
+          owner.ask(
+              query,
+              token,
+              waitMicros,
+              answer -> {
+                if (answer == PendingQueries.CHECKING_FOR_REPEAT
+                    && host.loop().nowMicros() < giveUpAtMicros) {
+                  // The read from the disk usually ends within milliseconds.
+                  waits.add(host.loop().schedule(POLL_MICROS, this::confirm));
+                } else if (upToDate || !(answer instanceof Answer.NotFound)) {
+                  reply.accept(answer);
+                } else {
+                  confirm();
+                }
+              });
+    }
+
+    /** Searches again once all that may be missing has arrived. */
+    void confirm() {
+      stopWaiting();
+      if (isUpToDate()) {
+        search(0);
+      } else if (arrival == null || host.loop().nowMicros() >= giveUpAtMicros) {
+        reply.accept(CANNOT_KNOW);
+      } else {
+        awaitNews();
+      }
+    }
+
+    private void awaitNews() {
+      FeedMarks marks =
+          awaitedByPartition.computeIfAbsent(query.partition(), LinearizableLookUps.this::marksOf);
+      waits.add(marks.completeAsOf().await(arrival.latest(), this::confirm));
+      if (query.sent() != null) {
+        long lastSaved =
+            Math.min(query.sent(), Micros.NEVER) + host.layout().settings().horizonMicros();
+        waits.add(marks.frontier().await(lastSaved + 1, this::confirm));
+      }
+      waits.add(host.loop().schedule(giveUpAtMicros - host.loop().nowMicros(), this::confirm));
+      alarm.ringBy(host.loop().nowMicros() + POLL_MICROS);
+    }
+
+    private void stopWaiting() {
+      waits.forEach(Cancellable::cancel);
+      waits.clear();
+    }
+
+    /** No copy is saved later than a horizon after {@code sent}, so old ones need no news. */
+    private boolean isUpToDate() {
+      Feeds feeds = feedsOfPartition.apply(query.partition());
+      long horizon = host.layout().settings().horizonMicros();
+      return arrival != null && feeds.completeAsOfMicros() >= arrival.latest()
+          || query.sent() != null && query.sent() < feeds.frontier() - horizon;
+    }
+
+    @Override
+    public void cancel() {
+      stopWaiting();
+      searching.cancel();
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.tidemark.node;
+
+import io.tidemark.cluster.ChangeOutcome;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
+import io.tidemark.query.QuerySender;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** What a node offers its clients. Call it on the node's loop; it calls back there too. */
+public interface NodeService {
+  /**
+   * Judges, stamps and saves a run of events as {@link EventWriter} writes them. Always calls back.
+   *
+   * @return how many of the events have receipts of their own, which take memory until then
+   * @throws MalformedException if the bytes are no such run, or too long a one; nothing is saved
+   */
+  int submit(byte[] events, int offset, int length, Consumer<Receipts> done);
+
+  /** Places or moves a hold, in the name of a token. Returns null, or why not. */
+  Receipt.Refused hold(String name, long fromMicros, String token);
+
+  /** This node's own frontier: the furthest back that a hold can be placed now. */
+  long promisedMicros();
+
+  /** Returns whether there was such a hold. */
+  boolean liftHold(String name, String token);
+
+  /**
+   * Saves a change to the cluster in this node's lane, and calls back when all nodes must judge it
+   * alike, or after some seconds if finals are stalled.
+   */
+  void propose(MemberChange change, Consumer<ChangeOutcome> done);
+
+  /**
+   * Takes the operator's word that most clocks were right to jump.
+   *
+   * @return how far ahead they had jumped, in microseconds, or 0 if this node sees no jump
+   */
+  long acceptClockJump();
+
+  /** Reaches any node's owner, this one's included. */
+  QuerySender querySender();
+
+  /** The same, for the clients of one token. Owners take turns between tokens. */
+  QuerySender querySender(String token);
+
+  NodeStatus status();
+
+  /**
+   * Surveys the nodes to see what the loss of some disks would cost, and then acts on the
+   * operator's word if that {@linkplain DiskLoss#allows allows} it. Call it on every node that
+   * answers.
+   *
+   * @param repeated whether the word was accepted before. A named node may have been filled again
+   *     since, and is then not refused: the names decide who forces a lane, so they must not change
+   */
+  void considerGone(
+      Set<Integer> nodes, DiskLoss.Declaration word, boolean repeated, Consumer<DiskLoss> done);
+
+  /** The act alone, with no survey: as {@link io.tidemark.lane.Lanes#declareGone}. */
+  List<String> declareGone(Set<Integer> nodes, boolean acceptLoss);
+
+  /**
+   * Why a subscriber that has waited so long for a window's finals should go to another node. Null
+   * if no other would do better, as when the window is still open or the whole cluster is stalled.
+   */
+  String whyBehind(long window, long waitedMicros);
+
+  /**
+   * Asks every node how it is, along the grid. Those that don't answer in about a second are left
+   * out.
+   */
+  void survey(Consumer<List<PeerStatus>> done);
+}

@@ -1,0 +1,55 @@
+package io.tidemark.node;
+
+import io.tidemark.ingest.Holds;
+import io.tidemark.lane.UnavailableEntries;
+import io.tidemark.time.Stamp;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a node knows of itself and of the cluster.
+ *
+ * @param frontier the cluster's, as known here; {@code Micros.BEGINNING} if not yet
+ * @param clock what the node's own clock claims, trusted or not; null if it knows no bound
+ * @param narrowed the part of that which it stamps with; null if its clock is not trusted
+ * @param clockJumpMicros how far ahead most clocks have jumped, while that is not believed; else 0
+ * @param unavailableEntries what replays wait for in the lanes that this node holds
+ */
+public record NodeStatus(
+    String node,
+    ReplicaStatus copies,
+    long frontier,
+    List<String> heldBackBy,
+    Stamp clock,
+    Stamp narrowed,
+    long clockJumpMicros,
+    long nowMicros,
+    boolean ownerCaughtUp,
+    List<LaneStatus> lanes,
+    List<UnavailableEntries> unavailableEntries,
+    Map<String, Holds.Hold> holds) {
+
+  /**
+   * @param caughtUp whether this node's copy has caught up, and votes
+   * @param holders the nodes that vote in the lane now; during a change, the old and the new
+   */
+  public record LaneStatus(
+      String lane, boolean leads, boolean caughtUp, long committed, List<String> holders) {}
+
+  public boolean clockTrusted() {
+    return narrowed != null;
+  }
+
+  public boolean ready() {
+    return copies.ready();
+  }
+
+  /** Why it is not ready, in words; empty if it is. */
+  public List<String> notReady() {
+    return copies.notReady();
+  }
+
+  public boolean whole() {
+    return copies.whole();
+  }
+}

@@ -1,0 +1,26 @@
+package io.tidemark.node;
+
+import io.tidemark.time.Stamp;
+import java.util.List;
+
+/**
+ * How another node looked when it was last asked, for the web page and for operators.
+ *
+ * @param clock its clock's claim, in microseconds relative to the asker's best idea of the true
+ *     time; null if it knows no bound
+ * @param narrowed what it stamps with, on the same scale; null if its clock is not trusted
+ * @param saved all copies that it has saved since it started; {@code refused} likewise
+ * @param gone the nodes without which it checks its clock, because an operator declared them gone
+ */
+public record PeerStatus(
+    int node,
+    Stamp clock,
+    Stamp narrowed,
+    long saved,
+    long refused,
+    ReplicaStatus copies,
+    List<Integer> gone) {
+  public boolean clockTrusted() {
+    return narrowed != null;
+  }
+}

@@ -1,0 +1,230 @@
+package io.tidemark.node;
+
+import io.tidemark.host.Host;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.host.Network;
+import io.tidemark.host.OpenQueries;
+import io.tidemark.query.Answer;
+import io.tidemark.query.AnswerCodec;
+import io.tidemark.query.Query;
+import io.tidemark.query.QueryCodec;
+import io.tidemark.query.QuerySender;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Carries queries to other nodes' owners, and theirs to this node's. Each goes with the name of the
+ * token that asked, so that owners can take turns between tokens.
+ */
+public final class QueryTransport implements QuerySender {
+  /**
+   * This node's owner. It always replies, soon after the wait at the latest, on the node's loop.
+   */
+  public interface Local {
+    Cancellable ask(Query query, String token, long waitMicros, Consumer<Answer> reply);
+  }
+
+  private static final int ASK = 0;
+  private static final int ANSWER = 1;
+  private static final int CANCEL = 2;
+
+  /** Stands in for a token's name in the queries that nodes make for themselves. */
+  private static final String NODES = "";
+
+  /** An answer beyond the first size is not added to a link's backlog beyond the second. */
+  private static final int LARGE_ANSWER_BYTES = 16 << 10;
+
+  private static final long MAX_BACKLOG_BYTES = 16 << 20;
+
+  private static final int MAX_OPEN = 100_000;
+  private static final long MAX_WAIT_MICROS = 60 * Micros.SECOND;
+
+  /** After this, an ask that nobody has withdrawn is taken as lost. */
+  private static final long LIFETIME_MICROS = 2 * MAX_WAIT_MICROS;
+
+  private record Asked(long atMicros, String token, Consumer<Answer> reply) {}
+
+  private record Served(String token, Cancellable asking) {}
+
+  private record Origin(int node, long id) {}
+
+  private static final Answer SHUTTING_DOWN =
+      new Answer.Unavailable("This node is shutting down. Ask another.");
+
+  private final Host host;
+  private final Local local;
+  private final Map<Long, Asked> asked = new LinkedHashMap<>();
+  private final Map<Origin, Served> serving = new HashMap<>();
+  private final OpenQueries askedCounts = new OpenQueries(MAX_OPEN);
+  private final OpenQueries servingCounts = new OpenQueries(MAX_OPEN);
+
+  /** Starts anywhere, so that an answer meant for an earlier run of this node matches nothing. */
+  private long nextId;
+
+  private boolean shuttingDown;
+
+  public QueryTransport(Host host, Local local) {
+    this.host = host;
+    this.local = local;
+    this.nextId = host.random().nextLong();
+  }
+
+  @Override
+  public Cancellable ask(int node, Query query, long waitMicros, Consumer<Answer> reply) {
+    return ask(node, query, NODES, waitMicros, reply);
+  }
+
+  /** Asks for the clients of one token. */
+  public QuerySender forToken(String token) {
+    return (node, query, waitMicros, reply) -> ask(node, query, token, waitMicros, reply);
+  }
+
+  private Cancellable ask(
+      int node, Query query, String token, long waitMicros, Consumer<Answer> reply) {
+    if (node == host.self()) {
+      return askOwner(query, token, waitMicros, reply);
+    }
+    forgetLostAsks();
+    if (!askedCounts.tryOpen(token)) {
+      return replySoon(reply, tooBusy());
+    }
+    long id = nextId++;
+    asked.put(id, new Asked(host.loop().nowMicros(), token, reply));
+    host.network()
+        .send(node, QueryCodec.write(message(ASK, id, 64).string(token).varint(waitMicros), query));
+    return () -> {
+      if (forget(id) != null) {
+        host.network().send(node, message(CANCEL, id, 16));
+      }
+    };
+  }
+
+  /** Takes a message of {@link MessageTopic#QUERY}, read up to and including its topic. */
+  public void receive(int from, WireReader in) {
+    int type = in.below(CANCEL + 1);
+    long id = in.int64();
+    switch (type) {
+      case ASK -> serve(new Origin(from, id), in.string(), in.varint(), QueryCodec.read(in));
+      case ANSWER -> {
+        // Looked up first, so that the loser of a race is not even decoded.
+        if (asked.containsKey(id)) {
+          Answer answer = AnswerCodec.read(in);
+          forget(id).reply().accept(answer);
+        }
+      }
+      default -> stopServing(new Origin(from, id)).cancel();
+    }
+  }
+
+  private Asked forget(long id) {
+    Asked forgotten = asked.remove(id);
+    if (forgotten != null) {
+      askedCounts.close(forgotten.token());
+    }
+    return forgotten;
+  }
+
+  private Cancellable stopServing(Origin origin) {
+    Served served = serving.remove(origin);
+    if (served == null) {
+      return Cancellable.NOTHING;
+    }
+    servingCounts.close(served.token());
+    return served.asking();
+  }
+
+  /**
+   * Sends other nodes' readers away, so that they ask another owner before this one falls silent.
+   */
+  void shutDown() {
+    shuttingDown = true;
+    for (Origin origin : List.copyOf(serving.keySet())) {
+      stopServing(origin).cancel();
+      answer(origin, SHUTTING_DOWN);
+    }
+  }
+
+  private void serve(Origin origin, String token, long waitMicros, Query query) {
+    if (serving.containsKey(origin)) {
+      return;
+    }
+    if (!servingCounts.tryOpen(token)) {
+      answer(origin, tooBusy());
+      return;
+    }
+    serving.put(origin, new Served(token, Cancellable.NOTHING));
+    Cancellable asking =
+        askOwner(
+            query,
+            token,
+            waitMicros,
+            answer -> {
+              stopServing(origin);
+              answer(origin, answer);
+            });
+    // Replaced rather than put, because the owner may have replied already.
+    serving.replace(origin, new Served(token, asking));
+  }
+
+  private Cancellable askOwner(Query query, String token, long waitMicros, Consumer<Answer> reply) {
+    if (shuttingDown) {
+      return replySoon(reply, SHUTTING_DOWN);
+    }
+    if (query.partition() >= host.layout().partitions()) {
+      return replySoon(
+          reply, new Answer.Invalid("There is no partition " + query.partition() + "."));
+    }
+    return local.ask(query, token, Math.max(0, Math.min(waitMicros, MAX_WAIT_MICROS)), reply);
+  }
+
+  private void answer(Origin origin, Answer answer) {
+    int capacity = AnswerCodec.capacityFor(answer);
+    if (capacity > LARGE_ANSWER_BYTES
+        && host.network().backlogBytes(origin.node()) > MAX_BACKLOG_BYTES) {
+      // A full link drops messages, and lanes and feeds share it.
+      answer(origin, new Answer.Unavailable("The link from this owner is busy. Ask another."));
+      return;
+    }
+    WireWriter out = message(ANSWER, origin.id(), capacity);
+    int header = out.size();
+    if (AnswerCodec.write(out, answer).size() > Network.MAX_MESSAGE_BYTES) {
+      answer(
+          origin,
+          new Answer.Invalid(
+              "The answer has %d bytes; the limit is %d. Ask for fewer keys."
+                  .formatted(out.size(), Network.MAX_MESSAGE_BYTES)));
+    } else {
+      host.network().send(origin.node(), out.toBytes(), out.size() - header);
+    }
+  }
+
+  private void forgetLostAsks() {
+    while (!asked.isEmpty()) {
+      Map.Entry<Long, Asked> oldest = asked.entrySet().iterator().next();
+      if (oldest.getValue().atMicros() >= host.loop().nowMicros() - LIFETIME_MICROS) {
+        return;
+      }
+      forget(oldest.getKey());
+    }
+  }
+
+  private Cancellable replySoon(Consumer<Answer> reply, Answer answer) {
+    return host.loop().schedule(0, () -> reply.accept(answer));
+  }
+
+  private static Answer tooBusy() {
+    return new Answer.Unavailable(
+        "This node has " + MAX_OPEN + " open queries, its limit. Try another.");
+  }
+
+  private static WireWriter message(int type, long id, int capacity) {
+    return MessageTopic.QUERY.message(capacity).int8(type).int64(id);
+  }
+}

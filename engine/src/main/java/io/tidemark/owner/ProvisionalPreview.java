@@ -1,0 +1,95 @@
+package io.tidemark.owner;
+
+import io.tidemark.clock.Clock;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Host;
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.state.ShardContext;
+import io.tidemark.owner.state.ShardMemoryUsage;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.Stage;
+import io.tidemark.route.Feeds;
+import io.tidemark.time.Micros;
+import java.util.List;
+
+/**
+ * Keeps provisional results going while a lane is stuck and the exact shards have no room for more.
+ * It is a second set of shards that is fed from the present, keeps what fits, and is thrown away.
+ */
+final class ProvisionalPreview implements ShardGroup.Policy {
+  private static final long HEAD_START_MICROS = 3 * Micros.SECOND;
+
+  private final Host host;
+  private final Settings settings;
+  private final Clock clock;
+  private final long openedFromMicros;
+  private final ShardGroup shardGroup;
+  private long fromMicros;
+  private long nextStepAtMicros;
+
+  ProvisionalPreview(Host host, Clock clock, List<ShardContext> contexts, Feeds.Opener opener) {
+    this.host = host;
+    this.settings = host.layout().settings();
+    this.clock = clock;
+    this.openedFromMicros = settings.windowOf(clock.passedMicros() - HEAD_START_MICROS);
+    this.fromMicros = openedFromMicros;
+    this.nextStepAtMicros = host.loop().nowMicros();
+    this.shardGroup = new ShardGroup(host, opener, this);
+    shardGroup.open(contexts, handle -> handle.tell(shard -> shard.openPreview(openedFromMicros)));
+  }
+
+  ShardGroup shardGroup() {
+    return shardGroup;
+  }
+
+  /** Whether it has more of what a query is about than the exact shards' provisional answer. */
+  boolean improvesOn(Query query, Answer answer) {
+    if (query instanceof Query.KeyResult key && answer instanceof Answer.OneResult one) {
+      return one.result().stage() == Stage.PROVISIONAL && covers(key.window());
+    } else if (query instanceof Query.Window window && answer instanceof Answer.Blocks blocks) {
+      return blocks.blocks().get(0).stage() == Stage.PROVISIONAL && covers(window.window());
+    } else if (query instanceof Query.Pairs pairs && answer instanceof Answer.PairPage page) {
+      return !page.isFinal() && covers(pairs.window());
+    } else if (query instanceof Query.Events events && answer instanceof Answer.Events list) {
+      return list.events().isEmpty() && covers(events.window());
+    }
+    return answer instanceof Answer.NotFound;
+  }
+
+  private boolean covers(long window) {
+    return window >= fromMicros + settings.maxUncertaintyMicros();
+  }
+
+  @Override
+  public ShardMemoryUsage usage() {
+    return shardGroup.usage();
+  }
+
+  /** Gives up the oldest window whenever memory is short, but never the last few seconds. */
+  @Override
+  public long frontier(long fedMicros) {
+    ShardMemoryUsage usage = shardGroup.usage();
+    boolean full = usage.idBytes() + usage.windowBytes() > host.memoryBudget() / 4;
+    if (full && host.loop().nowMicros() >= nextStepAtMicros) {
+      nextStepAtMicros = host.loop().nowMicros() + Micros.SECOND / 4;
+      long step = Math.max(Micros.SECOND, settings.windowMicros());
+      fromMicros =
+          Math.max(
+              fromMicros,
+              settings.windowOf(
+                  Math.min(fromMicros + step, clock.passedMicros() - HEAD_START_MICROS)));
+    }
+    return fromMicros;
+  }
+
+  @Override
+  public long leadMicros(ShardGroup ignored) {
+    return Micros.NEVER;
+  }
+
+  @Override
+  public void damaged(int partition, DamagedException damage) {
+    throw new IllegalStateException("A preview reads no archive.", damage);
+  }
+}

@@ -1,0 +1,416 @@
+package io.tidemark.owner.answers;
+
+import io.tidemark.host.OpenQueries;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.host.ThresholdWaiters;
+import io.tidemark.owner.archive.ArchiveGaps;
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.state.PartitionState;
+import io.tidemark.owner.state.ShardContext;
+import io.tidemark.owner.state.ShardJobs;
+import io.tidemark.query.Answer;
+import io.tidemark.query.AnswerCodec;
+import io.tidemark.query.Query;
+import io.tidemark.time.Micros;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Where a shard's questions wait until their answers are final, or their time is up.
+ *
+ * <p>An open question is asleep, queued, or with a worker. It sleeps on a timer or a {@link
+ * ThresholdWaiters}, and costs nothing meanwhile. All work on questions is done in turns between
+ * the tokens' queues, and in short slices, between which the loop takes in events. So however many
+ * questions one token has, they hold up neither the computing of finals nor other tokens' answers.
+ */
+public final class PendingQueries {
+  public static final Answer.Unavailable CATCHING_UP =
+      new Answer.Unavailable("This owner is catching up. Ask another, or again soon.");
+
+  public static final Answer.Unavailable CHECKING_FOR_REPEAT =
+      new Answer.Unavailable(
+          "This owner waits for its disk to tell whether a copy of the event is a repeat. Ask another, or again soon.");
+
+  private static final int MAX_QUESTIONS = 20_000;
+  private static final int SMALL_ANSWER_BYTES = 4 << 10;
+
+  /** A slice ends after this many turns or this much time, whichever comes first. */
+  private static final int SLICE_TURNS = 64;
+
+  private static final long SLICE_MICROS = Micros.MILLI;
+
+  /**
+   * What one idle poll, and each row that it reads, add to the pause between the rechecks of its
+   * queue's idle polls. Both are over ten times what the work takes.
+   */
+  private static final long RECHECK_MICROS_PER_POLL = 50;
+
+  private static final long RECHECK_MICROS_PER_ROW = 1;
+
+  private record QueueKey(String token, ShardJobs.Line line) {}
+
+  final ThresholdWaiters frontier;
+  final ThresholdWaiters totalsFinalBefore;
+  final ThresholdWaiters finalBefore;
+  final ThresholdWaiters version;
+
+  private final ShardContext context;
+  private final PartitionState state;
+  private final ShardJobs jobs;
+  private final Consumer<DamagedException> onDamage;
+  private final Set<PendingQuery> open = new LinkedHashSet<>();
+  private final OpenQueries counts = new OpenQueries(MAX_QUESTIONS);
+  private final Map<QueueKey, JobQueue> queues = new HashMap<>();
+
+  /** The queues that may have work to begin. The one whose turn is next comes first. */
+  private final Set<JobQueue> rotation = new LinkedHashSet<>();
+
+  private boolean sliceIsScheduled;
+  private final WindowAnswers windows;
+  private final ChangeAnswers changes;
+  private final KeyAnswers keys;
+  private final EventAnswers events;
+
+  public PendingQueries(
+      ShardContext context,
+      PartitionState state,
+      ShardJobs jobs,
+      long incarnation,
+      Consumer<DamagedException> onDamage) {
+    this.context = context;
+    this.state = state;
+    this.jobs = jobs;
+    this.onDamage = onDamage;
+    frontier = new ThresholdWaiters(state::frontier);
+    totalsFinalBefore = new ThresholdWaiters(state::totalsFinalBeforeMicros);
+    finalBefore = new ThresholdWaiters(state::finalBeforeMicros);
+    version = new ThresholdWaiters(state::version);
+    int self = context.host.self();
+    windows = new WindowAnswers(this, state, self);
+    changes = new ChangeAnswers(this, state, context.loop, self, incarnation);
+    keys = new KeyAnswers(this, state, self);
+    events = new EventAnswers(this, state);
+  }
+
+  public void take(PendingQuery pending) {
+    if (!counts.tryOpen(pending.token)) {
+      pending.answer(
+          new Answer.Unavailable(
+              "This owner has its limit of " + MAX_QUESTIONS + " open queries. Ask another."));
+      return;
+    }
+    open.add(pending);
+    pending.onEnd =
+        () -> {
+          if (open.remove(pending)) {
+            counts.close(pending.token);
+          }
+          stopSleeping(pending);
+          pending.queue.waiting.remove(pending);
+        };
+    pending.afterAnswer = answer -> countUntilTaken(pending.queue, answer);
+    enqueue(pending);
+    if (!pending.waitIsOver) {
+      pending.timer =
+          context.loop.schedule(
+              pending.waitMicros,
+              () -> {
+                pending.waitIsOver = true;
+                if (pending.sleep != null) {
+                  enqueue(pending);
+                }
+              });
+    }
+  }
+
+  /** Queues the questions whose watermarks have been reached, and looks at no others. */
+  public void wake() {
+    totalsFinalBefore.release();
+    finalBefore.release();
+    frontier.release();
+    version.release();
+  }
+
+  private void enqueue(PendingQuery pending) {
+    stopSleeping(pending);
+    pending.queue = queueOf(pending, lineFor(pending.query));
+    pending.queue.waiting.add(pending);
+    offerTurn(pending.queue);
+  }
+
+  private void stopSleeping(PendingQuery pending) {
+    if (pending.sleep != null) {
+      pending.sleep.cancel();
+      pending.sleep = null;
+      pending.queue.recheckRoundMicros -= pending.recheckMicros;
+      pending.recheckMicros = 0;
+    }
+  }
+
+  private void offerTurn(JobQueue queue) {
+    if (canBegin(queue)) {
+      rotation.add(queue);
+      scheduleSlice();
+    }
+  }
+
+  private void scheduleSlice() {
+    if (!sliceIsScheduled && !rotation.isEmpty()) {
+      sliceIsScheduled = true;
+      context.loop.execute(this::runSlice);
+    }
+  }
+
+  private void runSlice() {
+    long endMicros = context.loop.nowMicros() + SLICE_MICROS;
+    for (int turns = 0; turns < SLICE_TURNS && !rotation.isEmpty(); turns++) {
+      JobQueue queue = removeFirst(rotation);
+      if (canBegin(queue)) {
+        takeTurn(removeFirst(queue.waiting));
+        offerTurn(queue);
+      }
+      if (context.loop.nowMicros() >= endMicros) {
+        break;
+      }
+    }
+    sliceIsScheduled = false;
+    scheduleSlice();
+  }
+
+  private static <T> T removeFirst(Set<T> ordered) {
+    T first = ordered.iterator().next();
+    ordered.remove(first);
+    return first;
+  }
+
+  private void takeTurn(PendingQuery pending) {
+    Runnable recheck = pending.recheck;
+    pending.recheck = null;
+    if (pending.queue != queueOf(pending, lineFor(pending.query))) {
+      // What it asks for has left the memory since it was queued.
+      enqueue(pending);
+    } else if (recheck != null && !pending.waitIsOver) {
+      recheck.run();
+    } else {
+      attempt(pending);
+    }
+  }
+
+  private void attempt(PendingQuery pending) {
+    Query query = pending.query;
+    if (query instanceof Query.Finals finals) {
+      windows.finals(pending, finals);
+    } else if (query instanceof Query.Changes since) {
+      changes.answer(pending, since);
+    } else if (query instanceof Query.Window window) {
+      windows.window(pending, window);
+    } else if (query instanceof Query.Busiest busiest) {
+      windows.busiest(pending, busiest);
+    } else if (query instanceof Query.Digest digest) {
+      windows.digest(pending, digest);
+    } else if (query instanceof Query.KeyResult result) {
+      keys.result(pending, result);
+    } else if (query instanceof Query.Pairs pairs) {
+      keys.pairs(pending, pairs);
+    } else if (query instanceof Query.Events list) {
+      events.list(pending, list);
+    } else {
+      events.find(pending, (Query.FindEvent) query);
+    }
+  }
+
+  /** The worker that a query may need. Null for a live stream's, which must wait for no job. */
+  private ShardJobs.Line lineFor(Query query) {
+    if (query instanceof Query.Finals finals && finals.fromMicros() >= state.inMemoryFromMicros()
+        || query instanceof Query.Changes since && !since.withPairs()) {
+      return null;
+    }
+    return query instanceof Query.FindEvent find && events.searches(find)
+        ? ShardJobs.Line.SEARCH
+        : ShardJobs.Line.QUERY;
+  }
+
+  private JobQueue queueOf(PendingQuery pending, ShardJobs.Line line) {
+    return queues.computeIfAbsent(new QueueKey(pending.token, line), key -> new JobQueue());
+  }
+
+  private boolean canBegin(JobQueue queue) {
+    return !queue.waiting.isEmpty()
+        && queue.running < size(SizeLimit.QUERY_JOBS_BY_TOKEN)
+        && queue.untakenBytes < 2L * size(SizeLimit.ANSWER_BYTES);
+  }
+
+  /**
+   * An owner can make answers faster than the node's loop sends them, so it waits for that loop.
+   */
+  private void countUntilTaken(JobQueue queue, Answer answer) {
+    int bytes = AnswerCodec.capacityFor(answer);
+    if (bytes > SMALL_ANSWER_BYTES) {
+      queue.untakenBytes += bytes;
+      Runnable taken =
+          () -> {
+            queue.untakenBytes -= bytes;
+            offerTurn(queue);
+          };
+      context.host.loop().execute(() -> context.loop.execute(taken));
+    }
+  }
+
+  /** Counts a job as over once its outcome has been dealt with, and gives others their turn. */
+  private <T> Consumer<T> ending(JobQueue queue, Consumer<T> outcome) {
+    return value -> {
+      outcome.accept(value);
+      queue.running--;
+      offerTurn(queue);
+    };
+  }
+
+  /**
+   * For a question whose answer is not final. Returns true if {@code sleep} has put it to sleep, or
+   * it was turned away; false if it is to be answered with what there is.
+   */
+  boolean putOff(PendingQuery pending, Runnable sleep) {
+    if (!pending.ownerIsCurrent) {
+      pending.answer(CATCHING_UP);
+    } else if (pending.waitIsOver) {
+      return false;
+    } else {
+      sleep.run();
+    }
+    return true;
+  }
+
+  boolean putOffUntil(PendingQuery pending, ThresholdWaiters mark, long threshold) {
+    return putOff(pending, () -> sleepUntil(pending, mark, threshold));
+  }
+
+  private void sleepUntil(PendingQuery pending, ThresholdWaiters mark, long threshold) {
+    if (mark.value() >= threshold) {
+      enqueue(pending);
+    } else {
+      pending.sleep = mark.await(threshold, () -> enqueue(pending));
+    }
+  }
+
+  void sleepFor(PendingQuery pending, long pauseMicros) {
+    pending.sleep = context.loop.schedule(pauseMicros, () -> enqueue(pending));
+  }
+
+  /**
+   * For an idle poll: one that waits for some event, and so has to look again after any. It sleeps
+   * for a pause, and then until the mark has passed {@code seen}. The pause grows with all that its
+   * queue's idle polls read, so the work that a token's polls cause in a second has a fixed bound.
+   *
+   * @param rows how many rows it reads each time
+   */
+  void sleepIdle(PendingQuery pending, long rows, ThresholdWaiters mark, long seen) {
+    pending.recheckMicros = RECHECK_MICROS_PER_POLL + rows * RECHECK_MICROS_PER_ROW;
+    pending.queue.recheckRoundMicros += pending.recheckMicros;
+    pending.sleep =
+        context.loop.schedule(
+            pending.queue.recheckRoundMicros, () -> sleepUntil(pending, mark, seen + 1));
+  }
+
+  /** Like {@link #sleepIdle}, but with a cheap test of whether a full attempt is worthwhile. */
+  void sleepIdleUntil(
+      PendingQuery pending, ThresholdWaiters mark, long seen, BooleanSupplier hasNews) {
+    pending.recheck =
+        () -> {
+          if (hasNews.getAsBoolean()) {
+            attempt(pending);
+          } else {
+            sleepIdleUntil(pending, mark, mark.value(), hasNews);
+          }
+        };
+    sleepIdle(pending, 0, mark, seen);
+  }
+
+  /** Returns true, having answered, if there is no such window or this owner does not have it. */
+  boolean rejects(PendingQuery pending, long window) {
+    if (window <= Micros.BEGINNING
+        || window >= Micros.NEVER
+        || state.settings.windowOf(window) != window) {
+      pending.answer(
+          new Answer.Invalid(
+              window
+                  + " is not the start of a window. Use a multiple of "
+                  + state.settings.windowMicros()
+                  + "."));
+    }
+    return pending.hasEnded() || lacks(pending, window);
+  }
+
+  /** Returns true, having answered, if the window has been removed or lies in a gap. */
+  boolean lacks(PendingQuery pending, long window) {
+    if (window < state.oldestMicros()) {
+      pending.answer(new Answer.Removed(state.oldestMicros()));
+    } else if (state.gaps().contains(window)) {
+      pending.answer(missing(state.gaps(), window));
+    }
+    return pending.hasEnded();
+  }
+
+  private static Answer missing(ArchiveGaps gaps, long window) {
+    return new Answer.Missing(
+        "This owner does not have window " + window + " yet. Ask another, or again soon.",
+        window,
+        gaps.skip(window),
+        List.of());
+  }
+
+  void answerBy(PendingQuery pending, ShardJobs.Reading<Answer> reading) {
+    compute(pending, ShardJobs.Line.QUERY, reading, pending::answer);
+  }
+
+  <T> void compute(
+      PendingQuery pending, ShardJobs.Line line, ShardJobs.Reading<T> reading, Consumer<T> done) {
+    JobQueue queue = queueOf(pending, line);
+    queue.running++;
+    ArchiveGaps gaps = state.gaps();
+    jobs.tryToRead(
+        line,
+        reading,
+        ending(
+            queue,
+            value -> {
+              if (!pending.hasEnded()) {
+                done.accept(value);
+              }
+            }),
+        ending(
+            queue,
+            damage -> {
+              if (damage.window() < state.neededFromMicros()) {
+                pending.answer(new Answer.Removed(state.oldestMicros()));
+              } else if (gaps.contains(damage.window())) {
+                pending.answer(missing(gaps, damage.window()));
+              } else if (state.gaps().contains(damage.window())) {
+                pending.answer(missing(state.gaps(), damage.window()));
+              } else {
+                pending.answer(new Answer.Unavailable(damage.getMessage() + " Ask another owner."));
+                onDamage.accept(damage);
+              }
+            }),
+        ending(
+            queue,
+            error ->
+                pending.answer(
+                    new Answer.Unavailable(
+                        "This owner could not read its disk: "
+                            + error.getMessage()
+                            + ". Ask another."))));
+  }
+
+  int size(SizeLimit size) {
+    return context.host.tuning().get(size);
+  }
+
+  public void close() {
+    List.copyOf(open).forEach(pending -> pending.answer(CATCHING_UP));
+  }
+}

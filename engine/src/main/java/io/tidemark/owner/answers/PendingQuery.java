@@ -1,0 +1,68 @@
+package io.tidemark.owner.answers;
+
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.time.Cancellable;
+import java.util.function.Consumer;
+
+/** A query from when it reaches a shard until it is answered or withdrawn, on that shard's loop. */
+public final class PendingQuery {
+  final Query query;
+  final long waitMicros;
+
+  /** The name of the token that asked. */
+  final String token;
+
+  /** Whether the owner had caught up, so that what is not final here is worth telling. */
+  final boolean ownerIsCurrent;
+
+  /** Once the wait is over, a provisional answer will do. */
+  boolean waitIsOver;
+
+  /** Withdraws it from the timer or watermark that it sleeps on. Null while it is not asleep. */
+  Cancellable sleep;
+
+  /** What it does in its next turn, unless its wait is over by then. Null for a full attempt. */
+  Runnable recheck;
+
+  /** Its part of its queue's {@link JobQueue#recheckRoundMicros}. */
+  long recheckMicros;
+
+  /** Where it last took its turn, or waits for it. */
+  JobQueue queue;
+
+  Cancellable timer = Cancellable.NOTHING;
+  Runnable onEnd = () -> {};
+  Consumer<Answer> afterAnswer = answer -> {};
+
+  private final Consumer<Answer> reply;
+  private boolean ended;
+
+  public PendingQuery(
+      Query query, String token, long waitMicros, boolean ownerIsCurrent, Consumer<Answer> reply) {
+    this.query = query;
+    this.token = token;
+    this.waitMicros = waitMicros;
+    this.ownerIsCurrent = ownerIsCurrent;
+    this.reply = reply;
+    this.waitIsOver = waitMicros <= 0;
+  }
+
+  public void answer(Answer answer) {
+    if (!ended) {
+      end();
+      reply.accept(answer);
+      afterAnswer.accept(answer);
+    }
+  }
+
+  public void end() {
+    ended = true;
+    timer.cancel();
+    onEnd.run();
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+}

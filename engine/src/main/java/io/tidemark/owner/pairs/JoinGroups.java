@@ -1,0 +1,44 @@
+package io.tidemark.owner.pairs;
+
+import io.tidemark.cluster.KeyHash;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.TableHash;
+import io.tidemark.owner.archive.EventPage;
+import io.tidemark.window.KeyDictionary;
+import io.tidemark.wire.WireWriter;
+
+/** Sorts events into the groups that can pair: keys, or with {@code match_device} their devices. */
+final class JoinGroups {
+  private final boolean matched;
+  private final TableHash hash;
+  private final KeyDictionary groups = new KeyDictionary();
+  private final WireWriter name = new WireWriter();
+
+  JoinGroups(Settings settings, TableHash hash) {
+    this.hash = hash;
+    matched = settings.matchDevice();
+  }
+
+  /** All that matters to a pair, apart from the stamp. */
+  long hash(EventPage page, int i) {
+    return page.identities[i]
+        + (matched ? KeyHash.hash(page.bytes(), page.deviceOffset(i), page.deviceLength(i)) : 0);
+  }
+
+  int group(int key, EventPage page, int i) {
+    if (!matched) {
+      return key;
+    }
+    name.clear();
+    name.int32(key).raw(page.bytes(), page.deviceOffset(i), page.deviceLength(i));
+    return groups.intern((int) hash.of(name.array(), 0, name.size()), name.array(), 0, name.size());
+  }
+
+  int groups(int keys) {
+    return matched ? groups.size() : keys;
+  }
+
+  void clear() {
+    groups.clear();
+  }
+}

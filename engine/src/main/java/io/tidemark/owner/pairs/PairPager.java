@@ -1,0 +1,120 @@
+package io.tidemark.owner.pairs;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.join.PairList;
+import io.tidemark.join.PairListPosition;
+import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.query.Query;
+import io.tidemark.result.Grade;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Lists a page of one key's pairs in one window, in a job.
+ *
+ * <p>On a hot key one or two authorizations fill a page. So it first walks: the next authorization,
+ * then its first signals, each from the few pages that can hold them. Only if pairs turn out to be
+ * sparse does it join many authorizations at once.
+ */
+public final class PairPager {
+  /** The walk goes on while so many authorizations like the last would fill a page. */
+  private static final int MAX_STEPS = 4;
+
+  /** A join is first tried on the authorizations of this part of a window. */
+  private static final int FIRST_TRY_DIVISOR = 64;
+
+  private final Settings settings;
+  private final Archive archive;
+  private final Query.Pairs query;
+  private final List<PageView> pages;
+  private final TopEvents authorizations;
+  private final TopEvents signals;
+  private final WindowEventFilter all;
+  private final WindowEventFilter chosen;
+
+  /** {@code pages} are all that bear on the window; the authorizations lie in {@code homes}. */
+  public PairPager(
+      Settings settings,
+      Archive archive,
+      Query.Pairs query,
+      List<PageView> pages,
+      List<PageView> homes) {
+    this.settings = settings;
+    this.archive = archive;
+    this.query = query;
+    this.pages = pages;
+    signals = new TopEvents(archive, query.key(), pages);
+    authorizations = homes == pages ? signals : new TopEvents(archive, query.key(), homes);
+    all = WindowEventFilter.in(query.window(), settings).authorizations(query.authorization());
+    chosen = query.grade() == Grade.CERTAIN ? all.noWiderThan(2 * settings.withinMicros()) : all;
+  }
+
+  /** The stamp of an authorization, of any grade, that ends at this time or later; or null. */
+  public Stamp anyReaching(long timeMicros) throws DamagedException {
+    List<Event> found = authorizations.from(PairListPosition.FIRST, 1, all.reaching(timeMicros));
+    return found.isEmpty() ? null : found.get(0).stamp();
+  }
+
+  /** Up to {@code limit} pairs that follow {@code after}, or null's: the first. */
+  public List<PairList.Entry> list(PairList.Entry after, int limit) throws DamagedException {
+    List<PairList.Entry> page = new ArrayList<>();
+    if (settings.matchDevice() && query.authorization() == null) {
+      // Devices make pairs sparse on the hottest key.
+      join(after, limit, page);
+      return page;
+    }
+    PairListPosition from = after == null ? PairListPosition.FIRST : after.authorization();
+    while (page.size() < limit) {
+      List<Event> next = authorizations.from(from, 1, chosen);
+      if (next.isEmpty()) {
+        break;
+      }
+      PairListPosition place = TopEvents.placeOf(next.get(0));
+      boolean begun = after != null && place.equals(after.authorization());
+      int found =
+          step(next.get(0), begun ? after.signal().next() : PairListPosition.FIRST, limit, page);
+      if (!begun && found * MAX_STEPS < limit && query.authorization() == null) {
+        join(new PairList.Entry(place, PairListPosition.LAST, query.grade()), limit, page);
+        break;
+      }
+      from = place.next();
+    }
+    return page;
+  }
+
+  /** Adds one authorization's pairs, and returns how many. */
+  private int step(Event authorization, PairListPosition from, int limit, List<PairList.Entry> page)
+      throws DamagedException {
+    MatchingSignals partners = new MatchingSignals(authorization, query.grade(), settings);
+    List<Event> found = signals.from(from, limit - page.size(), partners);
+    for (Event signal : found) {
+      page.add(partners.pairWith(signal));
+    }
+    return found.size();
+  }
+
+  private void join(PairList.Entry after, int limit, List<PairList.Entry> page)
+      throws DamagedException {
+    long from = after == null ? Micros.BEGINNING : after.authorization().earliest();
+    long to = Math.max(from, query.window()) + settings.windowMicros() / FIRST_TRY_DIVISOR;
+    joinPart(from, to, after, limit, page);
+    joinPart(to + 1, Micros.NEVER, null, limit, page);
+  }
+
+  private void joinPart(
+      long fromMicros, long toMicros, PairList.Entry after, int limit, List<PairList.Entry> page)
+      throws DamagedException {
+    if (page.size() < limit) {
+      PairList pairs =
+          new KeyJoin(settings, archive, query.key())
+              .ofPart(chosen, fromMicros, toMicros, pages)
+              .pairs();
+      page.addAll(pairs.page(query.grade(), after, limit - page.size()));
+    }
+  }
+}

@@ -1,0 +1,291 @@
+package io.tidemark.owner.state;
+
+import io.tidemark.event.Event;
+import io.tidemark.event.EventCursor;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Counters;
+import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.CopyFlags;
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.DecodedBatch;
+import io.tidemark.owner.archive.EventPage;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.time.Micros;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Takes copies into a partition state so that each event counts once.
+ *
+ * <p>A copy is dropped if any other precedes it by two horizons or less. That is a rule about two
+ * copies at a time, and more copies can only drop more. So each copy is held against each one that
+ * came before it, in any order, now or after a read from the disk.
+ */
+public final class Deduplicator {
+  private static final int FEW_COPIES = 4;
+
+  /** A copy that must still be held against one that may share its id, but is not in memory. */
+  private record PendingCheck(SavedCopy copy, PageSlot slot, int index) {}
+
+  /** Reads copies from the disk, away from the loop. */
+  public interface CopyReader {
+    void fetch(ShardJobs.Reading<Event[]> reading, Consumer<Event[]> done);
+  }
+
+  private final PartitionState state;
+  private final CopyReader copyReader;
+  private final Counters counters;
+  private final Runnable onSettled;
+  private final Prefetcher prefetcher;
+  private final DecodedBatch batch;
+  private final IntArrayList matches = new IntArrayList();
+
+  private List<PendingCheck> waiting = new ArrayList<>();
+  private long waitingFromMicros = Micros.NEVER;
+  private long readingFromMicros = Micros.NEVER;
+
+  public Deduplicator(
+      PartitionState state, CopyReader copyReader, Counters counters, Runnable onSettled) {
+    this.state = state;
+    this.prefetcher = new Prefetcher(state);
+    this.batch = new DecodedBatch(Prefetcher.BATCH, state.hash);
+    this.copyReader = copyReader;
+    this.counters = counters;
+    this.onSettled = onSettled;
+  }
+
+  /** Takes a run of events. Those before {@code fromMicros} have all been here before. */
+  public void take(byte[] bytes, int offset, int length, long fromMicros) {
+    state.version++;
+    for (EventCursor run = new EventCursor(bytes, offset, length); batch.read(run, fromMicros); ) {
+      prefetcher.prepare(batch);
+      for (int next = 0; next < batch.count(); ) {
+        for (int end = batch.stretchEnd(next); next < end; ) {
+          next = takeSome(next, end);
+        }
+      }
+    }
+    readPendingChecks();
+  }
+
+  /** Takes a stretch until its page is full or an id may be known. Returns where it stopped. */
+  private int takeSome(int from, int end) {
+    PageSlot slot = state.pageFor(batch.events.earliest[from]);
+    int to = Math.min(end, from + slot.page.room());
+    int known =
+        state.ids.addWhileNew(batch.tableIdentities, from, to, slot.locator(slot.count), matches);
+    if (known > from) {
+      state.add(slot, batch, from, known);
+    }
+    if (known == to) {
+      return to;
+    }
+    takeKnown(known, slot);
+    matches.clear();
+    return known + 1;
+  }
+
+  private void takeKnown(int arrival, PageSlot slot) {
+    if (isDeliveredTwice(arrival)) {
+      state.ids.remove(batch.tableIdentities[arrival], slot.locator(slot.count));
+      counters.add(Counter.REPEATED_COPIES, 1);
+    } else if (isPlainResend(arrival)) {
+      slot.marks.set(slot.count, CopyFlags.DROPPED);
+      slot.append(batch, arrival, arrival + 1);
+      counters.add(Counter.REPEATED_COPIES, 1);
+    } else {
+      takeSuspect(arrival, slot);
+    }
+  }
+
+  /** Whether this very copy is in memory. While a feed is doubled, half of all events are. */
+  private boolean isDeliveredTwice(int arrival) {
+    for (int i = 0; i < matches.size(); i++) {
+      PageSlot there = state.pages.find(matches.getInt(i));
+      int index = PageSlot.indexOf(matches.getInt(i));
+      if (there.page != null
+          && index < there.count
+          && there.page.earliest[index] == batch.events.earliest[arrival]
+          && there.page.latest[index] == batch.events.latest[arrival]
+          && there.page.hasContent(index, batch, arrival)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Whether it follows a few copies in memory that differ from it only in their stamps. After a
+   * failure nearly every event is like that, just when there is no time to spare.
+   */
+  private boolean isPlainResend(int arrival) {
+    for (int i = 0; i < matches.size(); i++) {
+      PageSlot there = state.pages.find(matches.getInt(i));
+      int index = PageSlot.indexOf(matches.getInt(i));
+      if (there.page == null
+          || index >= there.count
+          || !there.page.hasContent(index, batch, arrival)) {
+        return false;
+      }
+      long gap = batch.events.earliest[arrival] - there.page.earliest[index];
+      if (gap <= 0 || gap > state.influence.repeatsMicros()) {
+        return false;
+      }
+    }
+    return matches.size() <= FEW_COPIES;
+  }
+
+  private void takeSuspect(int arrival, PageSlot slot) {
+    SavedCopy copy = new SavedCopy(batch.events.event(arrival), slot, slot.count);
+    List<SavedCopy> others = inMemory(copy.event(), matches);
+    state.add(slot, batch, arrival, arrival + 1);
+    others.forEach(other -> settle(copy, other));
+    for (int locator : matches) {
+      PageSlot there = state.pages.find(locator);
+      boolean matters = (mayCount(copy) || there.window >= slot.window) && !isTooOld(there, copy);
+      if (there.page == null && there.window >= state.expiredBeforeMicros && matters) {
+        waiting.add(new PendingCheck(copy, there, PageSlot.indexOf(locator)));
+        waitingFromMicros = Math.min(waitingFromMicros, copy.earliest());
+        if (copy.counts()) {
+          state.withheld.add(copy.locator());
+          setCounted(copy, false);
+        }
+      }
+    }
+    others.add(copy);
+    forgetMiddles(others, batch.tableIdentities[arrival]);
+  }
+
+  /**
+   * Whether all of a page precedes the copy by more than two horizons. It can't drop the copy, and
+   * must not be read for it: a doubt holds the frontier only at the copy, so {@code keep} may
+   * delete such a page's file before the read.
+   */
+  private boolean isTooOld(PageSlot there, SavedCopy copy) {
+    return there.window + state.influence.window()
+        <= copy.earliest() - state.influence.repeatsMicros();
+  }
+
+  private List<SavedCopy> inMemory(Event event, IntArrayList locators) {
+    List<SavedCopy> copies = new ArrayList<>();
+    for (int locator : locators) {
+      PageSlot slot = state.pages.find(locator);
+      int index = PageSlot.indexOf(locator);
+      if (slot.page != null && index < slot.count) {
+        copies.add(new SavedCopy(slot.page.event(index), slot, index));
+      }
+    }
+    copies.removeIf(copy -> !SavedCopy.sameIdentity(copy.event(), event));
+    return copies;
+  }
+
+  private void settle(SavedCopy newer, SavedCopy older) {
+    SavedCopy second = SavedCopy.ORDER.compare(older.event(), newer.event()) <= 0 ? newer : older;
+    if (Math.abs(newer.earliest() - older.earliest()) <= state.influence.repeatsMicros()
+        && mayCount(second)) {
+      if (!state.withheld.remove(second.locator())) {
+        setCounted(second, false);
+      }
+      counters.add(Counter.REPEATED_COPIES, 1);
+      if (newer.event().amount() != older.event().amount()
+          || !Objects.equals(newer.event().device(), older.event().device())) {
+        counters.add(Counter.CONFLICTING_COPIES, 1);
+      }
+    }
+  }
+
+  private boolean mayCount(SavedCopy copy) {
+    return copy.counts() || state.withheld.contains(copy.locator());
+  }
+
+  private void setCounted(SavedCopy copy, boolean counts) {
+    if (counts) {
+      copy.slot().marks.clear(copy.index(), CopyFlags.DROPPED);
+    } else {
+      copy.slot().marks.set(copy.index(), CopyFlags.DROPPED);
+    }
+    state.recount(copy.event(), counts ? 1 : -1);
+  }
+
+  /**
+   * A copy between two that are within two horizons of each other can drop nothing that they don't.
+   * Forgetting it keeps an id that is sent again and again from costing more each time.
+   */
+  private void forgetMiddles(List<SavedCopy> copies, long identity) {
+    copies.sort(Comparator.comparing(SavedCopy::event, SavedCopy.ORDER));
+    SavedCopy kept = copies.get(0);
+    for (int i = 1; i < copies.size() - 1; i++) {
+      SavedCopy middle = copies.get(i);
+      if (!mayCount(middle)
+          && copies.get(i + 1).earliest() - kept.earliest() <= state.influence.repeatsMicros()) {
+        state.ids.remove(identity, middle.slot().locator(middle.index()));
+        // A job may be storing the marks of a closed window.
+        if (middle.earliest() >= state.frontier) {
+          middle.slot().marks.set(middle.index(), CopyFlags.FORGOTTEN);
+        }
+      } else {
+        kept = middle;
+      }
+    }
+  }
+
+  private void readPendingChecks() {
+    if (waiting.isEmpty() || readingFromMicros != Micros.NEVER) {
+      return;
+    }
+    List<PendingCheck> pendingChecks = waiting;
+    pendingChecks.sort(Comparator.comparingInt(check -> check.slot().number));
+    List<PageView> views = pendingChecks.stream().map(check -> check.slot().view()).toList();
+    readingFromMicros = waitingFromMicros;
+    waiting = new ArrayList<>();
+    waitingFromMicros = Micros.NEVER;
+    copyReader.fetch(
+        archive -> read(archive, pendingChecks, views), events -> settle(pendingChecks, events));
+  }
+
+  private static Event[] read(
+      Archive archive, List<PendingCheck> pendingChecks, List<PageView> views)
+      throws DamagedException {
+    Event[] events = new Event[pendingChecks.size()];
+    EventPage page = null;
+    for (int i = 0; i < events.length; i++) {
+      if (i == 0 || pendingChecks.get(i).slot() != pendingChecks.get(i - 1).slot()) {
+        page = archive.load(views.get(i));
+      }
+      int index = pendingChecks.get(i).index();
+      events[i] = index < views.get(i).count() ? page.event(index) : null;
+    }
+    return events;
+  }
+
+  private void settle(List<PendingCheck> pendingChecks, Event[] events) {
+    state.version++;
+    for (int i = 0; i < events.length; i++) {
+      PendingCheck check = pendingChecks.get(i);
+      if (events[i] != null && SavedCopy.sameIdentity(events[i], check.copy().event())) {
+        settle(check.copy(), new SavedCopy(events[i], check.slot(), check.index()));
+      }
+    }
+    for (PendingCheck check : pendingChecks) {
+      if (state.withheld.remove(check.copy().locator())) {
+        setCounted(check.copy(), true);
+      }
+    }
+    readingFromMicros = Micros.NEVER;
+    readPendingChecks();
+    onSettled.run();
+  }
+
+  /** The frontier must not pass this: a copy there or later may yet turn out to be a repeat. */
+  public long settledBeforeMicros() {
+    return Math.min(waitingFromMicros, readingFromMicros);
+  }
+
+  public long pendingCheckBytes() {
+    return 256L * waiting.size();
+  }
+}

@@ -1,0 +1,22 @@
+package io.tidemark.owner.state;
+
+import io.tidemark.cluster.KeyHash;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.ResultCursor;
+import it.unimi.dsi.fastutil.HashCommon;
+
+/** Checksums of final results. That of several windows is the sum of those of each. */
+public final class Digests {
+  private Digests() {}
+
+  /** The same for equal results of one window, in whatever order they come, and 0 for none. */
+  public static long of(ResultBlock block) {
+    long digest = 0;
+    ResultCursor result = block.cursor();
+    for (int start = 0; result.next(); start = result.end()) {
+      digest +=
+          HashCommon.mix(KeyHash.hash(block.bytes(), start, result.end() - start) + block.window());
+    }
+    return digest;
+  }
+}

@@ -1,0 +1,80 @@
+package io.tidemark.owner.state;
+
+import io.tidemark.owner.archive.CopyFlags;
+import io.tidemark.owner.archive.DecodedBatch;
+import io.tidemark.owner.archive.EventPage;
+import io.tidemark.owner.archive.Extent;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.time.Micros;
+
+/** A numbered page in a shard's care: in memory, on the disk, or both. Used on the shard's loop. */
+public final class PageSlot {
+  final int number;
+  public final long window;
+  public final CopyFlags marks;
+  EventPage page;
+  Extent extent;
+  int count;
+
+  /** What the page takes while it is in memory. Summing these reads no page. */
+  long memoryBytes;
+
+  private long earliest = Micros.NEVER;
+  private long latest = Micros.BEGINNING;
+  private long lastEarliest = Micros.BEGINNING;
+  private long narrowestMicros = Micros.NEVER;
+
+  PageSlot(int number, long window, EventPage page) {
+    this.number = number;
+    this.window = window;
+    this.marks = new CopyFlags(page.capacity());
+    this.page = page;
+    this.memoryBytes = page.memoryBytes();
+  }
+
+  PageSlot(int number, PageView stored) {
+    this.number = number;
+    this.window = stored.window();
+    this.marks = stored.marks();
+    this.extent = stored.extent();
+    this.count = stored.count();
+    this.earliest = stored.earliest();
+    this.latest = stored.latest();
+    this.lastEarliest = stored.lastEarliest();
+    this.narrowestMicros = stored.narrowestMicros();
+  }
+
+  public int count() {
+    return count;
+  }
+
+  /** Names one copy in 32 bits. Locators wrap around, long after they have expired. */
+  int locator(int index) {
+    return number << EventPage.INDEX_BITS | index;
+  }
+
+  public static int indexOf(int locator) {
+    return locator & EventPage.MAX_EVENTS - 1;
+  }
+
+  /** Appends a stretch, or a part of one. */
+  void append(DecodedBatch batch, int from, int to) {
+    page.append(batch, from, to);
+    count += to - from;
+    long start = batch.events.earliest[from];
+    long end = batch.events.latest[from];
+    earliest = Math.min(earliest, start);
+    latest = Math.max(latest, end);
+    lastEarliest = Math.max(lastEarliest, start);
+    narrowestMicros = Math.min(narrowestMicros, end - start);
+  }
+
+  boolean overlaps(long fromMicros, long toMicros) {
+    return earliest <= toMicros && latest >= fromMicros;
+  }
+
+  public PageView view() {
+    return new PageView(
+        window, count, earliest, latest, lastEarliest, narrowestMicros, marks, page, extent);
+  }
+}

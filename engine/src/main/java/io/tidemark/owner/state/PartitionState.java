@@ -1,0 +1,353 @@
+package io.tidemark.owner.state;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.host.TableHash;
+import io.tidemark.owner.archive.ArchiveGaps;
+import io.tidemark.owner.archive.DecodedBatch;
+import io.tidemark.owner.archive.InfluenceBounds;
+import io.tidemark.owner.archive.PageScope;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.time.Micros;
+import io.tidemark.window.WindowTotals;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A partition's recent windows and copies, and how far they have come. The marks are in order:
+ * {@code expiredBeforeMicros <= releasedBeforeMicros <= storedBeforeMicros <= finalBeforeMicros <=
+ * frontier}.
+ */
+public final class PartitionState {
+  public final Settings settings;
+  public final InfluenceBounds influence;
+  public final int partition;
+  public final PagePool pages = new PagePool();
+  public final TableHash hash;
+  public final IdTable ids;
+
+  /** Only those that some event touches. */
+  public final TreeMap<Long, WindowState> windows = new TreeMap<>();
+
+  /** Every copy with a lower {@code earliest} is here, and it is settled whether it counts. */
+  long frontier = Micros.BEGINNING;
+
+  long finalBeforeMicros = Micros.BEGINNING;
+  long storedBeforeMicros = Micros.BEGINNING;
+
+  /** The finals of earlier windows are only in the archive. */
+  long releasedBeforeMicros = Micros.BEGINNING;
+
+  /** The pages of earlier windows are known only to the archive. */
+  long expiredBeforeMicros = Micros.BEGINNING;
+
+  /** Earlier windows were removed by this node's present {@code keep}, or on every member. */
+  long oldestMicros = Micros.BEGINNING;
+
+  /**
+   * The first window that this partition state can compute. It has not seen two horizons of ids
+   * before the earlier ones, so those serve only to recognize repeats. Their results are read from
+   * the archive, once they have been copied there.
+   */
+  long exactFromMicros = Micros.BEGINNING;
+
+  /**
+   * The windows that neither the archive nor this partition state can answer for. A gap stays
+   * listed when {@code keep} passes it, since the archive learns of that only with its next seal.
+   */
+  ArchiveGaps gaps = ArchiveGaps.NONE;
+
+  /**
+   * The locators of copies that may be repeats of ones on the disk. They are marked as dropped
+   * until those have been read, or provisional results would double.
+   */
+  final IntSet withheld = new IntOpenHashSet();
+
+  /** Rises with every delivery of events. */
+  long version = 1;
+
+  private WindowState recent = new WindowState(0, 0);
+  private WindowState lessRecent = recent;
+  private WindowTotals spareTotals;
+
+  public PartitionState(Settings settings, int partition, TableHash hash) {
+    this.hash = hash;
+    this.settings = settings;
+    this.influence = new InfluenceBounds(settings);
+    this.partition = partition;
+    this.ids = new IdTable(pages, influence);
+  }
+
+  public long finalBeforeMicros() {
+    return finalBeforeMicros;
+  }
+
+  public long oldestMicros() {
+    return oldestMicros;
+  }
+
+  public long releasedBeforeMicros() {
+    return releasedBeforeMicros;
+  }
+
+  public long storedBeforeMicros() {
+    return storedBeforeMicros;
+  }
+
+  public long frontier() {
+    return frontier;
+  }
+
+  public long version() {
+    return version;
+  }
+
+  public long expiredBeforeMicros() {
+    return expiredBeforeMicros;
+  }
+
+  /** Whether a copy that may have this identity is marked as dropped, but may yet count. */
+  public boolean withholdsCopyOf(long tableIdentity) {
+    for (int locator : ids.find(tableIdentity)) {
+      if (withheld.contains(locator)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public void settleBefore(long timeMicros) {
+    frontier = timeMicros;
+  }
+
+  public void removeBefore(long window) {
+    oldestMicros = Math.max(oldestMicros, window);
+  }
+
+  /** No query needs the pages of earlier windows. */
+  public long neededFromMicros() {
+    return Math.max(Micros.BEGINNING, oldestMicros - influence.marginMicros());
+  }
+
+  /**
+   * Events before {@code timeMicros} have been removed from some copy of a lane before this
+   * partition state got them. That was another node's decision, so the windows that need them are
+   * only a gap here.
+   */
+  public void missEventsBefore(long timeMicros) {
+    exactFromMicros =
+        Math.max(exactFromMicros, influence.roundUp(timeMicros) + influence.warmUpMicros());
+    gaps = gaps.with(storedBeforeMicros, exactFromMicros);
+  }
+
+  /** Of earlier copies, this partition state may have been given only some, or none. */
+  public long fedFromMicros() {
+    return exactFromMicros - influence.warmUpMicros();
+  }
+
+  public long exactFromMicros() {
+    return exactFromMicros;
+  }
+
+  /** The results of earlier windows must be read from the archive. */
+  public long inMemoryFromMicros() {
+    return Math.max(releasedBeforeMicros, exactFromMicros);
+  }
+
+  public ArchiveGaps gaps() {
+    return gaps;
+  }
+
+  /** Notes that some stored windows can't be read. */
+  public void lose(long fromMicros, long untilMicros) {
+    boolean isFirst = fromMicros <= influence.roundUp(Micros.BEGINNING);
+    gaps =
+        gaps.with(
+            isFirst ? Micros.BEGINNING : fromMicros, Math.min(untilMicros, storedBeforeMicros));
+  }
+
+  public void fill(ArchiveGaps.Range copied) {
+    gaps = gaps.without(copied.fromMicros(), copied.untilMicros());
+  }
+
+  /**
+   * Gaps before this may be filled. Later windows are still to be sealed from this partition state.
+   */
+  public long fillableBeforeMicros() {
+    return storedBeforeMicros >= exactFromMicros ? storedBeforeMicros : Micros.BEGINNING;
+  }
+
+  public long totalsFinalBeforeMicros() {
+    return Math.max(finalBeforeMicros, settings.windowOf(frontier));
+  }
+
+  /**
+   * Whether every copy that bears on a window's pairs is here. That it is final is not enough: a
+   * restart keeps its finals, but may lose the next window's signals until they are fed again.
+   */
+  public boolean hasAllThatDecides(long startMicros) {
+    WindowState window = windows.get(startMicros);
+    return window != null && window.finals != null
+        || frontier > startMicros + settings.windowMicros() + influence.neighboursMicros();
+  }
+
+  /** The window that holds a time that is not yet final, made if need be. */
+  WindowState openAt(long timeMicros) {
+    if (!recent.holds(timeMicros)) {
+      WindowState found =
+          lessRecent.holds(timeMicros) ? lessRecent : lookUp(settings.windowOf(timeMicros));
+      lessRecent = recent;
+      recent = found;
+    }
+    return recent;
+  }
+
+  private WindowState lookUp(long startMicros) {
+    WindowState window = windows.get(startMicros);
+    if (window == null) {
+      window = new WindowState(startMicros, startMicros + settings.windowMicros());
+      if (spareTotals == null) {
+        window.totals = new WindowTotals(window.startMicros, window.endMicros, hash);
+      } else {
+        window.totals = spareTotals;
+        window.totals.reuseFor(window.startMicros, window.endMicros);
+        spareTotals = null;
+      }
+      windows.put(startMicros, window);
+    }
+    return window;
+  }
+
+  /** The page in which a copy with this {@code earliest} belongs next. */
+  PageSlot pageFor(long earliest) {
+    WindowState window = openAt(earliest);
+    if (window.filling == null || window.filling.page.room() == 0) {
+      window.filling = pages.open(window.startMicros, window.pages.size());
+      window.pages.add(window.filling);
+    }
+    return window.filling;
+  }
+
+  /** Keeps copies of one stretch, and counts each until it is shown to be a repeat. */
+  void add(PageSlot slot, DecodedBatch batch, int from, int to) {
+    tally(batch, from, to, 1);
+    slot.append(batch, from, to);
+  }
+
+  /** Counts, or with a weight of -1 no longer counts, a copy that is already kept. */
+  void recount(Event copy, int weight) {
+    tally(DecodedBatch.of(copy, hash), 0, 1, weight);
+  }
+
+  /** Tells each unfinished window that the stamp touches. The rows left are those in the first. */
+  private void tally(DecodedBatch batch, int from, int to, int weight) {
+    long earliest = batch.events.earliest[from];
+    long latest = batch.events.latest[from];
+    if (latest - earliest > settings.maxUncertaintyMicros()) {
+      throw new IllegalStateException(
+          "A saved stamp is wider than max_uncertainty, which no node allows. Run the audit.");
+    }
+    long first = Math.max(earliest, finalBeforeMicros);
+    WindowState window = null;
+    do {
+      window = openAt(window == null ? Math.max(first, latest) : window.startMicros - 1);
+      window.tally(batch, from, to, weight, version);
+    } while (window.startMicros > first);
+  }
+
+  /** The window that was last added to, and so is likely to be next. */
+  WindowState recent() {
+    return recent;
+  }
+
+  WindowState lessRecent() {
+    return lessRecent;
+  }
+
+  void finish(WindowState window, ResultBlock finals) {
+    spareTotals = window.totals.isOversized() ? null : window.totals;
+    window.totals = null;
+    window.finals = finals;
+    finalBeforeMicros = window.endMicros;
+  }
+
+  /** Takes in a stored page at start. */
+  PageSlot adopt(PageView stored) {
+    PageSlot slot = pages.adopt(stored);
+    windows
+        .computeIfAbsent(
+            stored.window(), start -> new WindowState(start, start + settings.windowMicros()))
+        .pages
+        .add(slot);
+    return slot;
+  }
+
+  /** Forgets all about earlier windows. */
+  public void expireBefore(long timeMicros) {
+    if (timeMicros <= expiredBeforeMicros) {
+      return;
+    }
+    Map<Long, WindowState> expired = windows.headMap(timeMicros);
+    for (WindowState window : expired.values()) {
+      window.pages.stream().filter(slot -> slot.page != null).forEach(pages::evict);
+    }
+    expired.clear();
+    expiredBeforeMicros = timeMicros;
+    releasedBeforeMicros = Math.max(releasedBeforeMicros, timeMicros);
+    pages.expireBefore(timeMicros);
+    ids.shrink();
+    if (windows.isEmpty()) {
+      spareTotals = null;
+      pages.recycle(List.of());
+    }
+  }
+
+  /**
+   * The pages that may hold a stamp that touches the time from {@code fromMicros} to {@code
+   * toMicros}.
+   */
+  public PageScope scope(long fromMicros, long toMicros) {
+    long first = settings.windowOf(fromMicros - settings.maxUncertaintyMicros());
+    // A partition state that stores nothing has nothing to look for in the archive.
+    long knownFrom = Math.min(expiredBeforeMicros, storedBeforeMicros);
+    if (fromMicros - settings.maxUncertaintyMicros()
+        < exactFromMicros - influence.neighboursMicros()) {
+      knownFrom = Math.max(knownFrom, exactFromMicros);
+    }
+    long start = Math.max(first, knownFrom);
+    List<PageView> views = new ArrayList<>();
+    for (WindowState window :
+        windows.subMap(start, Math.max(start, Math.max(first, toMicros) + 1)).values()) {
+      for (PageSlot slot : window.pages) {
+        if (slot.overlaps(fromMicros, toMicros)) {
+          views.add(slot.view());
+        }
+      }
+    }
+    return new PageScope(first, Math.min(toMicros + 1, knownFrom), views);
+  }
+
+  /** The pages that may bear on a window's pairs. */
+  public PageScope scopeOf(long window) {
+    long margin = settings.maxUncertaintyMicros() + settings.withinMicros();
+    return scope(window - margin, window + settings.windowMicros() + margin);
+  }
+
+  /**
+   * What the windows from {@code fromMicros} up to {@code untilMicros} hold in totals and finals.
+   */
+  long resultBytes(long fromMicros, long untilMicros) {
+    long bytes = 0;
+    for (WindowState window :
+        windows.subMap(fromMicros, Math.max(fromMicros, untilMicros)).values()) {
+      bytes += window.totals == null ? 0 : window.totals.memoryBytes();
+      bytes += window.finals == null ? 0 : window.finals.bytes().length;
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,43 @@
+package io.tidemark.owner.state;
+
+import io.tidemark.event.Event;
+import io.tidemark.event.EventCursor;
+import io.tidemark.event.EventWriter;
+import java.util.Comparator;
+import java.util.Objects;
+
+/** A saved copy of an event, and where it is kept. */
+public record SavedCopy(Event event, PageSlot slot, int index) {
+  /** The contract's order among the copies of one event. */
+  static final Comparator<Event> ORDER =
+      Comparator.<Event>comparingLong(event -> event.stamp().earliest())
+          .thenComparingLong(event -> event.stamp().latest())
+          .thenComparingLong(Event::amount)
+          .thenComparing(event -> Objects.requireNonNullElse(event.device(), ""));
+
+  public static EventCursor cursorAt(Event event) {
+    EventWriter writer = new EventWriter(64);
+    writer.add(event);
+    EventCursor cursor = new EventCursor(writer.array(), 0, writer.size());
+    cursor.next();
+    return cursor;
+  }
+
+  public static boolean sameIdentity(Event one, Event other) {
+    return one.kind() == other.kind()
+        && one.id().equals(other.id())
+        && one.key().equals(other.key());
+  }
+
+  long earliest() {
+    return event.stamp().earliest();
+  }
+
+  int locator() {
+    return slot.locator(index);
+  }
+
+  boolean counts() {
+    return slot.marks.counts(index);
+  }
+}

@@ -1,0 +1,238 @@
+package io.tidemark.owner.state;
+
+import io.tidemark.event.EventCursor;
+import io.tidemark.event.EventFlags;
+import io.tidemark.event.EventWriter;
+import io.tidemark.host.TableHash;
+import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.InfluenceBounds;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.archive.Seal;
+import io.tidemark.time.Micros;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * All copies of events that a shard has at one moment: in its archive, and in the windows that are
+ * not stored yet. Results are a function of these copies, so they are all the state that another
+ * node needs in order to go on from here.
+ *
+ * <p>Making one on the shard's loop copies no event. It is then read by a job.
+ */
+public final class Snapshot {
+  /** A chunk or a digest ends after this many stored windows, however small they are. */
+  private static final int MAX_STORED_WINDOWS = 256;
+
+  /** A digest ends with the window in which it passes this many copies. */
+  private static final int MAX_DIGESTED_COPIES = 1 << 20;
+
+  /** A checksum of the distinct copies whose {@code earliest} is in a range that ends here. */
+  public record Digest(long untilMicros, long checksum) {}
+
+  /** What a job does with a snapshot. Empty means that it can't be done. */
+  public interface Reading<T> {
+    Optional<T> from(Snapshot snapshot, Archive archive) throws DamagedException;
+  }
+
+  /** The pages of one window. See {@link SnapshotCursor.Copied} for {@code order}. */
+  private record WindowPages(long startMicros, long order, List<PageView> pages) {}
+
+  private final InfluenceBounds influence;
+  private final long frontierMicros;
+  private final long archivedBeforeMicros;
+  private final long fedFromMicros;
+  private final TreeMap<Long, WindowPages> recent = new TreeMap<>();
+
+  /**
+   * @param incarnation a random number that stands for this partition state's order of copies
+   * @param fromMicros no earlier window will be read
+   * @param frontierMicros every earlier copy has been given to the partition state
+   */
+  public Snapshot(PartitionState state, long incarnation, long fromMicros, long frontierMicros) {
+    this.influence = state.influence;
+    this.frontierMicros = frontierMicros;
+    this.archivedBeforeMicros = state.expiredBeforeMicros;
+    this.fedFromMicros = state.fedFromMicros();
+    for (WindowState window : state.windows.tailMap(state.settings.windowOf(fromMicros)).values()) {
+      List<PageView> pages = window.pages.stream().map(PageSlot::view).toList();
+      recent.put(window.startMicros, new WindowPages(window.startMicros, incarnation, pages));
+    }
+  }
+
+  /**
+   * About {@code maxBytes} of the copies that the cursor has not passed, oldest window first. Empty
+   * if this shard may lack some of them.
+   */
+  public Optional<SnapshotChunk> chunk(Archive archive, SnapshotCursor cursor, int maxBytes)
+      throws DamagedException {
+    TreeMap<Long, SnapshotCursor.Copied> copied = new TreeMap<>(cursor.windows());
+    EventWriter events = new EventWriter(0);
+    long next = startOfWindow(cursor.completeBeforeMicros());
+    for (int stored = 0; stored < MAX_STORED_WINDOWS; ) {
+      WindowPages window = firstFrom(archive, next);
+      if (window == null) {
+        return Optional.empty();
+      }
+      next = window.startMicros;
+      if (next == Micros.NEVER || !copy(archive, window, copied, events, maxBytes)) {
+        break;
+      }
+      stored += next < archivedBeforeMicros ? 1 : 0;
+      next += influence.window();
+    }
+    long completeBefore = Math.max(cursor.completeBeforeMicros(), Math.min(next, frontierMicros));
+    copied.headMap(startOfWindow(completeBefore)).clear();
+    return Optional.of(
+        new SnapshotChunk(
+            events.toBytes(), new SnapshotCursor(completeBefore, copied), next == Micros.NEVER));
+  }
+
+  /** Writes the window's copies that have not been sent. Returns false if some did not fit. */
+  private static boolean copy(
+      Archive archive,
+      WindowPages window,
+      Map<Long, SnapshotCursor.Copied> copied,
+      EventWriter events,
+      int maxBytes)
+      throws DamagedException {
+    SnapshotCursor.Copied before = copied.get(window.startMicros);
+    long sent = before != null && before.order() == window.order ? before.copies() : 0;
+    long passed = 0;
+    for (PageView view : window.pages) {
+      if (passed + view.count() > sent) {
+        if (events.size() >= maxBytes) {
+          return false;
+        }
+        EventCursor event = archive.events(view);
+        for (int i = 0; i < view.count() && event.next(); i++) {
+          if (passed + i >= sent) {
+            events.add(event);
+          }
+        }
+        copied.put(
+            window.startMicros, new SnapshotCursor.Copied(window.order, passed + view.count()));
+      }
+      passed += view.count();
+    }
+    return true;
+  }
+
+  /**
+   * The digest of the copies from {@code fromMicros} up to {@code untilMicros}, or up to an earlier
+   * time if that is far or beyond the frontier. Empty if this shard may lack some of them.
+   *
+   * @param seed chosen by the node that compares, so that no producer can make copies collide
+   */
+  public Optional<Digest> digest(Archive archive, long fromMicros, long untilMicros, long seed)
+      throws DamagedException {
+    return digest(archive, fromMicros, Math.min(untilMicros, frontierMicros), seed, true);
+  }
+
+  /**
+   * The same for exactly that range, which the caller knows to have been given to the partition
+   * state.
+   */
+  public Optional<Digest> digestOfAll(Archive archive, long fromMicros, long untilMicros, long seed)
+      throws DamagedException {
+    return digest(archive, fromMicros, untilMicros, seed, false);
+  }
+
+  private Optional<Digest> digest(
+      Archive archive, long fromMicros, long untilMicros, long seed, boolean mayEndEarly)
+      throws DamagedException {
+    TableHash hash = new TableHash(seed);
+    long checksum = 0;
+    long copies = 0;
+    long next = startOfWindow(fromMicros);
+    for (int stored = 0; next < untilMicros; next += influence.window()) {
+      if (mayEndEarly && (stored >= MAX_STORED_WINDOWS || copies >= MAX_DIGESTED_COPIES)) {
+        break;
+      }
+      WindowPages window = firstFrom(archive, next);
+      if (window == null) {
+        return Optional.empty();
+      }
+      next = Math.min(window.startMicros, untilMicros);
+      if (next < untilMicros) {
+        checksum += checksum(archive, window.pages, fromMicros, untilMicros, hash);
+        copies += window.pages.stream().mapToLong(PageView::count).sum();
+        stored += next < archivedBeforeMicros ? 1 : 0;
+      }
+    }
+    return Optional.of(new Digest(Math.min(next, untilMicros), checksum));
+  }
+
+  /**
+   * An owner keeps a copy twice if it came again after its page had left the memory, and marks at
+   * least one of the two as dropped. So only the dropped ones need a set to be counted once.
+   */
+  private static long checksum(
+      Archive archive, List<PageView> pages, long fromMicros, long untilMicros, TableHash hash)
+      throws DamagedException {
+    LongSet dropped = new LongOpenHashSet();
+    long sum = 0;
+    for (PageView view : pages) {
+      if (view.marks().dropsAny()) {
+        EventCursor event = archive.events(view);
+        for (int i = 0; i < view.count() && event.next(); i++) {
+          if (!view.marks().counts(i)
+              && event.earliest() >= fromMicros
+              && event.earliest() < untilMicros) {
+            long one = hashOf(event, hash);
+            sum += dropped.add(one) ? one : 0;
+          }
+        }
+      }
+    }
+    for (PageView view : pages) {
+      EventCursor event = archive.events(view);
+      for (int i = 0; i < view.count() && event.next(); i++) {
+        if (event.earliest() >= fromMicros && event.earliest() < untilMicros) {
+          long one = hashOf(event, hash);
+          sum += dropped.contains(one) ? 0 : one;
+        }
+      }
+    }
+    return sum;
+  }
+
+  private static long hashOf(EventCursor event, TableHash hash) {
+    long body = hash.of(event.array(), event.bodyOffset(), event.bodyLength());
+    long flagged = HashCommon.murmurHash3(body + (event.flags() & EventFlags.OF_BODY));
+    return HashCommon.murmurHash3(
+        HashCommon.murmurHash3(flagged + event.earliest()) + event.latest());
+  }
+
+  /**
+   * The first window from {@code timeMicros} on that may have copies; its start is {@code NEVER} if
+   * there is none. Null if that window, or one that is passed on the way, was not fed in full.
+   */
+  private WindowPages firstFrom(Archive archive, long timeMicros) throws DamagedException {
+    long next = timeMicros;
+    while (next < archivedBeforeMicros) {
+      Seal seal = archive.coveringIds(next);
+      if (next < seal.exactFromMicros() - influence.warmUpMicros()) {
+        return null;
+      } else if (seal.pages().lengthBytes() > 0 && seal.untilMicros() <= archivedBeforeMicros) {
+        return new WindowPages(
+            archive.windowOf(seal), seal.pages().checksum(), archive.pages(seal));
+      }
+      next = Math.min(seal.untilMicros(), archivedBeforeMicros);
+    }
+    if (next < fedFromMicros) {
+      return null;
+    }
+    Map.Entry<Long, WindowPages> found = recent.ceilingEntry(next);
+    return found == null ? new WindowPages(Micros.NEVER, 0, List.of()) : found.getValue();
+  }
+
+  private long startOfWindow(long timeMicros) {
+    return Math.max(Micros.BEGINNING, influence.settings().windowOf(timeMicros));
+  }
+}

@@ -1,0 +1,21 @@
+package io.tidemark.owner.state;
+
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+
+/**
+ * A part of a {@link Snapshot}.
+ *
+ * @param events a run of saved events, as on a feed
+ * @param next where the copy stands once these have been taken
+ * @param isLast the source had no other copy when it made this chunk
+ */
+public record SnapshotChunk(byte[] events, SnapshotCursor next, boolean isLast) {
+  public WireWriter writeTo(WireWriter out) {
+    return next.writeTo(out.bytes(events)).bool(isLast);
+  }
+
+  public static SnapshotChunk read(WireReader in) {
+    return new SnapshotChunk(in.bytes(), SnapshotCursor.read(in), in.bool());
+  }
+}

@@ -1,0 +1,182 @@
+package io.tidemark.owner.state;
+
+import io.tidemark.owner.archive.ArchiveWriter;
+import io.tidemark.owner.archive.PageScope;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.pairs.WindowJoin;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import io.tidemark.window.WindowTotals;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns windows final in order as the frontier passes them, and then has them stored. */
+public final class WindowFinalizer {
+
+  private static final Logger LOG = LoggerFactory.getLogger(WindowFinalizer.class);
+
+  private record Counted(ResultBlock finals, long digest) {}
+
+  private final PartitionState state;
+  private final ShardJobs jobs;
+  private final Loop loop;
+  private final ArchiveWriter writer;
+  private final Runnable onProgress;
+  private final WindowJoin join;
+  private boolean counting;
+  private boolean storing;
+  private boolean diskFull;
+  private long retryAtMicros = Long.MIN_VALUE;
+  private long syncedBeforeMicros;
+  private long storeByMicros = Micros.BEGINNING;
+
+  public WindowFinalizer(
+      PartitionState state, ShardJobs jobs, Loop loop, ArchiveWriter writer, Runnable onProgress) {
+    this.state = state;
+    this.jobs = jobs;
+    this.loop = loop;
+    this.writer = writer;
+    this.onProgress = onProgress;
+    this.join = new WindowJoin(state.settings, state.hash);
+    this.syncedBeforeMicros = state.storedBeforeMicros;
+  }
+
+  public void advance() {
+    if (!counting) {
+      countNext();
+    }
+    if (!storing && loop.nowMicros() >= retryAtMicros) {
+      storeNext();
+    }
+  }
+
+  private void countNext() {
+    Map.Entry<Long, WindowState> next = state.windows.ceilingEntry(state.finalBeforeMicros);
+    while (next != null && next.getKey() < state.exactFromMicros && isComplete(next.getValue())) {
+      state.finish(next.getValue(), block(next.getKey(), new byte[0]));
+      next = state.windows.ceilingEntry(state.finalBeforeMicros);
+    }
+    state.finalBeforeMicros =
+        Math.min(state.totalsFinalBeforeMicros(), next == null ? Micros.NEVER : next.getKey());
+    if (next == null || !isComplete(next.getValue())) {
+      return;
+    }
+    WindowState window = next.getValue();
+    WindowTotals totals = window.totals;
+    long within = state.settings.withinMicros();
+    PageScope scope =
+        state.scope(
+            Math.min(window.startMicros, window.firstEarliest - within),
+            Math.max(window.startMicros, window.lastLatest + within));
+    counting = true;
+    jobs.read(
+        ShardJobs.Line.COUNT,
+        archive -> {
+          ResultBlock finals =
+              block(
+                  window.startMicros,
+                  totals.encode(KeyFilter.ALL, join.count(totals, scope, archive)));
+          return new Counted(finals, Digests.of(finals));
+        },
+        counted -> {
+          counting = false;
+          state.finish(window, counted.finals());
+          window.digest = counted.digest();
+          onProgress.run();
+        });
+  }
+
+  private boolean isComplete(WindowState window) {
+    return state.frontier >= window.endMicros
+        && state.frontier > window.lastLatest + state.settings.withinMicros();
+  }
+
+  private void storeNext() {
+    Map.Entry<Long, WindowState> next = state.windows.ceilingEntry(state.storedBeforeMicros);
+    if (next != null && next.getKey() < state.finalBeforeMicros) {
+      WindowState window = next.getValue();
+      window.filling = null;
+      window.pages.removeIf(slot -> slot.count == 0 && state.pages.evict(slot) != null);
+      store(window.finals, window.pages);
+    } else if (state.finalBeforeMicros - state.storedBeforeMicros
+            >= state.influence.storePeriodMicros()
+        || isStillToStore(state.exactFromMicros)
+        || isStillToStore(storeByMicros)) {
+      store(block(state.finalBeforeMicros - state.settings.windowMicros(), new byte[0]), List.of());
+    }
+  }
+
+  /**
+   * Has the windows before {@code timeMicros} stored as soon as they are final, even if they are
+   * empty.
+   */
+  public void storeBy(long timeMicros) {
+    storeByMicros = timeMicros;
+  }
+
+  private boolean isStillToStore(long timeMicros) {
+    return state.storedBeforeMicros < timeMicros && timeMicros <= state.finalBeforeMicros;
+  }
+
+  private void store(ResultBlock finals, List<PageSlot> slots) {
+    List<PageView> views = slots.stream().map(PageSlot::view).toList();
+    long oldest = state.oldestMicros;
+    long exactFrom = state.exactFromMicros;
+    storing = true;
+    jobs.run(
+        ShardJobs.Line.WRITE,
+        () -> writer.seal(finals, views, oldest, exactFrom),
+        written -> {
+          storing = false;
+          if (written == null) {
+            retryLater();
+            return;
+          }
+          for (int i = 0; i < slots.size(); i++) {
+            slots.get(i).extent = written.pages().get(i);
+          }
+          diskFull = false;
+          syncedBeforeMicros = written.syncedBeforeMicros();
+          state.storedBeforeMicros = finals.window() + state.settings.windowMicros();
+          onProgress.run();
+        });
+  }
+
+  private void retryLater() {
+    if (!diskFull) {
+      LOG.warn(
+          "The finals of partition {} can't be written, and wait in memory. Free some disk space.",
+          state.partition);
+    }
+    diskFull = true;
+    retryAtMicros = loop.nowMicros() + Micros.SECOND;
+    loop.schedule(Micros.SECOND, onProgress);
+  }
+
+  private ResultBlock block(long window, byte[] bytes) {
+    return new ResultBlock(state.partition, window, Stage.FINAL, true, bytes);
+  }
+
+  /** The frontier, unless a window that it passed a while ago is still being counted. */
+  public long workedBeforeMicros() {
+    long due =
+        state.finalBeforeMicros
+            + state.settings.windowMicros()
+            + state.settings.maxUncertaintyMicros();
+    return counting ? Math.min(state.frontier, due) : state.frontier;
+  }
+
+  public long syncedBeforeMicros() {
+    return syncedBeforeMicros;
+  }
+
+  /** Whether windows are waiting for a job here, and not for more events. */
+  public boolean isBusy() {
+    return counting || storing || diskFull;
+  }
+}

@@ -1,0 +1,86 @@
+package io.tidemark.owner.state;
+
+import io.tidemark.owner.archive.DecodedBatch;
+import io.tidemark.owner.archive.EventPage;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import io.tidemark.window.WindowTotals;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a shard holds of one window: its totals, and the copies whose {@code earliest} is in it. */
+public final class WindowState {
+  public final long startMicros;
+  final long endMicros;
+  public final List<PageSlot> pages = new ArrayList<>(2);
+
+  /** Null once the window is final. */
+  WindowTotals totals;
+
+  /** Set once the window is final, and dropped again a little after it has been stored. */
+  ResultBlock finals;
+
+  /** The checksum of the finals, if this process computed them. It outlasts them in memory. */
+  long digest;
+
+  /** The page that is being filled, if any. */
+  PageSlot filling;
+
+  /** The span of the authorizations that are filed here. */
+  long firstEarliest = Micros.NEVER;
+
+  long lastLatest = Micros.BEGINNING;
+
+  /** The partition state's version when the totals last changed. */
+  long version;
+
+  WindowState(long startMicros, long endMicros) {
+    this.startMicros = startMicros;
+    this.endMicros = endMicros;
+  }
+
+  public ResultBlock finals() {
+    return finals;
+  }
+
+  public long digest() {
+    return digest;
+  }
+
+  public WindowTotals totals() {
+    return totals;
+  }
+
+  public long version() {
+    return version;
+  }
+
+  /** Adds events of one stretch to the totals, and leaves each one's row beside it. */
+  void tally(DecodedBatch batch, int from, int to, int weight, long version) {
+    EventPage events = batch.events;
+    long earliest = events.earliest[from];
+    long latest = events.latest[from];
+    int signals = 0;
+    for (int i = from; i < to; i++) {
+      int row =
+          totals.row(events.keyHashes[i], events.bytes(), events.keyOffset(i), events.keyLength(i));
+      totals.add(row, earliest, latest, events.signal(i), batch.amounts[i], weight, version);
+      events.rows[i] = row;
+      signals += events.signal(i);
+    }
+    this.version = version;
+    if (signals < to - from && holds(Stamp.midpoint(earliest, latest))) {
+      firstEarliest = Math.min(firstEarliest, earliest);
+      lastLatest = Math.max(lastLatest, latest);
+    }
+  }
+
+  boolean isTouchedBy(long earliest, long latest) {
+    return earliest < endMicros & latest >= startMicros;
+  }
+
+  boolean holds(long timeMicros) {
+    return timeMicros >= startMicros && timeMicros < endMicros;
+  }
+}

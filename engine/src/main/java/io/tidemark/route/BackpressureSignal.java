@@ -1,0 +1,44 @@
+package io.tidemark.route;
+
+import io.tidemark.host.Host;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The last step of back-pressure: from the holder that feeds a lane's relays to the lane's home.
+ */
+final class BackpressureSignal {
+  private static final long REPEAT_AFTER_MICROS = 150 * Micros.MILLI;
+
+  /** A plea that is not repeated lapses, since its withdrawal may be lost. */
+  private static final long LIFE_MICROS = 500 * Micros.MILLI;
+
+  private final Host host;
+  private final Map<Integer, Long> askedAt = new HashMap<>();
+  private final Map<Integer, Long> heardAt = new HashMap<>();
+
+  BackpressureSignal(Host host) {
+    this.host = host;
+  }
+
+  /** Tells a lane's home whether its events' owners are overloaded, if that is news. */
+  void pass(int home, boolean overloaded) {
+    long now = host.loop().nowMicros();
+    Long last = askedAt.get(home);
+    if (overloaded ? last == null || now - last >= REPEAT_AFTER_MICROS : last != null) {
+      askedAt.compute(home, (unused, old) -> overloaded ? Long.valueOf(now) : null);
+      host.network().send(home, MessageTopic.BACKPRESSURE.message().bool(overloaded));
+    }
+  }
+
+  void receive(int from, WireReader in) {
+    heardAt.put(from, in.bool() ? host.loop().nowMicros() : Micros.BEGINNING);
+  }
+
+  boolean isWanted() {
+    return heardAt.values().stream().anyMatch(at -> host.loop().nowMicros() - at < LIFE_MICROS);
+  }
+}

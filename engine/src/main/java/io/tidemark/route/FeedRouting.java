@@ -1,0 +1,186 @@
+package io.tidemark.route;
+
+import io.tidemark.clock.Clock;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.PartitionSet;
+import io.tidemark.gossip.ClusterProgress;
+import io.tidemark.gossip.FailureDetector;
+import io.tidemark.host.Host;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.lane.EventActivity;
+import io.tidemark.lane.Lanes;
+import io.tidemark.membership.ChangeLog;
+import io.tidemark.route.stream.StreamMultiplexer;
+import io.tidemark.route.stream.StreamRequest;
+import io.tidemark.route.stream.StreamSender;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A node's three parts in getting events to their owners: lane holder, relay and owner. */
+public final class FeedRouting implements Feeds.Opener {
+  /**
+   * Gossip gets this long to make a scan for changes needless. Then one node in each region scans,
+   * and each of the others waits this much longer.
+   */
+  private static final long SCAN_STEP_MICROS = 500 * Micros.MILLI;
+
+  private record Crossing(int row, List<Integer> lanes, int column) {}
+
+  private final Host host;
+  private final Clock clock;
+  private final ClusterProgress progress;
+  private final StreamMultiplexer streams;
+  private final BackpressureSignal backpressure;
+  private final Map<Integer, LaneFeeds> laneFeeds = new HashMap<>();
+  private final Map<Crossing, Relay> relays = new HashMap<>();
+
+  private final FailureDetector failureDetector;
+  private final EventActivity activity;
+  private final ChangeLog changes;
+  private final List<RowFeeds> feeds = new ArrayList<>();
+  private Feeds changeScan;
+  private int stepsWaited;
+
+  public FeedRouting(
+      Host host,
+      Clock clock,
+      Lanes lanes,
+      ClusterProgress progress,
+      FailureDetector failureDetector,
+      EventActivity activity,
+      ChangeLog changes) {
+    this.changes = changes;
+
+    this.host = host;
+    this.clock = clock;
+    this.progress = progress;
+    this.failureDetector = failureDetector;
+    this.activity = activity;
+    this.backpressure = new BackpressureSignal(host);
+    this.streams = new StreamMultiplexer(host, failureDetector::ownDelayMicros, this::serve);
+    host.loop().every(SCAN_STEP_MICROS, this::scanForChanges);
+    lanes.onOpen(
+        lane -> laneFeeds.put(lane.id(), new LaneFeeds(host, lane, backpressure, activity)));
+  }
+
+  @Override
+  public Feeds open(PartitionSet partitions, long fromMicros, FeedSink sink) {
+    return resume(partitions, FeedPosition.at(fromMicros), sink);
+  }
+
+  @Override
+  public Feeds resume(PartitionSet partitions, FeedPosition position, FeedSink sink) {
+    FeedPosition start =
+        changes.resume(position.changes()) ? position : FeedPosition.at(position.frontierMicros());
+    int column = columnOf(partitions, host.self());
+    RowFeeds opened =
+        new RowFeeds(
+            host,
+            streams,
+            progress,
+            failureDetector,
+            activity,
+            changes,
+            partitions,
+            column,
+            start,
+            sink);
+    feeds.add(opened);
+    return opened;
+  }
+
+  /**
+   * A feed that starts later than the change log ends can't tell which lanes there are. Gossip
+   * usually closes that gap at once. After a restart of all nodes, one of them must read the lanes.
+   */
+  private void scanForChanges() {
+    feeds.removeIf(RowFeeds::isClosed);
+    if (feeds.stream().noneMatch(feed -> feed != changeScan && feed.startsAfterKnownChanges())) {
+      stepsWaited = 0;
+      if (changeScan != null) {
+        changeScan.close();
+        changeScan = null;
+      }
+      return;
+    }
+    int[] region = host.layout().nodesIn(host.layout().cluster().region(host.self()));
+    if (changeScan == null && stepsWaited++ > Arrays.binarySearch(region, host.self())) {
+      changeScan = open(PartitionSet.NONE, changes.knownBeforeMicros(), ChangeScan.SINK);
+    }
+  }
+
+  /** The column whose relays feed these partitions to a node. */
+  private int columnOf(PartitionSet partitions, int node) {
+    Layout layout = host.layout();
+    return partitions.size() == 0
+        ? node % layout.columns()
+        : layout.columnOfPartition(partitions.first());
+  }
+
+  public void receive(MessageTopic topic, int from, WireReader message) {
+    if (topic == MessageTopic.BACKPRESSURE) {
+      backpressure.receive(from, message);
+    } else {
+      streams.receive(from, message);
+    }
+  }
+
+  /** Notes a message of any topic, as a sign that this node is not cut off. */
+  public void heardFrom(int node) {
+    streams.heardFrom(node);
+  }
+
+  /** Takes the hint that a node has probably died, so that other servers are asked at once. */
+  public void connectionLost(int peer) {
+    streams.connectionLost(peer);
+  }
+
+  /** Tells all that follow a stream of this node to find another server. */
+  public void announceShutdown() {
+    streams.announceShutdown();
+  }
+
+  /** Whether some owners of this node's events can't keep up, so that it should take in less. */
+  public boolean ownersOverloaded() {
+    return backpressure.isWanted();
+  }
+
+  private StreamSender.Producer serve(StreamRequest request, StreamSender sender) {
+    if (request.kind() == StreamRequest.Source.LANE) {
+      LaneFeeds lane = laneFeeds.get(request.source());
+      return lane == null ? null : lane.open(request, sender);
+    }
+    if (request.lanes().stream().anyMatch(lane -> lane >= host.layout().cluster().size())) {
+      // This node has not yet heard that the lane exists. The follower asks again.
+      return null;
+    }
+    int column = columnOf(request.partitions(), sender.follower());
+    if (request.partitions().end() > host.layout().column(column).end()) {
+      throw new MalformedException("A feed's partitions must lie in one column.");
+    }
+    Crossing crossing = new Crossing(request.source(), request.lanes(), column);
+    return relays
+        .computeIfAbsent(
+            crossing,
+            at ->
+                new Relay(
+                    host,
+                    clock,
+                    streams,
+                    progress,
+                    failureDetector,
+                    activity,
+                    at.row(),
+                    at.lanes().stream().mapToInt(lane -> lane).toArray(),
+                    at.column(),
+                    request.fromMicros(),
+                    closed -> relays.remove(at, closed)))
+        .serve(request, sender);
+  }
+}

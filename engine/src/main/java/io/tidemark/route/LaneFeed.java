@@ -1,0 +1,271 @@
+package io.tidemark.route;
+
+import io.tidemark.cluster.Proposal;
+import io.tidemark.lane.Lane;
+import io.tidemark.lane.LaneEntry;
+import io.tidemark.lane.MissingEntries;
+import io.tidemark.lane.PartitionSections;
+import io.tidemark.route.stream.StreamMark;
+import io.tidemark.route.stream.StreamRequest;
+import io.tidemark.route.stream.StreamSender;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireWriter;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Sends one relay its part of a lane's committed entries, in order. A backlog waits on the disk.
+ * Where this copy has a gap the lane feed ends its stream, and the relay asks another holder.
+ */
+final class LaneFeed implements StreamSender.Producer {
+
+  /** When the disk takes longer than this to give an entry, the relay should ask another holder. */
+  private static final long SLOW_READ_MICROS = 300 * Micros.MILLI;
+
+  /**
+   * For this long after a failed read, a lane feed that is behind tells the relay to ask another.
+   */
+  private static final long FAILED_READ_MEMORY_MICROS = Micros.SECOND;
+
+  /**
+   * A lane that goes on after an accepted loss uses some entry numbers again. So a position in a
+   * stream is an entry's number, and above those bits the count of such losses.
+   */
+  private static final int NUMBER_BITS = 48;
+
+  private final LaneFeeds laneFeeds;
+  private final Lane lane;
+  private final StreamRequest request;
+  private final StreamSender sender;
+  private int losses;
+  private long position = StreamRequest.NOWHERE;
+  private long frontier = Micros.BEGINNING;
+  private long completeAsOfMicros = Micros.BEGINNING;
+  private long reachMicros = Micros.BEGINNING;
+  private long removedBeforeMicros = Micros.BEGINNING;
+  private boolean reading;
+  private boolean pumping;
+
+  /** Whether the latest read gave nothing. It is not tried again until the next pump. */
+  private boolean refused;
+
+  private long refusedAtMicros = Micros.BEGINNING;
+
+  /** When this lane feed first asked for the entry that it still lacks, or {@code NEVER}. */
+  private long readingSinceMicros = Micros.NEVER;
+
+  private boolean closed;
+
+  LaneFeed(LaneFeeds laneFeeds, Lane lane, StreamRequest request, StreamSender sender) {
+    this.laneFeeds = laneFeeds;
+    this.lane = lane;
+    this.request = request;
+    this.sender = sender;
+  }
+
+  static long losses(long streamPosition) {
+    return streamPosition >> NUMBER_BITS;
+  }
+
+  /**
+   * Whether a stream that starts at one position skips nothing for a relay that is at the other.
+   */
+  static boolean continues(long start, long position) {
+    return switch (Long.signum(losses(start) - losses(position) - 1)) {
+      case -1 -> start <= position;
+      case 0 -> number(start) <= number(position);
+      // No holder knows any more what the earlier losses kept, so the stream starts by time.
+      default -> true;
+    };
+  }
+
+  private static long number(long streamPosition) {
+    return streamPosition & (1L << NUMBER_BITS) - 1;
+  }
+
+  /** Sends all that is committed and allowed. */
+  void pump() {
+    // A copy that is still catching up would take its own short log for the present.
+    if (pumping || position == StreamRequest.NOWHERE && !lane.caughtUp()) {
+      return;
+    }
+    if (position == StreamRequest.NOWHERE && !closed) {
+      start();
+    }
+    if (!closed && losses != lane.loss().count()) {
+      end();
+    }
+    pumping = true;
+    refused = false;
+    while (!reading
+        && !refused
+        && !closed
+        && position < lane.committed()
+        && sender.hasCredit()
+        && frontier < sender.credit().limitMicros()) {
+      reading = true;
+      readingSinceMicros = Math.min(readingSinceMicros, laneFeeds.nowMicros());
+      lane.read(position, laneFeeds.readBytes(), this::send);
+    }
+    pumping = false;
+  }
+
+  /** Tells a relay that gets nothing else whether the lane is still moving. */
+  void beat(long quietSinceMicros) {
+    if (position != StreamRequest.NOWHERE && !closed && sender.sentAtMicros() <= quietSinceMicros) {
+      sender.offer(mark());
+    }
+  }
+
+  private void start() {
+    Lane.Start oldest = lane.seek(Micros.BEGINNING);
+    losses = lane.loss().count();
+    long missedLosses = losses - losses(request.after());
+    boolean byTime = request.after() == StreamRequest.NOWHERE || missedLosses > 1;
+    long after = number(request.after());
+    after = missedLosses == 1 ? Math.min(after, lane.loss().keptEntries()) : after;
+    Lane.Start start =
+        byTime
+            ? lane.seek(request.fromMicros())
+            : new Lane.Start(after, Micros.BEGINNING, Micros.BEGINNING, true);
+    // One entry more than is needed, so that even a stuck lane tells its frontier.
+    boolean stepsBack = lane.has(start.after()) || start.after() > lane.committed();
+    position = Math.max(oldest.after(), start.after() - (stepsBack ? 1 : 0));
+    reachMicros = start.reachMicros();
+    frontier = oldest.frontier();
+    if (!stepsBack) {
+      // That entry is not here, but the copy may know its frontier.
+      Lane.Start known = position == lane.committed() ? lane.seek(Micros.NEVER) : start;
+      frontier = Math.max(frontier, known.frontier());
+    }
+    if (start.after() < oldest.after()
+        || reachMicros >= request.fromMicros() && reachMicros != Micros.BEGINNING) {
+      skipTo(oldest);
+    }
+    lane.lost().stream().filter(lost -> lost.upTo() == 0).forEach(this::skip);
+    if (isAtGap()) {
+      lostAtPosition().ifPresent(this::skip);
+    }
+    if (isAtGap() || !start.unbroken()) {
+      lane.noteAwaited(position);
+      end();
+    } else {
+      sender.offer(mark());
+    }
+  }
+
+  private boolean isAtGap() {
+    return position < lane.committed() && !lane.has(position + 1);
+  }
+
+  private void end() {
+    closed = true;
+    sender.end();
+  }
+
+  private void skipTo(Lane.Start oldest) {
+    position = Math.max(position, oldest.after());
+    reachMicros = Math.max(reachMicros, oldest.reachMicros());
+    frontier = Math.max(frontier, oldest.frontier());
+    removedBeforeMicros = oldest.reachMicros() + 1;
+  }
+
+  private Optional<MissingEntries> lostAtPosition() {
+    return lane.lost().stream()
+        .filter(lost -> lost.after() <= position && position < lost.upTo())
+        .filter(lost -> lost.upTo() <= lane.committed())
+        .findFirst();
+  }
+
+  /** The follower is told which events it misses, so that it computes no window without them. */
+  private void skip(MissingEntries lost) {
+    position = Math.max(position, lost.upTo());
+    reachMicros = Math.max(reachMicros, lost.untilMicros());
+    if (lost.untilMicros() >= request.fromMicros()) {
+      removedBeforeMicros = Math.max(removedBeforeMicros, lost.untilMicros() + 1);
+    }
+  }
+
+  private void send(List<LaneEntry> entries) {
+    reading = false;
+    if (closed || losses != lane.loss().count()) {
+      return;
+    }
+    if (entries.isEmpty()) {
+      Lane.Start oldest = lane.seek(Micros.BEGINNING);
+      if (position < oldest.after()) {
+        skipTo(oldest);
+      } else if (lostAtPosition().isPresent()) {
+        skip(lostAtPosition().get());
+      } else if (isAtGap()) {
+        end();
+      } else {
+        refused = true;
+        refusedAtMicros = laneFeeds.nowMicros();
+      }
+      return;
+    }
+    refused = false;
+    readingSinceMicros = Micros.NEVER;
+    WireWriter out = laneFeeds.scratch();
+    Consumer<Proposal> passOn = proposal -> PartitionSections.write(out, proposal);
+    for (LaneEntry entry : entries) {
+      laneFeeds.countRead(entry);
+      PartitionSections sections = entry.sections().onProposal(passOn);
+      while (sections.next() && sections.partition() < request.partitions().end()) {
+        if (request.partitions().contains(sections.partition())) {
+          sections.copyTo(out);
+        }
+      }
+    }
+    LaneEntry last = entries.get(entries.size() - 1);
+    position += entries.size();
+    frontier = last.frontier();
+    completeAsOfMicros = last.writtenAfterMicros();
+    reachMicros = last.reachMicros();
+    sender.send(mark(), out);
+    pump();
+  }
+
+  private StreamMark mark() {
+    return new StreamMark(
+        frontier,
+        completeAsOfMicros,
+        (long) losses << NUMBER_BITS | position,
+        reachMicros,
+        removedBeforeMicros,
+        position >= lane.committed(),
+        readsBadly() || laneFeeds.isStale(),
+        laneFeeds.restMicros(),
+        StreamMark.NOBODY,
+        laneFeeds.movedHolders());
+  }
+
+  /**
+   * A disk that fails only some reads still gives entries, but may give them more slowly than the
+   * lane commits them. So one good read does not clear a failed one while there is a backlog.
+   */
+  private boolean readsBadly() {
+    long now = laneFeeds.nowMicros();
+    return now - readingSinceMicros > SLOW_READ_MICROS
+        || position < lane.committed() && refusedAtMicros > now - FAILED_READ_MEMORY_MICROS;
+  }
+
+  boolean isOverloaded() {
+    return sender.credit().overloaded();
+  }
+
+  @Override
+  public void credited() {
+    if (position < laneFeeds.pumpedUpTo()) {
+      pump();
+    }
+  }
+
+  @Override
+  public void closed() {
+    closed = true;
+    laneFeeds.remove(this);
+  }
+}

@@ -1,0 +1,146 @@
+package io.tidemark.route;
+
+import io.tidemark.host.Counter;
+import io.tidemark.host.Host;
+import io.tidemark.host.Milestone;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.lane.EventActivity;
+import io.tidemark.lane.FrontierSteps;
+import io.tidemark.lane.Lane;
+import io.tidemark.lane.LaneEntry;
+import io.tidemark.route.stream.StreamMark;
+import io.tidemark.route.stream.StreamRequest;
+import io.tidemark.route.stream.StreamSender;
+import io.tidemark.time.Alarm;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The lane feeds on one lane copy. They run together: when the lane's frontier reaches a step. */
+final class LaneFeeds {
+  private static final long BEAT_PERIOD_MICROS = 80 * Micros.MILLI;
+
+  private final Host host;
+  private final Lane lane;
+  private final BackpressureSignal backpressure;
+  private final EventActivity activity;
+
+  private final Alarm alarm;
+  private final List<LaneFeed> laneFeeds = new ArrayList<>();
+  private final WireWriter scratch = new WireWriter();
+  private long frontier = Micros.BEGINNING;
+  private long committedAtMicros = Micros.BEGINNING;
+  private long pumpedAtMicros = Micros.BEGINNING;
+  private long pumpedUpTo;
+  private long reachMicros = Micros.BEGINNING;
+  private long restMicros;
+
+  LaneFeeds(Host host, Lane lane, BackpressureSignal backpressure, EventActivity activity) {
+    this.activity = activity;
+    this.backpressure = backpressure;
+    this.host = host;
+    this.lane = lane;
+
+    this.alarm = new Alarm(host.loop(), this::pump);
+    lane.onCommit(this::committed);
+    lane.onHoldersChange(this::announceHolders);
+  }
+
+  LaneFeed open(StreamRequest request, StreamSender sender) {
+    LaneFeed laneFeed = new LaneFeed(this, lane, request, sender);
+    laneFeeds.add(laneFeed);
+    laneFeed.pump();
+    alarm.ringBy(host.loop().nowMicros() + Lane.IDLE_PERIOD_MICROS);
+    return laneFeed;
+  }
+
+  /** A holder that is being dropped may get no further entry to carry the news. */
+  private void announceHolders() {
+    List.copyOf(laneFeeds).forEach(laneFeed -> laneFeed.beat(Micros.NEVER));
+  }
+
+  private void committed() {
+    committedAtMicros = host.loop().nowMicros();
+    if (!laneFeeds.isEmpty()) {
+      alarm.ringBy(
+          pumpedAtMicros
+              + (restMicros > 0
+                  ? Lane.IDLE_PERIOD_MICROS + restMicros
+                  : FeedPacing.longestBatchMicros(host.layout())));
+      lane.read(lane.committed() - 1, 1, entries -> entries.forEach(this::promised));
+    }
+  }
+
+  private void promised(LaneEntry entry) {
+    if (host.layout().settings().endsWindow(frontier, entry.frontier())) {
+      alarm.ringBy(host.loop().nowMicros());
+      host.reached(Milestone.COMMITTED, host.layout().settings().windowOf(entry.frontier()));
+    }
+    if (entry.reachMicros() > reachMicros || entry.bytes().length > LaneEntry.HEADER_BYTES) {
+      activity.sawEvents();
+      alarm.ringBy(pumpedAtMicros + FeedPacing.longestBatchMicros(host.layout()));
+    }
+    if (restMicros == 0 && FrontierSteps.passes(host.layout(), frontier, entry.frontier())) {
+      alarm.ringBy(host.loop().nowMicros());
+    }
+    reachMicros = Math.max(reachMicros, entry.reachMicros());
+    frontier = Math.max(frontier, entry.frontier());
+  }
+
+  private void pump() {
+    pumpedAtMicros = host.loop().nowMicros();
+    pumpedUpTo = lane.committed();
+    restMicros = activity.isIdle() ? FeedPacing.restMicros(host.layout()) : 0;
+    for (LaneFeed laneFeed : laneFeeds) {
+      laneFeed.pump();
+      laneFeed.beat(pumpedAtMicros - BEAT_PERIOD_MICROS);
+    }
+    backpressure.pass(lane.id(), laneFeeds.stream().anyMatch(LaneFeed::isOverloaded));
+    if (!laneFeeds.isEmpty()) {
+      alarm.ringBy(pumpedAtMicros + 2 * Lane.IDLE_PERIOD_MICROS + restMicros);
+    }
+  }
+
+  /** Whether commits have stopped. A cut-off leader must not pass for a healthy one. */
+  boolean isStale() {
+    return host.loop().nowMicros() - committedAtMicros > 3 * Lane.IDLE_PERIOD_MICROS / 2
+        || lane.lags();
+  }
+
+  long nowMicros() {
+    return host.loop().nowMicros();
+  }
+
+  int readBytes() {
+    return host.tuning().get(SizeLimit.LANE_READ_BYTES);
+  }
+
+  void countRead(LaneEntry entry) {
+    host.counters().add(Counter.LANE_BYTES_READ, entry.bytes().length);
+  }
+
+  /** The lane's holders, or none if they are those that the layout gives. */
+  int[] movedHolders() {
+    int[] holders = lane.holders();
+    return Arrays.equals(holders, host.layout().holders(lane.id())) ? StreamMark.NOBODY : holders;
+  }
+
+  long restMicros() {
+    return restMicros;
+  }
+
+  long pumpedUpTo() {
+    return pumpedUpTo;
+  }
+
+  WireWriter scratch() {
+    scratch.clear();
+    return scratch;
+  }
+
+  void remove(LaneFeed laneFeed) {
+    laneFeeds.remove(laneFeed);
+  }
+}

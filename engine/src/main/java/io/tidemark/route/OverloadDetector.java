@@ -1,0 +1,61 @@
+package io.tidemark.route;
+
+import io.tidemark.host.Counter;
+import io.tidemark.host.Host;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import java.util.function.LongSupplier;
+
+/**
+ * Tells overload from a stall or a catch-up: the owner has a queue of work that it has been fed,
+ * and is not gaining on the clock.
+ */
+final class OverloadDetector {
+  private static final long PERIOD_MICROS = 200 * Micros.MILLI;
+  private static final long LONG_QUEUE_MICROS = 300 * Micros.MILLI;
+
+  /** An owner that works through time this fast will soon be rid of its queue. */
+  private static final double GAINING = 1.15;
+
+  /** A catch-up goes in fits and starts, so ground that was gained excuses a pause this long. */
+  private static final long MAX_GAIN_MICROS = 3 * Micros.SECOND;
+
+  private final Host host;
+  private final Loop loop;
+  private final LongSupplier workedBefore;
+  private final LongSupplier backlogBytes;
+  private long checkedAtMicros;
+  private long doneMicros = Micros.BEGINNING;
+  private long gainMicros;
+  private boolean wasQueued;
+  private boolean overloaded;
+
+  OverloadDetector(Host host, LongSupplier workedBefore, LongSupplier backlogBytes) {
+    this.host = host;
+    this.loop = host.loop();
+    this.workedBefore = workedBefore;
+    this.backlogBytes = backlogBytes;
+    checkedAtMicros = loop.nowMicros();
+  }
+
+  boolean isOverloaded(long fedMicros) {
+    long now = loop.nowMicros();
+    if (now - checkedAtMicros >= PERIOD_MICROS) {
+      long newDone = workedBefore.getAsLong();
+      boolean queued =
+          fedMicros - newDone > host.layout().settings().paced(LONG_QUEUE_MICROS)
+              || backlogBytes.getAsLong() > host.tuning().get(SizeLimit.LONG_OWNER_QUEUE_BYTES);
+      long gained = newDone - doneMicros - (long) (GAINING * (now - checkedAtMicros));
+      gainMicros =
+          Math.max(0, Math.min(MAX_GAIN_MICROS, (queued ? gainMicros : gainMicros / 2) + gained));
+      boolean wasOverloaded = overloaded;
+      overloaded = queued && wasQueued && gainMicros == 0;
+      host.counters().add(Counter.OWNER_OVERLOADS, overloaded && !wasOverloaded ? 1 : 0);
+      wasQueued = queued;
+      checkedAtMicros = now;
+      doneMicros = newDone;
+    }
+    return overloaded;
+  }
+}

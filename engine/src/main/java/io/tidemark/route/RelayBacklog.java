@@ -1,0 +1,79 @@
+package io.tidemark.route;
+
+import io.tidemark.time.Micros;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The batches that a relay has made in the last {@link Feeds#BACKLOG_MICROS}, numbered like the
+ * records of a log. Each owner reads them at its own pace.
+ *
+ * <p>The numbers start at a random place, so a number also tells which relay it is from.
+ */
+final class RelayBacklog {
+  /**
+   * Two numbers that are closer than this are from one relay: any other is 2^60 away on average.
+   */
+  private static final long NEAR_BATCHES = 1 << 16;
+
+  private final NavigableMap<Long, FeedBatch> batches = new TreeMap<>();
+  private final long mostBytes;
+  private long end;
+  private long bytes;
+  private long droppedReachMicros = Micros.BEGINNING;
+
+  RelayBacklog(long mostBytes, long random) {
+    this.end = 1 + (random >>> 2);
+    this.mostBytes = mostBytes;
+  }
+
+  static boolean areOfOneRelay(long number, long other) {
+    return Math.abs(number - other) < NEAR_BATCHES;
+  }
+
+  /** The newest batch is always kept, however large it is. */
+  void add(FeedBatch batch) {
+    batches.put(end++, batch);
+    bytes += batch.bytes();
+    while (batches.size() > 1
+        && (bytes > mostBytes
+            || batch.madeAtMicros() - get(start()).madeAtMicros() > Feeds.BACKLOG_MICROS)) {
+      FeedBatch oldest = batches.pollFirstEntry().getValue();
+      bytes -= oldest.bytes();
+      droppedReachMicros = oldest.reachMicros();
+    }
+  }
+
+  /** The number of the oldest batch that is kept. */
+  long start() {
+    return end - batches.size();
+  }
+
+  /** The number that the next batch will get. */
+  long end() {
+    return end;
+  }
+
+  FeedBatch get(long number) {
+    return batches.get(number);
+  }
+
+  /** That of the newest batch. */
+  long frontier() {
+    return batches.isEmpty() ? Micros.BEGINNING : get(end - 1).mark().frontier();
+  }
+
+  /** The highest {@code earliest} in the batches that are no longer kept. */
+  long droppedReachMicros() {
+    return droppedReachMicros;
+  }
+
+  /** The first batch that may have events at or after a time; or else the newest, for its mark. */
+  long seek(long fromMicros) {
+    long number = Math.max(start(), end - 1);
+    while (number > start() && get(number - 1).reachMicros() >= fromMicros) {
+      number--;
+    }
+    return number;
+  }
+}

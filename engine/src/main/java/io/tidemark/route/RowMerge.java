@@ -1,0 +1,418 @@
+package io.tidemark.route;
+
+import io.tidemark.clock.Clock;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.PartitionSet;
+import io.tidemark.cluster.Proposal;
+import io.tidemark.gossip.FailureDetector;
+import io.tidemark.host.Host;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.lane.EventActivity;
+import io.tidemark.lane.FrontierSteps;
+import io.tidemark.lane.Lane;
+import io.tidemark.lane.PartitionSections;
+import io.tidemark.route.stream.StreamConsumer;
+import io.tidemark.route.stream.StreamCredit;
+import io.tidemark.route.stream.StreamMark;
+import io.tidemark.route.stream.StreamMultiplexer;
+import io.tidemark.route.stream.StreamRequest;
+import io.tidemark.time.Alarm;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Follows all the lanes of a row, and turns them into batches that carry the row's lowest frontier.
+ */
+final class RowMerge {
+
+  private static final long FAR_BEHIND_MICROS = Micros.SECOND;
+  private static final long SEARCH_AFTER_MICROS = 1_500 * Micros.MILLI;
+
+  /** How long the other holders get to offer entries that one holder has removed. */
+  private static final long OTHER_HOLDERS_MICROS = Micros.SECOND;
+
+  private static final byte[] EMPTY = {};
+
+  /** Where the batches go. */
+  interface Sink {
+    void take(FeedBatch batch);
+
+    boolean hasRoom();
+
+    StreamConsumer.Hedging hedging();
+
+    StreamCredit credit(long bytes);
+
+    /** About how many merges fill the memory that this one does, itself included. */
+    int peers();
+  }
+
+  private final Host host;
+  private final Clock clock;
+  private final PartitionSet partitions;
+  private final long fromMicros;
+  private final Sink drain;
+  private final StreamMultiplexer streams;
+  private final FailureDetector failureDetector;
+  private final EventActivity activity;
+  private final List<Source> sources = new ArrayList<>();
+  private final WireWriter[] pending;
+  private final WireWriter pendingProposals = new WireWriter(0);
+  private final Alarm alarm;
+  private final long openedAtMicros;
+  private int pendingBytes;
+  private long flushedAtMicros;
+  private long flushedFrontier = Micros.BEGINNING;
+  private long reachMicros = Micros.BEGINNING;
+  private long skippedReachMicros = Micros.BEGINNING;
+  private long removedBeforeMicros = Micros.BEGINNING;
+
+  /** Starts each lane before its first event at or after {@code fromMicros}. */
+  RowMerge(
+      Host host,
+      Clock clock,
+      StreamMultiplexer streams,
+      FailureDetector failureDetector,
+      EventActivity activity,
+      int[] lanes,
+      PartitionSet partitions,
+      long fromMicros,
+      Sink drain) {
+    this.host = host;
+    this.clock = clock;
+    this.partitions = partitions;
+    this.fromMicros = fromMicros;
+    this.drain = drain;
+    this.streams = streams;
+    this.failureDetector = failureDetector;
+    this.activity = activity;
+    pending =
+        IntStream.range(partitions.first(), partitions.end())
+            .mapToObj(i -> new WireWriter())
+            .toArray(WireWriter[]::new);
+    alarm = new Alarm(host.loop(), this::flushUnlessIsolated);
+    openedAtMicros = flushedAtMicros = host.loop().nowMicros();
+
+    for (int lane : lanes) {
+      Source source = new Source(lane);
+      source.consumer =
+          streams.follow(
+              source, source::servers, FeedPacing.windowBytes(host, drain.peers() * lanes.length));
+      sources.add(source);
+    }
+    alarm.ringBy(openedAtMicros + Lane.IDLE_PERIOD_MICROS);
+  }
+
+  private int[] nearestFirst(int[] nodes) {
+    Cluster cluster = host.layout().cluster();
+    int here = cluster.region(host.self());
+    return Arrays.stream(nodes)
+        .boxed()
+        .sorted(
+            Comparator.comparingLong(
+                node -> cluster.regions().roundTripMicros(here, cluster.region(node))))
+        .mapToInt(node -> node)
+        .toArray();
+  }
+
+  boolean isPositioned() {
+    return sources.stream().allMatch(source -> source.position != StreamRequest.NOWHERE);
+  }
+
+  /** The highest {@code earliest} in the entries from before this merge began. */
+  long skippedReachMicros() {
+    return skippedReachMicros;
+  }
+
+  boolean hasSeenEvents() {
+    return reachMicros != Micros.BEGINNING;
+  }
+
+  /** The highest frontier of any lane that is not closed. */
+  long newestMicros() {
+    long newest = Micros.BEGINNING;
+    for (Source source : sources) {
+      newest = source.isClosed() ? newest : Math.max(newest, source.frontier);
+    }
+    return newest;
+  }
+
+  void grant() {
+    sources.forEach(source -> source.consumer.grant());
+  }
+
+  void close() {
+    alarm.cancel();
+    sources.forEach(source -> source.consumer.close());
+  }
+
+  /** A relay that hears nobody falls silent, so that its owners ask a stand-in soon. */
+  private void flushUnlessIsolated() {
+    if (pendingBytes == 0 && streams.isIsolated() && mark().stale()) {
+      alarm.ringBy(host.loop().nowMicros() + Lane.IDLE_PERIOD_MICROS);
+    } else {
+      flush();
+    }
+  }
+
+  private void flush() {
+    byte[][] events = new byte[pending.length][];
+    for (int i = 0; i < pending.length; i++) {
+      events[i] = pending[i].size() == 0 ? EMPTY : pending[i].toBytes();
+      pending[i].clear();
+    }
+    byte[] proposals = pendingProposals.size() == 0 ? EMPTY : pendingProposals.toBytes();
+    pendingProposals.clear();
+    flushedAtMicros = host.loop().nowMicros();
+    if (pendingBytes > 0) {
+      activity.sawEvents();
+    }
+    pendingBytes = 0;
+    flushedFrontier = frontier();
+    StreamMark mark = mark();
+    alarm.cancel();
+    alarm.ringBy(flushedAtMicros + Lane.IDLE_PERIOD_MICROS + mark.restMicros());
+    drain.take(
+        new FeedBatch(
+            mark,
+            proposals,
+            partitions.first(),
+            events,
+            newestMicros(),
+            reachMicros,
+            flushedAtMicros));
+  }
+
+  /** Whether the row has reached a step. An idle node sends only those that end a window. */
+  private boolean isAtStep() {
+    return pendingBytes > 0 || !activity.isIdle()
+        ? FrontierSteps.passes(host.layout(), flushedFrontier, frontier())
+        : host.layout().settings().endsWindow(flushedFrontier, frontier());
+  }
+
+  private void passOn(Proposal proposal) {
+    int before = pendingProposals.size();
+    PartitionSections.write(pendingProposals, proposal);
+    pendingBytes += pendingProposals.size() - before;
+  }
+
+  private long frontier() {
+    long frontier = Micros.NEVER;
+    for (Source source : sources) {
+      frontier = Math.min(frontier, source.frontier);
+    }
+    return frontier;
+  }
+
+  private StreamMark mark() {
+    long due = clock.passedMicros() - host.layout().settings().graceMicros();
+    boolean settledIn = flushedAtMicros - openedAtMicros > FAR_BEHIND_MICROS;
+    boolean current = true;
+    boolean stale = false;
+    long completeAsOf = Micros.NEVER;
+    long rest = FeedPacing.restMicros(host.layout());
+    int[] stragglers = StreamMark.NOBODY;
+    for (Source source : sources) {
+      if (source.isClosed()) {
+        continue;
+      }
+      boolean silent =
+          !source.consumer.isFed() && (settledIn || source.position != StreamRequest.NOWHERE);
+      current &= source.current || silent && source.position == StreamRequest.NOWHERE;
+      stale |= silent;
+      completeAsOf = Math.min(completeAsOf, source.completeAsOfMicros);
+      rest = Math.min(rest, source.restMicros);
+      if (source.frontier
+              < due - host.layout().settings().paced(FAR_BEHIND_MICROS + source.restMicros)
+          && (silent || source.current)) {
+        stragglers = Arrays.copyOf(stragglers, stragglers.length + 1);
+        stragglers[stragglers.length - 1] = source.lane;
+      }
+    }
+    return new StreamMark(
+        flushedFrontier,
+        completeAsOf,
+        0,
+        Micros.BEGINNING,
+        removedBeforeMicros,
+        current,
+        stale,
+        rest,
+        stragglers,
+        StreamMark.NOBODY);
+  }
+
+  /** One lane, from whichever of its holders. */
+  private final class Source implements StreamConsumer.Listener {
+    private final int lane;
+    private StreamConsumer consumer;
+    private long position = StreamRequest.NOWHERE;
+    private long frontier = Micros.BEGINNING;
+    private long completeAsOfMicros = Micros.BEGINNING;
+    private boolean current;
+    private long restMicros;
+
+    /** The lane's holders, as one that is up to date last gave them; and when that was. */
+    private int[] holders;
+
+    private long holdersAtMicros;
+
+    /** Since when only holders that have removed the next entries are heard; or {@code NEVER}. */
+    private long onlyTrimmedSinceMicros = Micros.NEVER;
+
+    /** The earliest position at which any of those would go on. */
+    private long leastTrimmed;
+
+    Source(int lane) {
+      this.lane = lane;
+      holders = host.layout().holders(lane, failureDetector);
+      holdersAtMicros = host.loop().nowMicros();
+    }
+
+    /** If its holders fall silent, the lane has probably moved to where the layout puts it. */
+    int[] servers() {
+      int[] known = nearestFirst(Layout.orderFeeders(holders));
+      if (host.loop().nowMicros() - holdersAtMicros < SEARCH_AFTER_MICROS) {
+        return known;
+      }
+      Layout layout = host.layout();
+      return Stream.of(known, layout.holders(lane, failureDetector), layout.holders(lane))
+          .flatMapToInt(IntStream::of)
+          .distinct()
+          .toArray();
+    }
+
+    private void noteHolders(StreamMark mark) {
+      if (!mark.stale() && IntStream.of(mark.holders()).allMatch(host.layout()::isMember)) {
+        int[] before = holders;
+        holders = mark.holders().length == 0 ? host.layout().holders(lane) : mark.holders();
+        holdersAtMicros = host.loop().nowMicros();
+        if (!Arrays.equals(holders, before) && mayBeDropped(before)) {
+          host.loop().execute(consumer::serversChanged);
+        }
+      }
+    }
+
+    /**
+     * Whether a change of holders may drop the one that was asked first. Until the change is done,
+     * the old holders are listed beside the new. A usual holder that works is never swapped out.
+     */
+    private boolean mayBeDropped(int[] before) {
+      int first = nearestFirst(Layout.orderFeeders(before))[0];
+      return IntStream.of(holders).noneMatch(node -> node == first)
+          || IntStream.of(host.layout().holders(lane)).noneMatch(node -> node == first);
+    }
+
+    /** Whether the lane has promised never to save anything again, and all of it has come. */
+    boolean isClosed() {
+      return frontier == Micros.NEVER;
+    }
+
+    @Override
+    public StreamRequest request() {
+      return new StreamRequest(
+          StreamRequest.Source.LANE, lane, List.of(lane), partitions, fromMicros, position);
+    }
+
+    @Override
+    public boolean starts(StreamMark first) {
+      if (position == StreamRequest.NOWHERE) {
+        position = first.position();
+        skippedReachMicros = Math.max(skippedReachMicros, first.reachMicros());
+      }
+      // Two holders that were asked for a time may start at different entries.
+      return LaneFeed.continues(first.position(), position)
+          || first.removedBeforeMicros() != Micros.BEGINNING;
+    }
+
+    /**
+     * Each holder has its own {@code keep}. So all are asked, and removed entries are skipped only
+     * after a while, as few as possible. Should that holder fail, any will do after another while.
+     *
+     * <p>Nor does a node that was cut off start from a stale copy, which may end long ago.
+     */
+    @Override
+    public boolean declines(StreamMark first) {
+      if (position == StreamRequest.NOWHERE && first.stale() && streams.isCutOff()) {
+        return true;
+      }
+      long offered = first.position();
+      if (first.removedBeforeMicros() == Micros.BEGINNING || offered <= position) {
+        return false;
+      }
+      long now = host.loop().nowMicros();
+      if (onlyTrimmedSinceMicros == Micros.NEVER) {
+        onlyTrimmedSinceMicros = now;
+        leastTrimmed = offered;
+        host.loop().execute(consumer::serversChanged);
+      }
+      leastTrimmed = Math.min(leastTrimmed, offered);
+      long timeout = host.layout().settings().paced(OTHER_HOLDERS_MICROS);
+      return now - onlyTrimmedSinceMicros < (offered == leastTrimmed ? timeout : 2 * timeout);
+    }
+
+    @Override
+    public void take(StreamMark mark, PartitionSections events) {
+      noteHolders(mark);
+      if (!mark.stale()) {
+        onlyTrimmedSinceMicros = Micros.NEVER;
+      }
+      if (mark.position() < position) {
+        return;
+      }
+      events.onProposal(RowMerge.this::passOn);
+      while (mark.position() > position && events.next()) {
+        if (partitions.contains(events.partition())) {
+          pending[events.partition() - partitions.first()].raw(
+              events.array(), events.offset(), events.length());
+          pendingBytes += events.length();
+        }
+      }
+      boolean stepped = FrontierSteps.passes(host.layout(), frontier, mark.frontier());
+      position = mark.position();
+      frontier = Math.max(frontier, mark.frontier());
+      completeAsOfMicros = Math.max(completeAsOfMicros, mark.completeAsOfMicros());
+      current = mark.current();
+      restMicros = mark.restMicros();
+      reachMicros = Math.max(reachMicros, mark.reachMicros());
+      removedBeforeMicros = Math.max(removedBeforeMicros, mark.removedBeforeMicros());
+      if (isClosed()) {
+        host.loop().execute(consumer::close);
+      }
+      if (pendingBytes >= host.tuning().get(SizeLimit.RELAY_BATCH_BYTES) || stepped && isAtStep()) {
+        flush();
+      } else if (pendingBytes > 0) {
+        alarm.ringBy(flushedAtMicros + FeedPacing.longestBatchMicros(host.layout()));
+      } else {
+        alarm.ringBy(flushedAtMicros + Lane.IDLE_PERIOD_MICROS + restMicros);
+      }
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return drain.hasRoom();
+    }
+
+    @Override
+    public StreamConsumer.Hedging hedging() {
+      return drain.hedging();
+    }
+
+    @Override
+    public StreamCredit credit(long bytes) {
+      return drain.credit(bytes);
+    }
+
+    @Override
+    public long expectedFrontier() {
+      return Micros.BEGINNING;
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package io.tidemark.route.stream;
+
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.Arrays;
+
+/**
+ * Where a stream stands, once a message's events have been taken.
+ *
+ * @param frontier all events before this have been sent
+ * @param completeAsOfMicros all events that had been saved by this time have been sent
+ * @param position from a lane: the last entry covered. From a relay whose row is held back: the
+ *     number of the next batch
+ * @param reachMicros from a lane: the highest {@code earliest} up to that entry
+ * @param removedBeforeMicros events before this were asked for, but {@code keep} has removed some,
+ *     or they are lost
+ * @param current the sender has no backlog for this stream
+ * @param stale the sender is not itself hearing from all that it depends on
+ * @param restMicros there are no events, so the next message may come this much later than usual
+ * @param stragglers from a relay: the lanes that are silent or far behind the clock
+ * @param holders from a lane: its present holders, or none if they are those of the layout
+ */
+public record StreamMark(
+    long frontier,
+    long completeAsOfMicros,
+    long position,
+    long reachMicros,
+    long removedBeforeMicros,
+    boolean current,
+    boolean stale,
+    long restMicros,
+    int[] stragglers,
+    int[] holders) {
+  public static final int[] NOBODY = {};
+
+  /** Says only that the sender is there. */
+  public static final StreamMark NOTHING_YET =
+      new StreamMark(
+          Micros.BEGINNING,
+          Micros.BEGINNING,
+          0,
+          Micros.BEGINNING,
+          Micros.BEGINNING,
+          false,
+          false,
+          0,
+          NOBODY,
+          NOBODY);
+
+  private static final int CURRENT = 1;
+  private static final int STALE = 2;
+  private static final int POSITIONED = 4;
+  private static final int REMOVED = 8;
+  private static final int MOVED = 16;
+
+  /** This news of the sender's health, for a stream that has not come as far as the sender. */
+  public StreamMark heldAt(long frontier, long completeAsOfMicros, boolean current) {
+    return new StreamMark(
+        frontier,
+        completeAsOfMicros,
+        position,
+        reachMicros,
+        removedBeforeMicros,
+        current,
+        stale,
+        restMicros,
+        stragglers,
+        holders);
+  }
+
+  /** This mark of a relay, with the number of the next batch. */
+  public StreamMark before(long nextBatch) {
+    return new StreamMark(
+        frontier,
+        completeAsOfMicros,
+        nextBatch,
+        reachMicros,
+        removedBeforeMicros,
+        current,
+        stale,
+        restMicros,
+        stragglers,
+        holders);
+  }
+
+  void writeTo(WireWriter out) {
+    boolean removed = removedBeforeMicros != Micros.BEGINNING;
+    out.int8(
+            (current ? CURRENT : 0)
+                | (stale ? STALE : 0)
+                | (position > 0 ? POSITIONED : 0)
+                | (removed ? REMOVED : 0)
+                | (holders.length > 0 ? MOVED : 0))
+        .int64(frontier)
+        .zigzag(completeAsOfMicros - frontier);
+    if (position > 0) {
+      out.varint(position).zigzag(reachMicros - frontier);
+    }
+    if (removed) {
+      out.int64(removedBeforeMicros);
+    }
+    out.varint(restMicros / Micros.MILLI).varint(stragglers.length);
+    for (int lane : stragglers) {
+      out.varint(lane);
+    }
+    if (holders.length > 0) {
+      out.varint(holders.length);
+      Arrays.stream(holders).forEach(out::varint);
+    }
+  }
+
+  static StreamMark read(WireReader in, int lanes) {
+    int flags = in.int8();
+    long frontier = in.int64();
+    long completeAsOf = frontier + in.zigzag();
+    long position = (flags & POSITIONED) != 0 ? in.varint() : 0;
+    long reach = (flags & POSITIONED) != 0 ? frontier + in.zigzag() : Micros.BEGINNING;
+    long removedBefore = (flags & REMOVED) != 0 ? in.int64() : Micros.BEGINNING;
+    long rest = in.below(1_000) * Micros.MILLI;
+    int[] stragglers = new int[in.count()];
+    Arrays.setAll(stragglers, i -> in.below(lanes));
+    int[] holders = (flags & MOVED) != 0 ? new int[in.count()] : NOBODY;
+    Arrays.setAll(holders, i -> in.natural());
+    return new StreamMark(
+        frontier,
+        completeAsOf,
+        position,
+        reach,
+        removedBefore,
+        (flags & CURRENT) != 0,
+        (flags & STALE) != 0,
+        rest,
+        stragglers,
+        holders);
+  }
+}

@@ -1,0 +1,230 @@
+package io.tidemark.route.stream;
+
+import io.tidemark.host.Host;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * All of a node's streams, in both directions: their messages, and the one timer that minds them.
+ */
+public final class StreamMultiplexer {
+  static final int FOLLOW = 0;
+  static final int FEED = 1;
+  static final int CREDIT = 2;
+  static final int CLOSE = 3;
+  static final int GONE = 4;
+  static final int CLOSING = 5;
+  static final int KEEP_ALIVE = 6;
+
+  static final long REVIEW_PERIOD_MICROS = 50 * Micros.MILLI;
+
+  /** Well within the time after which the transport closes a connection that carries nothing. */
+  private static final long KEEP_ALIVE_PERIOD_MICROS = 3 * Micros.SECOND;
+
+  /**
+   * How many messages may be on the way to one node, on all its streams together. A message costs
+   * the network about as much whether it has events or not, so credit in bytes is not enough.
+   */
+  private static final int WINDOW_MESSAGES = 2048;
+
+  /** A stream gets new credit when it has used half, so fewer would mean credit for each. */
+  private static final int MIN_WINDOW_MESSAGES = 4;
+
+  /** What a node does when it is asked for a stream. */
+  public interface Server {
+    /** Returns what will fill the sender, or null if this node can't serve it now. */
+    StreamSender.Producer serve(StreamRequest request, StreamSender sender);
+  }
+
+  private final Host host;
+  private final LongSupplier ownDelayMicros;
+  private final Server server;
+  private final Long2ObjectMap<StreamReceiver> receivers = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<StreamSender> senders = new Long2ObjectOpenHashMap<>();
+  private final Set<StreamConsumer> consumers = new LinkedHashSet<>();
+  private final IsolationDetector isolation;
+  private long reviewedAtMicros;
+  private long heardAtMicros;
+  private boolean skipped;
+  private boolean shuttingDown;
+
+  public StreamMultiplexer(Host host, LongSupplier ownDelayMicros, Server server) {
+    this.ownDelayMicros = ownDelayMicros;
+    this.host = host;
+    this.server = server;
+    isolation = new IsolationDetector(host);
+    reviewedAtMicros = host.loop().nowMicros();
+    host.loop().every(REVIEW_PERIOD_MICROS, this::review);
+    host.loop().every(KEEP_ALIVE_PERIOD_MICROS, this::keepStandInsConnected);
+  }
+
+  /** Follows a source, with at most {@code windowBytes} on the way from each of its servers. */
+  public StreamConsumer follow(
+      StreamConsumer.Listener listener, Supplier<int[]> servers, long windowBytes) {
+    StreamConsumer consumer = new StreamConsumer(host, this, listener, servers, windowBytes);
+    consumers.add(consumer);
+    return consumer;
+  }
+
+  public void receive(int from, WireReader in) {
+    heardAtMicros = from == host.self() ? heardAtMicros : host.loop().nowMicros();
+    int type = in.below(KEEP_ALIVE + 1);
+    if (type == KEEP_ALIVE) {
+      return;
+    }
+    long stream = in.int64();
+    if (type == FEED || type == GONE || type == CLOSING) {
+      StreamReceiver receiver = receivers.get(stream);
+      if (receiver == null || receiver.server() != from) {
+        return;
+      }
+      if (type == FEED) {
+        receiver.receive(in);
+      } else if (type == GONE) {
+        receiver.lost();
+      } else {
+        receiver.closing();
+      }
+      return;
+    }
+    StreamSender sender = senders.get(stream);
+    if (sender == null && type == FOLLOW) {
+      open(from, stream, StreamRequest.read(in, host.layout()), StreamCredit.read(in), in.varint());
+    } else if (sender == null && type == CREDIT) {
+      host.network().send(from, message(GONE, stream));
+    } else if (sender != null && type == CREDIT) {
+      sender.take(StreamCredit.read(in), in.varint());
+    } else if (sender != null && type == CLOSE) {
+      senders.remove(stream).close();
+    }
+  }
+
+  /**
+   * Tells every consumer, present and future, that this node will soon stop. Their streams go on
+   * until it does, so they can open others without a gap.
+   */
+  public void announceShutdown() {
+    shuttingDown = true;
+    senders.values().forEach(StreamSender::announceClosing);
+  }
+
+  /** Notes a message of any topic, as a sign that this node is not cut off. */
+  public void heardFrom(int node) {
+    isolation.heard(node);
+  }
+
+  /** Whether this node hears no other region, or has only just begun to hear one again. */
+  public boolean isCutOff() {
+    return isolation.isCutOff();
+  }
+
+  /** One stream's share of the messages that may be on the way to this node. */
+  int windowMessages() {
+    return Math.max(MIN_WINDOW_MESSAGES, WINDOW_MESSAGES / Math.max(1, receivers.size()));
+  }
+
+  /**
+   * How long messages queue at this node's own end of the network, if that alone makes every stream
+   * late, and otherwise 0. A stream's own limits already allow for shorter delays.
+   */
+  long ownDelayMicros() {
+    long micros = ownDelayMicros.getAsLong();
+    return micros > StreamConsumer.TIMEOUT_MICROS ? micros : 0;
+  }
+
+  boolean mayAsk(int standIn) {
+    return isolation.mayAsk(standIn);
+  }
+
+  public void connectionLost(int peer) {
+    receivers.values().stream()
+        .filter(receiver -> receiver.server() == peer)
+        .toList()
+        .forEach(StreamReceiver::suspect);
+  }
+
+  /** Whether no other node has been heard on any stream for a while. */
+  public boolean isIsolated() {
+    return host.layout().cluster().size() > 1
+        && host.loop().nowMicros() - heardAtMicros > StreamConsumer.TIMEOUT_MICROS;
+  }
+
+  private void open(
+      int from, long stream, StreamRequest request, StreamCredit credit, long allowedMessages) {
+    StreamSender sender = new StreamSender(host, from, stream, credit, allowedMessages);
+    StreamSender.Producer producer = server.serve(request, sender);
+    if (producer != null) {
+      sender.fillBy(producer);
+      senders.put(stream, sender);
+    }
+    if (shuttingDown) {
+      sender.announceClosing();
+    }
+  }
+
+  private void review() {
+    long now = host.loop().nowMicros();
+    // If this node was the one that stood still, what waits in its sockets gets a turn first.
+    skipped = !skipped && now - reviewedAtMicros > 2 * REVIEW_PERIOD_MICROS;
+    reviewedAtMicros = now;
+    for (StreamConsumer consumer : consumers) {
+      if (!skipped) {
+        consumer.review(now);
+      }
+      consumer.grant();
+    }
+    if (!skipped) {
+      closeAbandoned(now);
+    }
+  }
+
+  /**
+   * A new connection costs two or three round trips before its first message. So the server that
+   * each consumer would turn to next is kept connected, if it is far away and not yet in use.
+   */
+  private void keepStandInsConnected() {
+    Set<Integer> inUse =
+        receivers.values().stream().map(StreamReceiver::server).collect(Collectors.toSet());
+    consumers.stream()
+        .flatMapToInt(consumer -> consumer.nextStandIn().stream())
+        .filter(
+            node ->
+                isolation.isInOtherRegion(node) && isolation.mayAsk(node) && !inUse.contains(node))
+        .distinct()
+        .forEach(
+            node -> host.network().send(node, MessageTopic.ROUTE.message().varint(KEEP_ALIVE)));
+  }
+
+  private void closeAbandoned(long nowMicros) {
+    List<StreamSender> abandoned = new ArrayList<>();
+    senders.values().removeIf(sender -> sender.isAbandoned(nowMicros) && abandoned.add(sender));
+    abandoned.forEach(StreamSender::close);
+  }
+
+  static WireWriter message(int type, long stream) {
+    return MessageTopic.ROUTE.message().varint(type).int64(stream);
+  }
+
+  void add(StreamReceiver receiver) {
+    receivers.put(receiver.stream(), receiver);
+  }
+
+  void remove(StreamReceiver receiver) {
+    receivers.remove(receiver.stream());
+  }
+
+  void forget(StreamConsumer consumer) {
+    consumers.remove(consumer);
+  }
+}

@@ -1,0 +1,234 @@
+package io.tidemark.route.stream;
+
+import io.tidemark.host.Host;
+import io.tidemark.lane.Lane;
+import io.tidemark.lane.PartitionSections;
+import io.tidemark.time.Micros;
+import io.tidemark.time.SilenceLimit;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+
+/**
+ * The receiving end of a stream. It passes messages on only in an unbroken sequence, which is what
+ * makes a frontier proof that the events before it have arrived.
+ */
+final class StreamReceiver {
+  private static final long CREDIT_PERIOD_MICROS = Micros.SECOND;
+
+  /** Credit also asks the server of a silent stream whether it still has it. */
+  static final long PROBE_PERIOD_MICROS = 500 * Micros.MILLI;
+
+  /** A limit is worth a message of its own only once the stream is this close to it. */
+  private static final long NEAR_LIMIT_MICROS = 1_500 * Micros.MILLI;
+
+  private final Host host;
+  private final StreamMultiplexer streams;
+  private final StreamConsumer consumer;
+  private final StreamConsumer.Listener listener;
+  private final int server;
+  private final long stream;
+  private final long windowBytes;
+
+  private final SilenceLimit silenceLimit = new SilenceLimit(Lane.IDLE_PERIOD_MICROS);
+
+  private int opening;
+  private long expected;
+  private boolean gone;
+  private boolean declined;
+  private boolean closing;
+  private long receivedBytes;
+  private StreamCredit credit;
+
+  /** How many messages the stream may have carried in all. */
+  private long allowedMessages;
+
+  private long creditedAtMicros;
+  private StreamMark mark = StreamMark.NOTHING_YET;
+
+  /** Our time less the sender's, for the quickest message so far. No clock is involved. */
+  private long quickestMicros = Micros.NEVER;
+
+  private long heardAtMicros;
+  private long freshAtMicros;
+  private long soundAtMicros;
+  private long backlogAtMicros = Micros.BEGINNING;
+
+  StreamReceiver(
+      Host host,
+      StreamMultiplexer streams,
+      StreamConsumer consumer,
+      StreamConsumer.Listener listener,
+      int server,
+      long windowBytes) {
+    this.streams = streams;
+    this.host = host;
+    this.consumer = consumer;
+    this.listener = listener;
+    this.server = server;
+    this.windowBytes = windowBytes;
+    stream = host.random().nextLong();
+    long openedAt = host.loop().nowMicros();
+    creditedAtMicros = openedAt;
+    heardAtMicros =
+        freshAtMicros =
+            soundAtMicros = openedAt + host.layout().cluster().roundTripMicros(host.self(), server);
+    credit = listener.credit(windowBytes);
+    WireWriter out = StreamMultiplexer.message(StreamMultiplexer.FOLLOW, stream);
+    listener.request().writeTo(out);
+    sendCredit(out);
+  }
+
+  private void sendCredit(WireWriter out) {
+    allowedMessages = expected + streams.windowMessages();
+    credit.writeTo(out);
+    host.network().send(server, out.varint(allowedMessages));
+  }
+
+  private boolean isShortOfMessages() {
+    return allowedMessages - expected <= streams.windowMessages() / 2;
+  }
+
+  void receive(WireReader in) {
+    int itsOpening = in.int32();
+    long number = in.varint();
+    long sentAt = in.varint() * Micros.MILLI;
+    StreamMark newer = StreamMark.read(in, host.layout().cluster().size());
+    if (number < expected || declined) {
+      return;
+    }
+    if (number == 0 && listener.declines(newer)) {
+      declined = true;
+      gone = true;
+      return;
+    }
+    if (number > expected
+        || number > 0 && itsOpening != opening
+        || number == 0 && !listener.starts(newer)) {
+      consumer.reopen(this);
+      return;
+    }
+    opening = itsOpening;
+    expected++;
+    receivedBytes += in.remaining();
+    time(sentAt, newer, in.remaining() > 0);
+    mark = newer;
+    try {
+      listener.take(newer, new PartitionSections(in.array(), in.position(), in.remaining()));
+    } catch (MalformedException e) {
+      // Some of its events are lost, so no later frontier of this stream is proof.
+      consumer.reopen(this);
+      throw e;
+    }
+    if (credit.bytes() - receivedBytes < windowBytes / 2 || isShortOfMessages()) {
+      grant();
+    }
+  }
+
+  private void time(long sentAtMicros, StreamMark newer, boolean hasEvents) {
+    long now = host.loop().nowMicros();
+    // Creeps up a little, since two monotonic clocks do not run at quite the same speed.
+    quickestMicros =
+        Math.min(now - sentAtMicros, quickestMicros + Math.max(0, now - heardAtMicros) / 1_000);
+    if (expected > 1) {
+      silenceLimit.heard(now, now - freshAtMicros);
+    }
+    heardAtMicros = now;
+    boolean isBacklog = hasEvents && !newer.current();
+    backlogAtMicros = isBacklog ? now : backlogAtMicros;
+    // A backlog queues on the way, which is no fault of the sender.
+    freshAtMicros = isBacklog ? now : sentAtMicros + quickestMicros + newer.restMicros();
+    if (!newer.stale()) {
+      soundAtMicros = freshAtMicros;
+    }
+  }
+
+  /** Sends credit if there is news worth a message, or the stream needs keeping alive. */
+  void grant() {
+    long now = host.loop().nowMicros();
+    StreamCredit next =
+        listener.credit(listener.hasRoom() ? receivedBytes + windowBytes : credit.bytes());
+    if (now - creditedAtMicros
+            >= (silenceMicros(now) > PROBE_PERIOD_MICROS
+                ? PROBE_PERIOD_MICROS
+                : CREDIT_PERIOD_MICROS)
+        || next.bytes() - credit.bytes() >= windowBytes / 2
+        || isShortOfMessages()
+        || next.limitMicros() > credit.limitMicros()
+            && mark.frontier()
+                > credit.limitMicros() - host.layout().settings().paced(NEAR_LIMIT_MICROS)
+        || next.overloaded() != credit.overloaded()) {
+      credit = next;
+      creditedAtMicros = now;
+      sendCredit(StreamMultiplexer.message(StreamMultiplexer.CREDIT, stream));
+    }
+  }
+
+  void close() {
+    host.network().send(server, StreamMultiplexer.message(StreamMultiplexer.CLOSE, stream));
+  }
+
+  /** The server does not know this stream. One that it never served is asked for again later. */
+  void lost() {
+    gone = true;
+    if (isHeard()) {
+      consumer.reopen(this);
+    }
+  }
+
+  /** The server is about to stop. From now on the stream counts as late, so another is opened. */
+  void closing() {
+    closing = true;
+    consumer.review(host.loop().nowMicros());
+  }
+
+  /** The server has probably died. The stream counts as late until its next message. */
+  void suspect() {
+    freshAtMicros = Micros.BEGINNING;
+    consumer.review(host.loop().nowMicros());
+  }
+
+  /** When it is worth asking another server as well, unless a message comes first. */
+  long overdueAt(long nowMicros) {
+    return freshAtMicros
+        + (isHeard()
+            ? silenceLimit.micros(nowMicros, StreamConsumer.TIMEOUT_MICROS)
+            : StreamConsumer.TIMEOUT_MICROS);
+  }
+
+  /** Whether the server has just sent events, and has more waiting. */
+  boolean isSendingBacklog(long nowMicros) {
+    return !mark.current() && nowMicros - backlogAtMicros < StreamConsumer.TIMEOUT_MICROS;
+  }
+
+  boolean isGone() {
+    return gone;
+  }
+
+  /** A server that speaks, but does not hear its own sources, is as late as a silent one. */
+  boolean isLate(long nowMicros) {
+    return gone
+        || closing
+        || nowMicros - Math.min(freshAtMicros, soundAtMicros) > StreamConsumer.TIMEOUT_MICROS;
+  }
+
+  boolean isHeard() {
+    return expected > 0;
+  }
+
+  long silenceMicros(long nowMicros) {
+    return nowMicros - heardAtMicros;
+  }
+
+  StreamMark mark() {
+    return mark;
+  }
+
+  long stream() {
+    return stream;
+  }
+
+  int server() {
+    return server;
+  }
+}

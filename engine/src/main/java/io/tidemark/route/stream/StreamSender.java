@@ -1,0 +1,133 @@
+package io.tidemark.route.stream;
+
+import io.tidemark.host.Counter;
+import io.tidemark.host.Host;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireWriter;
+import java.util.Arrays;
+
+/** The sending end of a stream. It numbers its messages, so that the consumer can see any gap. */
+public final class StreamSender {
+  /** A consumer that has been silent for this long is gone, and not just behind a backlog. */
+  private static final long LIFE_MICROS = 10 * Micros.SECOND;
+
+  /** What fills a sender. */
+  public interface Producer {
+    void credited();
+
+    void closed();
+  }
+
+  private final Host host;
+  private final int follower;
+  private final long stream;
+
+  /** A repeated request may reopen a stream with other contents; this tells the two apart. */
+  private final int opening;
+
+  private final long openedAtMicros;
+  private Producer producer;
+  private StreamCredit credit;
+  private long allowedMessages;
+  private long creditedAtMicros;
+  private long sentAtMicros;
+  private long sentBytes;
+  private long number;
+  private boolean ended;
+
+  StreamSender(Host host, int follower, long stream, StreamCredit credit, long allowedMessages) {
+    this.host = host;
+    this.follower = follower;
+    this.stream = stream;
+    this.credit = credit;
+    this.allowedMessages = allowedMessages;
+    this.opening = host.random().nextInt();
+    this.openedAtMicros = host.loop().nowMicros();
+    this.creditedAtMicros = openedAtMicros;
+  }
+
+  /** Sends sections of events, and the mark that holds once they have arrived. */
+  public void send(StreamMark mark, WireWriter sections) {
+    sentAtMicros = host.loop().nowMicros();
+    WireWriter head =
+        StreamMultiplexer.message(StreamMultiplexer.FEED, stream)
+            .int32(opening)
+            .varint(number++)
+            .varint((sentAtMicros - openedAtMicros) / Micros.MILLI);
+    mark.writeTo(head);
+    byte[] message = Arrays.copyOf(head.array(), head.size() + sections.size());
+    System.arraycopy(sections.array(), 0, message, head.size(), sections.size());
+    sentBytes += sections.size();
+    if (sections.size() > 0 && creditBytes() <= 0) {
+      host.counters().add(Counter.FEED_CREDIT_WAITS, 1);
+    }
+    host.network().send(follower, message, sections.size());
+  }
+
+  /** Sends a mark without events, if a message is allowed. The next mark says all that it would. */
+  public void offer(StreamMark mark) {
+    if (maySendMessage()) {
+      send(mark, new WireWriter(0));
+    }
+  }
+
+  /**
+   * Without credit, a message still goes now and then, like TCP's window probe. If all those on the
+   * way were lost, it shows the consumer the gap.
+   */
+  public boolean maySendMessage() {
+    return number < allowedMessages
+        || host.loop().nowMicros() - sentAtMicros >= StreamReceiver.PROBE_PERIOD_MICROS;
+  }
+
+  /** Tells the consumer that this node lacks what comes next, so that it asks another. */
+  public void end() {
+    ended = true;
+    host.network().send(follower, StreamMultiplexer.message(StreamMultiplexer.GONE, stream));
+  }
+
+  /** Whether the consumer allows another message with events. */
+  public boolean hasCredit() {
+    return creditBytes() > 0 && maySendMessage();
+  }
+
+  /** How many more bytes of events the consumer has allowed. */
+  public long creditBytes() {
+    return credit.bytes() - sentBytes;
+  }
+
+  public StreamCredit credit() {
+    return credit;
+  }
+
+  public int follower() {
+    return follower;
+  }
+
+  public long sentAtMicros() {
+    return sentAtMicros;
+  }
+
+  void announceClosing() {
+    host.network().send(follower, StreamMultiplexer.message(StreamMultiplexer.CLOSING, stream));
+  }
+
+  void fillBy(Producer producer) {
+    this.producer = producer;
+  }
+
+  void take(StreamCredit newer, long allowedMessages) {
+    credit = newer;
+    this.allowedMessages = allowedMessages;
+    creditedAtMicros = host.loop().nowMicros();
+    producer.credited();
+  }
+
+  boolean isAbandoned(long nowMicros) {
+    return ended || nowMicros - creditedAtMicros > LIFE_MICROS;
+  }
+
+  void close() {
+    producer.closed();
+  }
+}

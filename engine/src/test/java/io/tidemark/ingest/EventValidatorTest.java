@@ -1,0 +1,100 @@
+package io.tidemark.ingest;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventCursor;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Refusal;
+import io.tidemark.time.Stamp;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class EventValidatorTest {
+  private static final long NOW = 1_800_000_000 * SECOND;
+  private static final Stamp CLOCK = new Stamp(NOW, NOW + 100 * MILLI);
+  private static final Event EVENT = Event.authorization("a1", "m1", 100);
+
+  @Test
+  void namesAreOneTo64PrintableCharacters() {
+    assertThat(judge(Event.signal(" ~", "k".repeat(64)))).isNull();
+    for (String bad :
+        List.of(
+            "",
+            "k".repeat(65),
+            "tab\t",
+            "del\u007f",
+            "caf\u00e9",
+            "1234567\u001f",
+            "\u007f2345678",
+            "123456789\u00e9")) {
+      assertThat(judge(Event.signal(bad, "m1"))).isEqualTo(Refusal.MALFORMED);
+      assertThat(judge(Event.signal("s1", bad))).isEqualTo(Refusal.MALFORMED);
+      assertThat(judge(EVENT.withDevice(bad))).isEqualTo(Refusal.MALFORMED);
+    }
+  }
+
+  @Test
+  void aBatchOfBadEventsGetsOnlySoManyWordedRefusals() {
+    EventValidator rules = new EventValidator(Settings.DEFAULTS);
+
+    List<Receipt.Refused> refusals =
+        LongStream.range(0, 5_000)
+            .mapToObj(late -> rules.frontierPassed("earliest", NOW - late, NOW))
+            .toList();
+
+    assertThat(refusals).allMatch(each -> each.refusal() == Refusal.FRONTIER_PASSED);
+    assertThat(refusals.stream().distinct()).hasSize(EventValidator.MAX_DETAILED_REFUSALS + 1);
+  }
+
+  @Test
+  void amountsAreBelowTheLimitInSize() {
+    assertThat(judge(Event.authorization("a1", "m1", 1 - Event.AMOUNT_LIMIT))).isNull();
+    assertThat(judge(Event.authorization("a1", "m1", Event.AMOUNT_LIMIT)))
+        .isEqualTo(Refusal.MALFORMED);
+    assertThat(judge(Event.authorization("a1", "m1", Long.MIN_VALUE))).isEqualTo(Refusal.MALFORMED);
+  }
+
+  @Test
+  void eachLimitOnAStampIsInclusive() {
+    assertThat(judge(stamped(NOW, 500 * MILLI))).isNull();
+    assertThat(judge(stamped(NOW, 500 * MILLI + 1))).isEqualTo(Refusal.TOO_UNCERTAIN);
+    assertThat(judge(stamped(NOW - 30 * SECOND, 0))).isNull();
+    assertThat(judge(stamped(NOW - 30 * SECOND - 1, 0))).isEqualTo(Refusal.PAST_HORIZON);
+    assertThat(judge(stamped(CLOCK.latest(), 0))).isNull();
+    assertThat(judge(stamped(CLOCK.latest() + 1, 0))).isEqualTo(Refusal.IN_THE_FUTURE);
+  }
+
+  @Test
+  void aCopyIsSavedOnlyWithinOneHorizonOfSent() {
+    assertThat(judge(EVENT.withSent(NOW - 30 * SECOND))).isNull();
+    assertThat(judge(EVENT.withSent(NOW - 30 * SECOND - 1))).isEqualTo(Refusal.PAST_HORIZON);
+    assertThat(judge(EVENT.withSent(NOW + 30 * SECOND))).isNull();
+    assertThat(judge(EVENT.withSent(NOW + 30 * SECOND + 1))).isEqualTo(Refusal.IN_THE_FUTURE);
+    assertThat(judge(stamped(NOW - 20 * SECOND, 0).withSent(NOW + 11 * SECOND)))
+        .isEqualTo(Refusal.IN_THE_FUTURE);
+  }
+
+  private static Event stamped(long earliest, long width) {
+    return EVENT.withStamp(new Stamp(earliest, earliest + width));
+  }
+
+  private static Refusal judge(Event event) {
+    EventWriter run = new EventWriter(64);
+    run.add(event);
+    EventCursor cursor = new EventCursor(run.toBytes());
+    cursor.next();
+    EventValidator rules = new EventValidator(Settings.DEFAULTS);
+    Receipt.Refused refused = rules.judgeForm(cursor);
+    if (refused == null) {
+      refused =
+          rules.judgeTimes(cursor, CLOCK, cursor.hasStamp() ? cursor.earliest() : CLOCK.earliest());
+    }
+    return refused == null ? null : refused.refusal();
+  }
+}

@@ -1,0 +1,119 @@
+package io.tidemark.ingest;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Tuning;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A throttle in front of a queue that is worked off at a fixed rate, and complains 400 ms late. */
+class IngestThrottleTest {
+  private static final int CAPACITY_PER_MILLI = 10_000;
+
+  private final World world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
+  private boolean congested;
+  private final IngestThrottle throttle =
+      new IngestThrottle(world.loop(), 6, Tuning.USUAL, () -> congested ? "A queue" : null);
+  private int capacity = CAPACITY_PER_MILLI;
+  private long queued;
+  private long longestQueueMillis;
+  private long worked;
+  private long refused;
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1.2, 2, 10})
+  void overloadLeavesTheClusterBusyAndItsQueueShort(double load) {
+    offer(0.5, 10 * SECOND);
+    offer(load, 20 * SECOND);
+    offer(load, 60 * SECOND);
+    assertThat(worked).isGreaterThan((long) (0.9 * CAPACITY_PER_MILLI * 60_000));
+    assertThat(longestQueueMillis).isLessThan(1_000);
+  }
+
+  @Test
+  void nothingIsRefusedBeforeAnOverloadOrSoonAfterIt() {
+    offer(0.95, 20 * SECOND);
+    assertThat(refused).isZero();
+    offer(2, 20 * SECOND);
+    assertThat(refused).isPositive();
+    offer(0.8, 5 * SECOND);
+    offer(0.8, 20 * SECOND);
+    assertThat(refused).isZero();
+  }
+
+  @Test
+  void aTrickleIsTakenHoweverBusyTheClusterIs() {
+    congested = true;
+    for (int second = 0; second < 20; second++) {
+      assertThat(throttle.admits(50_000) && throttle.admits(50_000)).isTrue();
+      world.runFor(SECOND);
+    }
+  }
+
+  @Test
+  void theLimitFollowsAClusterThatGetsMuchFaster() {
+    capacity = CAPACITY_PER_MILLI / 4;
+    offer(0.9, 20 * SECOND);
+    capacity = CAPACITY_PER_MILLI;
+    offer(0.9, 8 * SECOND);
+    offer(0.9, 10 * SECOND);
+    assertThat(refused).isZero();
+  }
+
+  @Test
+  void aLimitStartsWithoutDebtWhateverTheLoopsClockReads() {
+    Loop before = new ShiftedLoop(world.loop(), -2 * World.EPOCH_MICROS);
+    IngestThrottle shifted =
+        new IngestThrottle(before, 6, Tuning.USUAL, () -> congested ? "A queue" : null);
+    shifted.admits(10_000_000);
+    congested = true;
+    world.runFor(200 * MILLI);
+
+    assertThat(shifted.admits(1)).isTrue();
+  }
+
+  private record ShiftedLoop(Loop real, long shiftMicros) implements Loop {
+    @Override
+    public long nowMicros() {
+      return real.nowMicros() + shiftMicros;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      real.execute(task);
+    }
+
+    @Override
+    public Cancellable schedule(long delayMicros, Runnable task) {
+      return real.schedule(delayMicros, task);
+    }
+  }
+
+  /** Offers so many times the full capacity, and counts afresh. */
+  private void offer(double load, long micros) {
+    worked = refused = longestQueueMillis = 0;
+    int bytes = (int) (load * CAPACITY_PER_MILLI);
+    for (long left = micros; left > 0; left -= MILLI) {
+      if (throttle.admits(bytes)) {
+        queued += bytes;
+      } else {
+        refused += bytes;
+      }
+      long done = Math.min(queued, capacity);
+      queued -= done;
+      worked += done;
+      longestQueueMillis = Math.max(longestQueueMillis, queued / capacity);
+      boolean isLong = queued / capacity > 300;
+      world.loop().schedule(400 * MILLI, () -> congested = isLong);
+      world.runFor(MILLI);
+    }
+  }
+}

@@ -1,0 +1,468 @@
+package io.tidemark.lane;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Proposal;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Counter;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.lane.store.Journal;
+import io.tidemark.lane.store.LaneLog;
+import io.tidemark.lane.store.TermEnd;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Journals with no replication above them, and one lane. Its entry {@code n} has the time of {@code
+ * n} seconds, so of its 600 entries, about the last 90 are recent.
+ */
+class HistoryTransferTest {
+  private static final int NODES = 12;
+  private static final int LAST = 600;
+  private static final int ENTRY_BYTES = 8 << 10;
+
+  private final World world =
+      new World(
+          1,
+          Cluster.standard(
+              NODES,
+              Settings.of(Map.of("copy_mb_per_s", "1", "copy_delay", "20s", "keep", "100s"))));
+  private final Journal[] journals = new Journal[NODES];
+  private final int[] holders = world.layout().holders(0);
+  private final int first = holders[0];
+  private final int second = holders[1];
+  private final int third = holders[2];
+  private final int standIn = world.layout().holders(0, node -> node != third)[2];
+  private int lane;
+  private long segmentBytes = 1 << 20;
+  private IntPredicate isAway = node -> false;
+
+  HistoryTransferTest() {
+    world.machines().forEach(machine -> machine.setMemoryBudget(32 << 10));
+    world.boot(
+        host -> {
+          Journal journal = Journal.open(host, segmentBytes);
+          journal.takeHints(() -> Micros.BEGINNING, node -> isAway.test(node));
+          journals[host.self()] = journal;
+          return (from, message) ->
+              journal.receive(from, new WireReader(message, 1, message.length - 1));
+        });
+  }
+
+  @Test
+  void anEmptiedHolderGetsRecentEntriesAtOnceAndTheRestUnderTheThrottle() {
+    replicate(LAST, first, second);
+    skip(third, first);
+
+    world.runFor(SECOND);
+    assertThat(lacking(third)).contains(1L).doesNotContain(510L, 600L);
+    assertThat(missing(third)).singleElement().asString().contains("entries 1 to", "is copying");
+    assertThat(log(third).removed()).isZero();
+    assertThat(log(third).seek(550 * SECOND).unbroken()).isTrue();
+    assertThat(log(third).seek(50 * SECOND).unbroken()).isFalse();
+
+    world.runFor(2 * SECOND);
+    assertThat(lacking(third)).as("4 MB at 1 MB/s").isNotEmpty();
+    world.runFor(5 * SECOND);
+    restart(third);
+    assertWhole(third);
+  }
+
+  @Test
+  void smallFilesDoNotCostARoundTripEach() {
+    replicate(LAST, first, second);
+    segmentBytes = ENTRY_BYTES;
+    restart(third);
+    world.runFor(SECOND);
+    skip(third, first);
+
+    world.runFor(8 * SECOND);
+    assertWhole(third);
+    assertThat(copiedFiles(third)).hasSize(LAST);
+  }
+
+  @Test
+  void aStandInCopiesOldEntriesOnlyAfterTheDelay() {
+    replicate(LAST, first, second);
+    standInForThird();
+
+    world.runFor(19 * SECOND);
+    assertThat(lacking(standIn)).contains(1L, 300L).doesNotContain(510L, 600L);
+    assertThat(missing(standIn)).singleElement().asString().contains("copy_delay");
+    world.runFor(8 * SECOND);
+    assertWhole(standIn);
+  }
+
+  @Test
+  void aStandInThatDoesNotKnowWhereOwnersStartCopiesWhatAReaderWaitsFor() {
+    replicate(LAST, first, second);
+    standInForThird();
+
+    world.loop().every(SECOND, () -> journals[standIn].noteAwaited(lane, 300));
+    world.runFor(8 * SECOND);
+    assertThat(lacking(standIn)).contains(1L).doesNotContain(301L);
+  }
+
+  @Test
+  void recentEntriesComeFasterOnlyOnceTheirLastSourceButOneIsSilent() {
+    Map<SizeLimit, Integer> slow =
+        Map.of(
+            SizeLimit.LANE_COPY_BYTES_PER_SECOND,
+            6 * ENTRY_BYTES,
+            SizeLimit.HISTORY_REPLY_BYTES,
+            ENTRY_BYTES);
+    world
+        .machines()
+        .forEach(machine -> machine.setTuning(size -> slow.getOrDefault(size, size.usual())));
+    replicate(LAST, first, second);
+    standInForThird();
+
+    world.runFor(5 * SECOND);
+    assertThat(lacking(standIn)).as("after 5 s at 6 entries a second").contains(550L);
+    world.machine(second).crash();
+    world.runFor(5 * SECOND);
+    assertThat(lacking(standIn)).doesNotContain(515L, 550L, 600L);
+  }
+
+  @Test
+  void aStandInForAWholeRegionWaitsForTheOperator() {
+    Cluster cluster = world.layout().cluster();
+    isAway = node -> cluster.region(node) == cluster.region(third);
+    replicate(LAST, first, second);
+    standInForThird();
+
+    world.runFor(60 * SECOND);
+    assertThat(lacking(standIn)).contains(1L, 300L).doesNotContain(510L, 600L);
+    assertThat(missing(standIn)).singleElement().asString().contains("--gone");
+  }
+
+  @Test
+  void aFormerHolderFreesItsFilesOnlyOnceEveryProperHolderIsWhole() {
+    replicate(LAST, first, second);
+    standInForThird();
+    world.runFor(30 * SECOND);
+    log(standIn).heldBy(holders);
+
+    world.runFor(10 * SECOND);
+    assertThat(lacking(standIn)).as("while a proper holder has nothing").isEmpty();
+    skip(third, first);
+    while (!lacking(third).isEmpty()) {
+      assertThat(lacking(standIn)).as("while a proper holder has a gap").isEmpty();
+      world.runFor(10 * MILLI);
+    }
+    world.runFor(3 * SECOND);
+    assertThat(copiedFiles(standIn)).isEmpty();
+    assertThat(missing(standIn)).isEmpty();
+  }
+
+  @Test
+  void rangesAreFoundOnFormerHoldersThatNobodyRemembers() {
+    int[] former =
+        IntStream.range(0, NODES)
+            .filter(node -> IntStream.of(holders).noneMatch(holder -> holder == node))
+            .toArray();
+    replicate(300, former[0]);
+    log(former[5]).skipTo(List.of(end(300)));
+    replicate(LAST, former[5]);
+    skip(first, former[5]);
+
+    world.runFor(10 * SECOND);
+    assertWhole(first);
+  }
+
+  @Test
+  void aHolderThatReachesNeitherOfTheOthersIsRepairedAndFilledByADetour() {
+    replicate(LAST, first, second);
+    replicate(300, third);
+    for (int other : new int[] {first, second}) {
+      world.network().cutOneWay(third, other);
+      world.network().cutOneWay(other, third);
+    }
+    disk(third).corrupt("lanes/0000000001.log", 20_000);
+    restart(third);
+    skip(third, first);
+
+    world.runFor(8 * SECOND);
+    assertWhole(third);
+    assertThat(world.machine(third).host().counters().get(Counter.ENTRIES_REPAIRED)).isOne();
+  }
+
+  @Test
+  void aDamagedFileLosesOnlyItsDamagedEntry() {
+    replicate(LAST, first);
+    skip(third, first);
+    world.runFor(8 * SECOND);
+    world.machine(first).kill();
+    String file = copiedFiles(third).get(3);
+    disk(third).corrupt(file, disk(third).size(file) / 2);
+    restart(third);
+
+    world.runFor(3 * SECOND);
+    assertThat(lacking(third)).hasSize(1);
+    assertThat(missing(third)).singleElement().asString().contains("looking for a node");
+    world.machine(first).start();
+    world.runFor(2 * SECOND);
+    assertWhole(third);
+  }
+
+  @Test
+  void keepRemovesCopiedFilesAndGapsButNothingNewer() {
+    replicate(LAST, first, second);
+    skip(third, first);
+    world.runFor(2 * SECOND);
+    assertThat(lacking(third)).contains(1L);
+
+    journals[third].removeBefore(500 * SECOND);
+    world.runFor(2 * SECOND);
+    int files = copiedFiles(third).size();
+    restart(third);
+    assertThat(log(third).removed()).isBetween(450L, 499L);
+    assertThat(files).isLessThan(8);
+    assertWhole(third);
+  }
+
+  @Test
+  void aGapCountsAsRemovedOnlyOnceNoHolderCanHaveIt() {
+    replicate(LAST, first, second);
+    journals[first].removeBefore(400 * SECOND);
+    world.machine(second).kill();
+    skip(third, first);
+
+    world.runFor(10 * SECOND);
+    assertThat(log(third).removed()).as("the silent holder may keep more").isZero();
+    assertThat(missing(third)).isNotEmpty();
+    world.machine(second).start();
+    journals[second].removeBefore(200 * SECOND);
+    world.runFor(10 * SECOND);
+    assertThat(log(third).removed()).isEqualTo(log(second).removed()).isPositive();
+    assertWhole(third);
+  }
+
+  @Test
+  void olderEntriesAreNotGivenUpForAGapThatTheOthersHaveRemoved() {
+    replicate(100, first, second, third);
+    replicate(LAST, first, second);
+    journals[first].removeBefore(400 * SECOND);
+    journals[second].removeBefore(400 * SECOND);
+    skip(third, first);
+
+    world.runFor(30 * SECOND);
+    assertThat(log(third).has(1)).isTrue();
+    assertThat(missing(third)).isNotEmpty();
+  }
+
+  @Test
+  void aGapThatOneHolderHasRemovedIsCopiedFromAFormerHolder() {
+    replicate(LAST, first, standIn);
+    journals[first].removeBefore(400 * SECOND);
+    skip(second, first);
+    skip(third, first);
+    world.machine(standIn).kill();
+
+    world.runFor(10 * SECOND);
+    world.machine(standIn).start();
+    world.runFor(30 * SECOND);
+    assertThat(log(third).removed()).isZero();
+    assertWhole(third);
+  }
+
+  @Test
+  void copiesOfALaneWhoseNodeWasRemovedWhileJoiningAreFreedAndNotFetchedAgain() {
+    MemberChange join =
+        new MemberChange.Join(List.of(new MemberChange.Joiner("joiner", 0, Map.of())));
+    Layout joining = world.layout().after(new Proposal(SECOND, 1, join));
+    IntStream.range(0, NODES).forEach(node -> world.machine(node).host().adopt(joining));
+    lane = NODES;
+    int source = joining.holders(lane)[1];
+    int copier = joining.holders(lane, node -> node != source)[2];
+    replicate(50, source);
+    log(copier).heldBy(new int[] {source, copier});
+    skip(copier, source);
+    world.runFor(2 * SECOND);
+    assertThat(copiedFiles(copier)).isNotEmpty();
+
+    Layout removed =
+        joining.after(new Proposal(2 * SECOND, 2, new MemberChange.Leave(List.of(lane))));
+    IntStream.range(0, NODES).forEach(node -> world.machine(node).host().adopt(removed));
+    for (int second = 0; second < 30; second++) {
+      world.runFor(SECOND);
+      assertThat(copiedFiles(copier)).isEmpty();
+    }
+  }
+
+  @Test
+  void aFormerHoldersUncommittedTailDoesNotStopKeep() {
+    replicate(10, standIn);
+    log(standIn).append(term(11), entry(11));
+    for (long number = 1; number <= LAST; number++) {
+      journals[standIn].log(standIn).append(1, entry(number));
+      journals[standIn].log(standIn).committed(number);
+      journals[standIn].sync(() -> {});
+      world.runFor(MILLI);
+    }
+    journals[standIn].removeBefore(500 * SECOND);
+    world.runFor(SECOND);
+    assertThat(disk(standIn).paths()).doesNotContain("lanes/0000000001.log");
+  }
+
+  /** The leader's disk and this one were the majority that saved them. */
+  @Test
+  void aCopyThatSkipsKeepsWhatItAcknowledgedWithoutKnowingThatItWasCommitted() {
+    replicate(LAST, first);
+    replicate(190, second);
+    LongStream.rangeClosed(191, 205).forEach(n -> log(second).append(term(n), entry(n)));
+    skip(third, first);
+    world.machine(first).kill();
+
+    skip(second, third);
+    assertThat(log(second).has(205)).isTrue();
+    assertThat(log(second).has(206)).isFalse();
+  }
+
+  @Test
+  void termsTellWhichOfASendersUncommittedEntriesAreTheLanes() {
+    replicate(LAST, first);
+    replicate(190, second);
+    LongStream.rangeClosed(191, 199).forEach(n -> log(second).append(term(n), entry(n)));
+    LongStream.rangeClosed(200, 205).forEach(n -> log(second).append(term(199), entry(199)));
+    skip(third, first);
+    world.machine(first).kill();
+
+    world.runFor(10 * SECOND);
+    assertThat(lacking(third)).isEqualTo(LongStream.rangeClosed(200, LAST).boxed().toList());
+  }
+
+  @Test
+  void entriesThatContradictTheRecordOfTheGapAreNotTaken() {
+    replicate(LAST, first);
+    for (long number = 1; number <= LAST; number++) {
+      log(second).append(term(number), entry(number + LAST));
+      log(second).committed(number);
+    }
+    skip(third, first);
+    world.machine(first).kill();
+
+    world.runFor(5 * SECOND);
+    assertThat(lacking(third)).hasSize(LAST);
+    world.machine(first).start();
+    world.machine(second).kill();
+    world.runFor(20 * SECOND);
+    assertWhole(third);
+  }
+
+  @Test
+  void aFormerHolderRejoinsAfterKeepTookItsUncommittedEntries() {
+    LaneFixture fixture = new LaneFixture(1, 6, Map.of("away_after", "1s"));
+    fixture.assertRecovers();
+    int[] usual = fixture.world.layout().holders(0);
+    int farthest = usual[2];
+    fixture.world.network().isolate(farthest);
+    fixture.away.add(farthest);
+    fixture.world.runFor(3 * SECOND);
+    fixture.world.network().heal();
+    fixture.world.runFor(3 * SECOND);
+    Lane copy = fixture.lane(farthest, 0);
+    assertThat(copy.has(copy.committed() + 1)).isTrue();
+
+    fixture.lanes(farthest).removeBefore(fixture.lane(0, 0).promisedMicros());
+    assertThat(copy.has(copy.committed() + 1)).isFalse();
+    fixture.away.clear();
+    fixture.assertRecovers();
+  }
+
+  private void standInForThird() {
+    log(standIn).heldBy(new int[] {first, second, standIn});
+    skip(standIn, first);
+  }
+
+  private void skip(int node, int leader) {
+    log(node).skipTo(log(leader).termEnds(log(node).committed()));
+  }
+
+  private void replicate(long upTo, int... nodes) {
+    for (int node : nodes) {
+      for (long number = log(node).last() + 1; number <= upTo; number++) {
+        log(node).append(term(number), entry(number));
+        log(node).committed(number);
+        journals[node].sync(() -> {});
+        world.runFor(MILLI);
+      }
+    }
+    world.runFor(2 * SECOND);
+  }
+
+  private static long term(long number) {
+    return 1 + number / 100;
+  }
+
+  private static LaneEntry entry(long number) {
+    long time = number * SECOND;
+    return new LaneEntry(
+        LaneEntry.header(time, time, ENTRY_BYTES).raw(new byte[ENTRY_BYTES]).toBytes());
+  }
+
+  private static TermEnd end(long number) {
+    return new TermEnd(number, term(number), number * SECOND, number * SECOND);
+  }
+
+  private void assertWhole(int node) {
+    assertThat(missing(node)).isEmpty();
+    List<Long> numbers = new ArrayList<>();
+    long removed = log(node).removed();
+    for (int before = -1; numbers.size() > before; ) {
+      before = numbers.size();
+      boolean[] done = {false};
+      log(node)
+          .read(
+              removed + before,
+              LAST,
+              1 << 20,
+              entries -> {
+                entries.forEach(entry -> numbers.add(entry.frontier() / SECOND));
+                done[0] = true;
+              });
+      world.runUntil(() -> done[0], SECOND);
+    }
+    assertThat(numbers).isEqualTo(LongStream.rangeClosed(removed + 1, LAST).boxed().toList());
+  }
+
+  private List<Long> lacking(int node) {
+    return LongStream.rangeClosed(1, LAST).filter(n -> !log(node).has(n)).boxed().toList();
+  }
+
+  private List<String> missing(int node) {
+    String name = world.layout().cluster().name(lane) + "'s lane";
+    return journals[node].missingHistory().stream().filter(line -> line.contains(name)).toList();
+  }
+
+  private List<String> copiedFiles(int node) {
+    return disk(node).paths().stream().filter(path -> path.endsWith(".entries")).toList();
+  }
+
+  private void restart(int node) {
+    world.machine(node).crash();
+    world.machine(node).start();
+  }
+
+  private LaneLog log(int node) {
+    return journals[node].log(lane);
+  }
+
+  private SimulatedDisk disk(int node) {
+    return world.machine(node).disk();
+  }
+}

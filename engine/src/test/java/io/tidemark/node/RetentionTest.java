@@ -1,0 +1,116 @@
+package io.tidemark.node;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.clock.Clock;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.gossip.ClusterProgress;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Stamp;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.Arrays;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Retention alone, under a wall clock that is believed whatever it says. */
+class RetentionTest implements Clock {
+  private static final long MINUTE = 60 * SECOND;
+  private static final long DAY = 1_440 * MINUTE;
+  private static final long KEEP = 60 * MINUTE;
+
+  private final World world = new World(1, Cluster.standard(3, Settings.of(Map.of("keep", "1h"))));
+  private final long[] removedBefore = new long[3];
+  private long clockError;
+  private boolean stalled;
+
+  RetentionTest() {
+    world.boot(
+        host -> {
+          ClusterProgress progress = new ClusterProgress(host.layout());
+          host.loop()
+              .every(
+                  SECOND,
+                  () -> progress.columnStored(0, stalled ? World.EPOCH_MICROS : passedMicros()));
+          removedBefore[host.self()] = 0;
+          Retention retention =
+              new Retention(host, this, progress, time -> removedBefore[host.self()] = time);
+          return (from, message) ->
+              retention.receive(from, new WireReader(message, 1, message.length - 1));
+        });
+  }
+
+  @Test
+  void clocksThatRunAYearAheadRemoveNothingEarly() {
+    world.runFor(MINUTE);
+    clockError = 365 * DAY;
+    world.runFor(KEEP - 2 * MINUTE);
+    assertThat(removedBefore).containsOnly(0);
+  }
+
+  @Test
+  void finalsThatAreMadeAfterALongStallAreKeptFromThenOn() {
+    stalled = true;
+    world.runFor(2 * KEEP);
+    stalled = false;
+    long stallEnd = world.nowMicros();
+    world.runFor(KEEP - MINUTE);
+    assertThat(Arrays.stream(removedBefore)).allMatch(time -> time <= World.EPOCH_MICROS);
+    world.runFor(6 * MINUTE);
+    assertThat(Arrays.stream(removedBefore)).allMatch(time -> time > stallEnd);
+  }
+
+  @Test
+  void timeInWhichNoNodeRanDoesNotCountButTheTimeBeforeItDoes() {
+    world.runFor(KEEP - 10 * MINUTE);
+    world.machines().forEach(SimulatedMachine::crash);
+    world.skip(30 * DAY);
+    world.machines().forEach(SimulatedMachine::start);
+    world.runFor(9 * MINUTE);
+    assertThat(removedBefore).containsOnly(0);
+    world.runFor(15 * MINUTE);
+    assertThat(Arrays.stream(removedBefore)).allMatch(time -> time > World.EPOCH_MICROS);
+  }
+
+  @Test
+  void aNewDiskLearnsTheAgesFromItsPeers() {
+    world.runFor(2 * KEEP);
+    world.machine(1).crash();
+    world.machine(1).disk().wipe();
+    world.machine(1).start();
+    world.runFor(10 * SECOND);
+    assertThat(removedBefore[1])
+        .isBetween(world.nowMicros() - KEEP - 4 * MINUTE, world.nowMicros() - KEEP);
+  }
+
+  @Test
+  void tenYearsOfAgesFitInAFewKilobytesAndAreRightToThreePercent() {
+    HistoryAges ages = new HistoryAges();
+    long now = 0;
+    for (; now < 3_650 * DAY; now += DAY / 24) {
+      ages.advance(DAY / 24, now + DAY / 24);
+    }
+    assertThat(ages.writeTo(new WireWriter()).size()).isLessThan(8_000);
+    for (long keep = 2 * DAY; keep < 3_000 * DAY; keep += keep / 7) {
+      assertThat(now - ages.olderThan(keep)).isBetween(keep, keep + keep / 30);
+    }
+  }
+
+  @Override
+  public long passedMicros() {
+    return world.nowMicros() + clockError;
+  }
+
+  @Override
+  public Stamp trusted() {
+    return null;
+  }
+
+  @Override
+  public String distrustReason() {
+    return "";
+  }
+}

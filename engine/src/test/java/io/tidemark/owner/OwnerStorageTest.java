@@ -1,0 +1,466 @@
+package io.tidemark.owner;
+
+import static io.tidemark.owner.EventFixtures.KEY;
+import static io.tidemark.owner.EventFixtures.authorization;
+import static io.tidemark.owner.EventFixtures.ms;
+import static io.tidemark.owner.EventFixtures.signal;
+import static io.tidemark.owner.EventFixtures.steady;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Disk;
+import io.tidemark.host.Host;
+import io.tidemark.owner.archive.ArchiveFolder;
+import io.tidemark.owner.archive.ArchiveReader;
+import io.tidemark.owner.archive.ArchiveWriter;
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.state.ShardContext;
+import io.tidemark.owner.state.ShardRecovery;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.Grade;
+import io.tidemark.result.Result;
+import io.tidemark.result.Stage;
+import io.tidemark.result.Totals;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class OwnerStorageTest {
+  private static final Totals FOUR = new Totals(4, 4, 4, 4, 4);
+
+  @Test
+  void aStampThatNoNodeCouldHaveSavedHaltsTheOwnerBeforeItOpensAWindowForEachSecond() {
+    OwnerFixture fixture = new OwnerFixture(List.of(authorization("a", 5, 0, 3_600_000)));
+    List<String> reasons = new ArrayList<>();
+    fixture.world.onHalt((node, reason, cause) -> reasons.add(reason));
+    fixture.advanceTo(ms(1000));
+    fixture.world.runFor(1_000_000);
+    assertThat(reasons).singleElement().asString().contains("wider than max_uncertainty");
+  }
+
+  @Test
+  void aRestartIsFedOnlyWhatTheArchiveLacksAndStillKnowsOldIds() {
+    OwnerFixture fixture =
+        new OwnerFixture(
+            List.of(authorization("a", 5, 0, 0), authorization("a", 5, 60_000, 60_000)));
+    fixture.settle(ms(59_000));
+    fixture.machine.kill();
+    fixture.machine.start();
+
+    assertThat(fixture.feed().from).isEqualTo(ms(59_000));
+    fixture.settle(ms(62_000));
+    assertThat(fixture.finals(ms(62_000))).extracting(Result::window).containsExactly(ms(0));
+  }
+
+  @Test
+  void aStoredWindowsPairsAreNotListedAsFinalUntilItsNeighbourHasBeenFedAgain() {
+    OwnerFixture fixture =
+        new OwnerFixture(List.of(authorization("a", 5, 995, 995), signal("s", 1002, 1002)));
+    fixture.settle(ms(1500));
+    fixture.machine.kill();
+    fixture.machine.start();
+    fixture.caughtUp = false;
+    assertThat(fixture.feed().from).isLessThanOrEqualTo(ms(1000));
+
+    int partition = fixture.partitionOf(KEY);
+    fixture.ask(
+        new Query.Pairs(partition, KEY, ms(0), Grade.POSSIBLE, null, null, 10),
+        Answer.Unavailable.class);
+    fixture.ask(
+        new Query.FindEvent(partition, KEY, Kind.AUTHORIZATION, "a", null),
+        Answer.Unavailable.class);
+    fixture.settle(ms(1500));
+    assertThat(fixture.pairs(KEY, ms(0), Grade.POSSIBLE, null)).hasSize(1);
+  }
+
+  @Test
+  void damageIsReportedAndNeverServedAndThenRepaired() throws IOException {
+    for (String suffix : List.of(".data", ".index")) {
+      OwnerFixture fixture = new OwnerFixture(steady(200, 4));
+      fixture.settle(ms(201_000));
+
+      fixture.machine.disk().corrupt(file(fixture, ms(0), suffix), 30);
+      assertThat(damage(fixture)).isNotEmpty();
+
+      Query pairs =
+          new Query.Pairs(fixture.partitionOf(KEY), KEY, ms(0), Grade.CERTAIN, null, null, 10);
+      fixture.ask(pairs, Answer.Unavailable.class);
+      fixture.world.runFor(Micros.SECOND);
+      fixture.ask(pairs, Answer.Missing.class);
+      assertThat(fixture.result(KEY, ms(1_000)).totals()).isEqualTo(FOUR);
+      fixture.fillGaps(ms(201_000));
+      assertThat(fixture.ask(pairs, Answer.PairPage.class).pairs()).hasSize(4);
+      assertThat(damage(fixture)).isEmpty();
+    }
+  }
+
+  @Test
+  void aFailedReadCutsNothingAndIsComputedByNobodyAgain() {
+    OwnerFixture fixture = new OwnerFixture(steady(200, 4));
+    fixture.settle(ms(201_000));
+    long stored = fixture.machine.disk().usedBytes();
+    Query pairs =
+        new Query.Pairs(fixture.partitionOf(KEY), KEY, ms(0), Grade.CERTAIN, null, null, 10);
+
+    fixture.machine.disk().failReads(1);
+    assertThat(fixture.ask(pairs, Answer.Unavailable.class).toString())
+        .contains("Too many open files");
+    fixture.world.runFor(610 * Micros.SECOND);
+    fixture.machine.kill();
+    fixture.machine.start();
+    fixture.machine.disk().failReads(0.2);
+    fixture.world.runFor(10 * Micros.SECOND);
+    fixture.machine.disk().failReads(0);
+    fixture.world.runFor(Micros.SECOND);
+
+    assertThat(fixture.machine.disk().usedBytes()).isEqualTo(stored);
+    assertThat(fixture.feed().from).isGreaterThanOrEqualTo(ms(200_000));
+    assertThat(fixture.ask(pairs, Answer.PairPage.class).pairs()).hasSize(4);
+  }
+
+  private static List<DamagedException> damage(OwnerFixture fixture) throws IOException {
+    try (ArchiveReader reader = reader(fixture)) {
+      assertThat(reader.gaps().ranges()).isEmpty();
+      return reader.damage();
+    }
+  }
+
+  private static ArchiveReader reader(OwnerFixture fixture) throws IOException {
+    return new ArchiveReader(fixture.machine.disk(), fixture.settings, fixture.partitionOf(KEY));
+  }
+
+  @Test
+  void oldDamageThatNobodyAsksForIsRepairedAfterAStart() throws IOException {
+    OwnerFixture fixture = new OwnerFixture(steady(400, 4));
+    fixture.settle(ms(401_000));
+    fixture.machine.kill();
+    fixture.machine.disk().corrupt(file(fixture, ms(0), ".data"), 30);
+    fixture.machine.start();
+    assertThat(damage(fixture)).isNotEmpty();
+    assertRepairedAfter(fixture, Micros.SECOND, ms(401_000));
+  }
+
+  @Test
+  void damageUnderARunningNodeIsFoundByALaterPass() throws IOException {
+    OwnerFixture fixture = new OwnerFixture(steady(200, 4));
+    fixture.settle(ms(201_000));
+    fixture.machine.disk().corrupt(file(fixture, ms(0), ".index"), 100);
+    assertThat(damage(fixture)).isNotEmpty();
+    assertRepairedAfter(fixture, 610 * Micros.SECOND, ms(201_000));
+  }
+
+  @Test
+  void aRepairDoesNotMissWhatKeepHasRemoved() throws IOException {
+    OwnerFixture fixture =
+        new OwnerFixture(1, Settings.of(Map.of("keep", "6m")), 64 << 20, steady(600, 4));
+    fixture.settle(ms(580_000));
+    fixture.owner.removeBefore(ms(240_000));
+    fixture.settle(ms(601_000));
+    fixture.machine.kill();
+    fixture.machine.disk().corrupt(file(fixture, ms(360_000), ".data"), 30);
+    fixture.machine.start();
+    assertRepairedAfter(fixture, 5 * Micros.SECOND, ms(601_000));
+    assertThat(fixture.ask(new Query.Window(fixture.partitionOf(KEY), ms(239_000)), 0))
+        .isEqualTo(new Answer.Removed(ms(240_000)));
+    assertThat(fixture.result(KEY, ms(240_000)).totals()).isEqualTo(FOUR);
+    assertThat(fixture.result(KEY, ms(360_000)).totals()).isEqualTo(FOUR);
+    assertThat(fixture.feed().from)
+        .as("nothing after the damage is computed again")
+        .isEqualTo(ms(600_000));
+  }
+
+  @Test
+  void aTornTailIsReportedAsUnsyncedAndAStartRedoesIt() throws IOException {
+    OwnerFixture fixture = new OwnerFixture(steady(5, 4));
+    fixture.settle(ms(5000));
+    fixture.machine.kill();
+    Disk.File data = fixture.machine.disk().open(file(fixture, ms(0), ".data"));
+    data.truncate(data.sizeBytes() - 1);
+
+    try (ArchiveReader reader = reader(fixture)) {
+      assertThat(reader.damage()).extracting(DamagedException::window).containsExactly(ms(4000));
+      assertThat(reader.syncedBeforeMicros()).isLessThanOrEqualTo(ms(4000));
+      assertThat(reader.finals(reader.nextWindow(reader.fromMicros())).orElseThrow().toList())
+          .extracting(Result::totals)
+          .containsExactly(FOUR);
+    }
+    fixture.machine.start();
+    assertRepairedAfter(fixture, Micros.SECOND, ms(5000));
+  }
+
+  @Test
+  void aTornTailIsCutOffEvenIfTheArchiveGoesOnAfterAGap() throws IOException {
+    OwnerFixture fixture = new OwnerFixture(steady(5, 4));
+    fixture.settle(ms(5000));
+    Host host = fixture.machine.host();
+    fixture.machine.kill();
+    Disk.File data = fixture.machine.disk().open(file(fixture, ms(0), ".data"));
+    data.truncate(data.sizeBytes() - 1);
+
+    ArchiveFolder folder = ArchiveFolder.finals(fixture.partitionOf(KEY));
+    new ShardRecovery(
+            new ShardContext(host, folder, host.loop(), () -> Micros.NEVER),
+            new ArchiveWriter(host.disk(), fixture.settings, folder),
+            1 << 20)
+        .run(Micros.NEVER, ms(3_600_000));
+
+    assertThat(damage(fixture)).isEmpty();
+  }
+
+  private static void assertRepairedAfter(OwnerFixture fixture, long micros, long until)
+      throws IOException {
+    fixture.world.runFor(micros);
+    fixture.settle(until);
+    // Damage that has not been found by now gets no more time.
+    if (!fixture.owner.missingHistory().isEmpty()) {
+      fixture.fillGaps(until);
+    }
+    assertThat(damage(fixture)).isEmpty();
+    assertThat(fixture.result(KEY, until - 2 * Micros.SECOND).totals()).isEqualTo(FOUR);
+  }
+
+  private static String file(OwnerFixture fixture, long segment, String suffix) {
+    return fixture.machine.disk().paths().stream()
+        .filter(path -> path.startsWith("finals/" + fixture.partitionOf(KEY) + "/"))
+        .filter(path -> path.endsWith("/" + segment + suffix))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void windowsThatWereReadOnlyForTheirIdsAreNotServedThoughTheListOfGapsIsLost() {
+    OwnerFixture fixture = skippedAhead();
+    assertThat(fixture.feed().from).isEqualTo(ms(131_000));
+    fixture.settle(ms(301_000));
+    fixture.machine.kill();
+    fixture.machine.disk().lose("finals/" + fixture.partitionOf(KEY) + "/gaps");
+    fixture.machine.start();
+    fixture.settle(ms(301_000));
+
+    Answer.Missing missing =
+        fixture.ask(
+            new Query.KeyResult(fixture.partitionOf(KEY), KEY, ms(150_000)), Answer.Missing.class);
+    assertThat(missing.untilMicros()).isEqualTo(ms(193_000));
+    assertThat(fixture.result(KEY, ms(193_000)).totals()).isEqualTo(FOUR);
+    fixture.fillGaps(ms(301_000));
+    assertThat(fixture.finals(ms(300_000)))
+        .extracting(Result::totals)
+        .hasSize(300)
+        .containsOnly(FOUR);
+  }
+
+  @Test
+  void aGapThatKeepHasPassedIsNoDamageBeforeASealSaysSo() throws IOException {
+    OwnerFixture fixture = skippedAhead();
+    fixture.settle(ms(301_000));
+    fixture.owner.removeBefore(ms(250_000));
+    fixture.settle(ms(301_000));
+    try (ArchiveReader reader = reader(fixture)) {
+      assertThat(reader.damage()).isEmpty();
+    }
+  }
+
+  @Test
+  void aGapStaysListedIfTheSealThatSaysKeepHasPassedItIsTornOff() throws IOException {
+    OwnerFixture fixture = skippedAhead();
+    fixture.settle(ms(290_000));
+    fixture.owner.removeBefore(ms(10_000));
+    fixture.settle(ms(298_000));
+    fixture.owner.removeBefore(ms(50_000));
+    fixture.settle(ms(299_000));
+    fixture.machine.kill();
+    Disk.File data = fixture.machine.disk().open(file(fixture, ms(240_000), ".data"));
+    data.truncate(data.sizeBytes() - 1);
+    fixture.machine.start();
+    fixture.world.runFor(Micros.SECOND);
+    fixture.machine.kill();
+
+    try (ArchiveReader reader = reader(fixture)) {
+      assertThat(reader.fromMicros()).isEqualTo(ms(10_000));
+      assertThat(reader.damage()).isEmpty();
+    }
+    fixture.machine.start();
+    fixture.settle(ms(301_000));
+    assertThat(fixture.machine.host().counters().get(Counter.ARCHIVE_REBUILDS)).isZero();
+  }
+
+  @Test
+  void nothingIsSealedBeyondAGapUntilTheGapIsListed() throws IOException {
+    for (long seed = 1; seed <= 30; seed++) {
+      OwnerFixture fixture = new OwnerFixture(seed, Settings.DEFAULTS, 64 << 20, List.of());
+      fixture.machine.kill();
+      fixture.progress.columnStored(0, ms(200_000));
+      fixture.machine.disk().failReads(0.05);
+      fixture.machine.start();
+      assertThat(fixture.world.runUntil(() -> !fixture.feeds.isEmpty(), 60 * Micros.SECOND))
+          .isTrue();
+      fixture.feed().deliver(ms(301_000), ms(301_000), 1);
+      fixture.world.runFor(200 * Micros.MILLI);
+      fixture.machine.kill();
+      fixture.machine.disk().failReads(0);
+      for (int partition = 0; partition < fixture.partitions(); partition++) {
+        try (ArchiveReader reader =
+            new ArchiveReader(fixture.machine.disk(), fixture.settings, partition)) {
+          assertThat(reader.damage()).isEmpty();
+        }
+      }
+    }
+  }
+
+  /** An owner that starts when others have stored 200 s of history. */
+  private static OwnerFixture skippedAhead() {
+    OwnerFixture fixture = new OwnerFixture(steady(300, 4));
+    fixture.machine.kill();
+    fixture.progress.columnStored(0, ms(200_000));
+    fixture.machine.start();
+    return fixture;
+  }
+
+  @Test
+  void aFullDiskDelaysOnlyTheArchive() {
+    OwnerFixture fixture = new OwnerFixture(steady(20, 4));
+    fixture.settle(ms(0));
+    fixture.machine.disk().fill(100);
+    fixture.settle(ms(20_000));
+    assertThat(fixture.finals(ms(20_000)))
+        .extracting(Result::totals)
+        .hasSize(20)
+        .containsOnly(FOUR);
+    assertThat(fixture.feed().sink.storedBeforeMicros()).isEqualTo(ms(0));
+
+    fixture.machine.disk().repair();
+    fixture.settle(ms(20_000));
+    assertThat(fixture.feed().sink.storedBeforeMicros()).isEqualTo(ms(20_000));
+  }
+
+  @Test
+  void anOwnerWhoseDiskHangsOwesWhatItCannotStoreSoItsFeedsWait() {
+    OwnerFixture fixture = new OwnerFixture(1, Settings.DEFAULTS, 256 << 10, steady(200, 20));
+    fixture.settle(ms(1_000));
+    fixture.machine.disk().hang(SimulatedDisk.Hang.INSIDE_JOBS);
+    fixture.settle(ms(100_000));
+    fixture.settle(ms(101_000));
+    assertThat(fixture.feed().sink.backlogBytes()).isGreaterThan(64 << 10);
+
+    fixture.machine.disk().respond();
+    fixture.settle(ms(201_000));
+    fixture.settle(ms(202_000));
+    assertThat(fixture.feed().sink.backlogBytes()).isZero();
+  }
+
+  @Test
+  void keepFreesTheDiskButNotWhatARepeatCheckNeeds() {
+    List<Event> events = steady(300, 4);
+    events.add(authorization("a1000", 1, 305_000, 305_000));
+    OwnerFixture fixture =
+        new OwnerFixture(1, Settings.of(Map.of("keep", "10s")), 64 << 20, events);
+    fixture.settle(ms(285_000));
+    long before = fixture.machine.disk().usedBytes();
+
+    fixture.owner.removeBefore(ms(280_000));
+    fixture.settle(ms(300_000));
+    fixture.machine.crash();
+    fixture.machine.start();
+    fixture.settle(ms(310_000));
+
+    assertThat(fixture.machine.disk().usedBytes()).isLessThan(before / 2);
+    assertThat(fixture.ask(new Query.Window(fixture.partitionOf(KEY), ms(279_000)), 0))
+        .isEqualTo(new Answer.Removed(ms(280_000)));
+    assertThat(fixture.result(KEY, ms(280_000)).totals()).isEqualTo(FOUR);
+    assertThat(fixture.result(KEY, ms(305_000)).totals()).isEqualTo(Totals.ZERO);
+  }
+
+  @Test
+  void windowsThatMayHoldARepeatOfARemovedEventAreNotServed() {
+    OwnerFixture fixture = new OwnerFixture(steady(100, 4));
+    fixture.removedBefore = ms(10_000);
+    fixture.settle(ms(100_000));
+
+    assertThat(fixture.ask(new Query.KeyResult(fixture.partitionOf(KEY), KEY, ms(70_000)), 0))
+        .isInstanceOfSatisfying(
+            Answer.Missing.class,
+            missing -> assertThat(missing.untilMicros()).isEqualTo(ms(72_000)));
+    assertThat(fixture.result(KEY, ms(72_000)).totals()).isEqualTo(FOUR);
+
+    fixture.removedBefore = Micros.BEGINNING;
+    fixture.fillGaps(ms(100_000));
+    assertThat(fixture.result(KEY, ms(5_000)).totals()).as("from a whole lane").isEqualTo(FOUR);
+  }
+
+  @Test
+  void anEventThatAFeedLeftOutIsNotDenied() {
+    OwnerFixture fixture = new OwnerFixture(steady(100, 4));
+    fixture.removedBefore = ms(40_000);
+    fixture.settle(ms(45_000));
+
+    Query find =
+        new Query.FindEvent(fixture.partitionOf(KEY), KEY, Kind.AUTHORIZATION, "a140", ms(35_000));
+    assertThat(fixture.ask(find, 0)).isInstanceOf(Answer.Missing.class);
+  }
+
+  @Test
+  void windowsThatNobodyCanGiveAreRemovedOnlyAsFarAsItsOwnKeepHasPassedThem() {
+    OwnerFixture fixture =
+        new OwnerFixture(1, Settings.of(Map.of("keep", "1h")), 64 << 20, steady(100, 4));
+    fixture.removedBefore = ms(10_000);
+    fixture.passed = ms(3_650_000);
+    for (int second = 0; second < 10; second++) {
+      List.copyOf(fixture.feeds).forEach(feed -> feed.deliver(ms(100_000), ms(100_000), 1));
+      fixture.world.runFor(Micros.SECOND);
+    }
+    assertThat(fixture.ask(new Query.Window(fixture.partitionOf(KEY), ms(49_000)), 0))
+        .isEqualTo(new Answer.Removed(ms(50_000)));
+    assertThat(fixture.ask(new Query.Window(fixture.partitionOf(KEY), ms(50_000)), 0))
+        .isInstanceOf(Answer.Missing.class);
+
+    fixture.passed = ms(3_700_000);
+    fixture.fillGaps(ms(100_000));
+    assertThat(fixture.result(KEY, ms(72_000)).totals()).isEqualTo(FOUR);
+  }
+
+  @Test
+  void aStallHoldsTheFeedsBackWhileProvisionalResultsGoOn() {
+    OwnerFixture fixture = new OwnerFixture(1, Settings.DEFAULTS, 256 << 10, steady(600, 20));
+    long fedUntil = ms(0);
+    for (long now = ms(0); now <= ms(600_000); now += 10 * Micros.SECOND) {
+      fixture.passed = now;
+      fedUntil = Math.max(fedUntil, Math.min(now, ms(0) + fixture.feed().sink.leadMicros()));
+      fixture.settle(ms(0), fedUntil);
+    }
+    assertThat(fedUntil).isLessThan(ms(100_000));
+
+    fixture.feeds.get(1).deliver(ms(0), ms(600_000), 1);
+    Result latest = fixture.result(KEY, ms(599_000));
+    assertThat(latest.stage()).isEqualTo(Stage.PROVISIONAL);
+    assertThat(latest.totals().count()).isEqualTo(20);
+
+    fixture.settle(ms(601_000));
+    assertThat(fixture.finals(ms(600_000)))
+        .hasSize(600)
+        .allMatch(result -> result.totals().sum() == 20);
+    assertThat(fixture.feeds).hasSize(1);
+  }
+
+  @Test
+  void aCatchUpNeverLetsAFeedRunOnToThePresent() {
+    OwnerFixture fixture = new OwnerFixture(steady(60, 1));
+    fixture.passed = ms(600_000);
+    for (long frontier = ms(0); frontier < ms(60_000); frontier += Micros.SECOND) {
+      fixture.advanceTo(frontier);
+    }
+    assertThat(fixture.feed().sink.leadMicros()).isLessThan(60 * Micros.SECOND);
+
+    fixture.world.runFor(3 * Micros.SECOND);
+    assertThat(fixture.feed().sink.leadMicros())
+        .as("once it is stuck")
+        .isGreaterThan(540 * Micros.SECOND);
+  }
+}

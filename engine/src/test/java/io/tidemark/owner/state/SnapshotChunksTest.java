@@ -1,0 +1,136 @@
+package io.tidemark.owner.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventCursor;
+import io.tidemark.event.EventWriter;
+import io.tidemark.host.Counters;
+import io.tidemark.host.TableHash;
+import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.ArchiveFolder;
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.EventPage;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Snapshots of ledgers that have everything in memory, so that their archive is never read. */
+class SnapshotChunksTest {
+  private static final long SECOND = Micros.SECOND;
+  private static final Archive UNREAD =
+      new Archive(null, Settings.DEFAULTS, ArchiveFolder.finals(0), TableHash.UNSEEDED);
+
+  private final Source source = new Source(1);
+  private final Source other = new Source(2);
+
+  @Test
+  void chunksBringEachCopyOnceThoughTheSourceTakesMoreMeanwhile() throws DamagedException {
+    List<Event> all = events(300);
+    source.take(all.subList(0, 200));
+    List<Event> copied = new ArrayList<>();
+    SnapshotChunk chunk = source.chunk(SnapshotCursor.at(0), 0, copied).orElseThrow();
+    assertThat(chunk.isLast()).isFalse();
+    for (int more = 200; !chunk.isLast() || more < 300; more = Math.min(300, more + 5)) {
+      source.take(all.subList(more, Math.min(300, more + 5)));
+      chunk = source.chunk(chunk.next(), 0, copied).orElseThrow();
+    }
+    chunk = source.chunk(chunk.next(), SECOND, copied).orElseThrow();
+
+    assertThat(copied).containsExactlyInAnyOrderElementsOf(all);
+    assertThat(chunk.next().completeBeforeMicros()).isEqualTo(SECOND);
+  }
+
+  @Test
+  void aSourceWithAnotherOrderSendsUnfinishedWindowsFromTheirStart() throws DamagedException {
+    List<Event> all = events(200);
+    source.take(all);
+    other.take(IntStream.range(0, 200).mapToObj(i -> all.get(199 - i)).toList());
+    List<Event> copied = new ArrayList<>();
+    SnapshotChunk chunk = source.chunk(SnapshotCursor.at(0), 0, copied).orElseThrow();
+    do {
+      chunk = other.chunk(chunk.next(), 0, copied).orElseThrow();
+    } while (!chunk.isLast());
+
+    assertThat(copied).containsAll(all);
+  }
+
+  @Test
+  void aSourceThatMissedEventsGivesNeitherChunkNorDigestOfThem() throws DamagedException {
+    source.take(events(30));
+    source.state.missEventsBefore(SECOND);
+
+    assertThat(source.chunk(SnapshotCursor.at(0), 3 * SECOND, new ArrayList<>())).isEmpty();
+    assertThat(source.digest(0, 3 * SECOND)).isEmpty();
+    assertThat(source.chunk(SnapshotCursor.at(SECOND), 3 * SECOND, new ArrayList<>())).isPresent();
+  }
+
+  @Test
+  void aDigestCoversRepeatsThatDoNotCountButNotHowOftenACopyCame() throws DamagedException {
+    List<Event> all = events(10);
+    source.take(all);
+    other.take(all);
+    // With its page out of memory, the partition state can't tell at once that it has this very
+    // copy.
+    PageSlot slot = other.state.windows.get(0L).pages.get(0);
+    EventPage page = other.state.pages.evict(slot);
+    other.state.windows.get(0L).filling = null;
+    other.take(all.subList(0, 1));
+    slot.page = page;
+    assertThat(other.state.windows.get(0L).pages).hasSize(2);
+    assertThat(other.digest(0, 3 * SECOND)).isEqualTo(source.digest(0, 3 * SECOND));
+
+    source.take(List.of(all.get(0).withStamp(new Stamp(2 * SECOND, 2 * SECOND))));
+    assertThat(other.digest(0, 3 * SECOND)).isNotEqualTo(source.digest(0, 3 * SECOND));
+    assertThat(other.digest(0, 2 * SECOND)).isEqualTo(source.digest(0, 2 * SECOND));
+  }
+
+  /** They take turns in three windows. */
+  private static List<Event> events(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(
+            i -> {
+              long time = i % 3 * SECOND + i;
+              return Event.authorization("e" + i, "m", i).withStamp(new Stamp(time, time));
+            })
+        .toList();
+  }
+
+  private static final class Source {
+    final PartitionState state = new PartitionState(Settings.DEFAULTS, 0, TableHash.UNSEEDED);
+    private final Deduplicator deduplicator =
+        new Deduplicator(state, (reading, done) -> {}, new Counters(), () -> {});
+    private final long incarnation;
+
+    Source(long incarnation) {
+      this.incarnation = incarnation;
+    }
+
+    void take(List<Event> events) {
+      EventWriter run = new EventWriter(64);
+      events.forEach(run::add);
+      deduplicator.take(run.array(), 0, run.size(), Micros.BEGINNING);
+    }
+
+    Optional<SnapshotChunk> chunk(SnapshotCursor cursor, long frontier, List<Event> copied)
+        throws DamagedException {
+      Optional<SnapshotChunk> chunk =
+          new Snapshot(state, incarnation, cursor.completeBeforeMicros(), frontier)
+              .chunk(UNREAD, cursor, 100);
+      EventCursor event = new EventCursor(chunk.map(SnapshotChunk::events).orElse(new byte[0]));
+      while (event.next()) {
+        copied.add(event.toEvent());
+      }
+      return chunk;
+    }
+
+    Optional<Snapshot.Digest> digest(long from, long until) throws DamagedException {
+      return new Snapshot(state, incarnation, from, until).digest(UNREAD, from, until, 7);
+    }
+  }
+}

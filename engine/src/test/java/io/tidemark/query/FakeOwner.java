@@ -1,0 +1,102 @@
+package io.tidemark.query;
+
+import io.tidemark.node.QueryTransport;
+import io.tidemark.result.PairCounts;
+import io.tidemark.result.Result;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
+import io.tidemark.result.Totals;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** An owner whose every window has one result, which is final a set time after the window's end. */
+final class FakeOwner implements QueryTransport.Local {
+  static final long USUAL_LAG = 100 * Micros.MILLI;
+  private static final long WINDOW = Micros.SECOND;
+
+  private final World world;
+  private final int node;
+  long lag = USUAL_LAG;
+  boolean catchingUp;
+  boolean hasRemovedAll;
+  int asks;
+  final List<Long> windowsSent = new ArrayList<>();
+
+  FakeOwner(World world, int node) {
+    this.world = world;
+    this.node = node;
+  }
+
+  @Override
+  public Cancellable ask(Query query, String token, long waitMicros, Consumer<Answer> reply) {
+    if (query instanceof Query.Locate) {
+      reply.accept(
+          new Answer.Owners(
+              IntStream.of(world.layout().owners(query.partition())).boxed().toList()));
+      return Cancellable.NOTHING;
+    }
+    asks++;
+    if (catchingUp) {
+      reply.accept(new Answer.Unavailable("It is catching up."));
+      return Cancellable.NOTHING;
+    }
+    if (hasRemovedAll) {
+      reply.accept(new Answer.Removed(finalBefore()));
+      return Cancellable.NOTHING;
+    }
+    long deadline = world.nowMicros() + waitMicros;
+    Cancellable[] poll = new Cancellable[1];
+    poll[0] =
+        world
+            .machine(node)
+            .host()
+            .loop()
+            .every(
+                5 * Micros.MILLI,
+                () -> {
+                  if (isReady(query) || world.nowMicros() >= deadline) {
+                    poll[0].cancel();
+                    reply.accept(answer(query));
+                  }
+                });
+    return poll[0];
+  }
+
+  private long finalBefore() {
+    return Math.floorDiv(world.nowMicros() - lag, WINDOW) * WINDOW;
+  }
+
+  private boolean isReady(Query query) {
+    if (query instanceof Query.Finals finals) {
+      return finals.fromMicros() < finalBefore();
+    }
+    return !(query instanceof Query.KeyResult result) || result.window() < finalBefore();
+  }
+
+  private Answer answer(Query query) {
+    if (query instanceof Query.KeyResult result) {
+      Stage stage = isReady(query) ? Stage.FINAL : Stage.PROVISIONAL;
+      return new Answer.OneResult(
+          node, new Result(result.key(), result.window(), stage, Totals.ZERO, PairCounts.ZERO));
+    }
+    if (query instanceof Query.Finals finals) {
+      List<ResultBlock> blocks = new ArrayList<>();
+      long next = finals.fromMicros();
+      for (; next < finalBefore() && blocks.size() < 3; next += WINDOW) {
+        blocks.add(block(query, next, Stage.FINAL));
+        windowsSent.add(next);
+      }
+      return new Answer.Blocks(node, blocks, next);
+    }
+    return new Answer.Changes(node, List.of(block(query, finalBefore(), Stage.PROVISIONAL)), 1);
+  }
+
+  private static ResultBlock block(Query query, long window, Stage stage) {
+    return new ResultBlock(query.partition(), window, stage, true, new byte[0]);
+  }
+}

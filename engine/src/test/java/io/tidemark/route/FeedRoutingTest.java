@@ -1,0 +1,454 @@
+package io.tidemark.route;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.NEVER;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Counter;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.testkit.world.NetworkConditions;
+import io.tidemark.time.Cancellable;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Lags are in simulated time, so they do not depend on the machine. */
+class FeedRoutingTest {
+  private static final int FEED = 1;
+  private static final int CREDIT = 2;
+
+  private RouteFixture fixture;
+
+  private void start(long seed, int nodes) {
+    fixture = new RouteFixture(seed, nodes);
+    fixture.world.runFor(8 * SECOND);
+  }
+
+  @AfterEach
+  void noFrontierCameWithoutItsEvents() {
+    assertThat(fixture.broken).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 4, 6, 13, 48})
+  void everyOwnerKeepsUpWithoutDetours(int nodes) {
+    start(1, nodes);
+    long detours = detours();
+    assertThat(fixture.worstLag(3 * SECOND, fixture.allBut())).isLessThan(800 * MILLI);
+    assertThat(detours()).isEqualTo(detours);
+    assertThat(fixture.sinks)
+        .allMatch(sink -> sink.feeds.caughtUp() && sink.feeds.heldBackBy().length == 0);
+  }
+
+  @Test
+  void aDeadRelayIsStoodInForAndItsReturnCostsNothing() {
+    start(2, 24);
+    fixture.world.machine(7).crash();
+    assertThat(fixture.worstLag(4 * SECOND, fixture.allBut(7))).isLessThan(2 * SECOND);
+    fixture.world.machine(7).disk().wipe();
+    fixture.world.machine(7).start();
+    assertThat(fixture.worstLag(8 * SECOND, fixture.allBut(7))).isLessThan(1_200 * MILLI);
+    assertThat(fixture.worstLag(SECOND, 7)).isLessThan(800 * MILLI);
+  }
+
+  @Test
+  void aStandInIsAskedSoonAfterAPunctualRelayFallsSilent() {
+    start(2, 6);
+    fixture.world.runFor(20 * SECOND);
+    int relay = fixture.world.layout().relays(0, 0)[0];
+    long before = detours();
+    fixture.world.machine(relay).pause();
+    assertThat(fixture.world.runUntil(() -> detours() > before, 260 * MILLI)).isTrue();
+  }
+
+  @Test
+  void aRelayThatReachesItsOwnersButNotItsLanesIsSoonStoodInFor() {
+    start(2, 24);
+    int relay = fixture.world.layout().relays(1, 0)[0];
+    int[] owners =
+        Arrays.stream(fixture.allBut(relay))
+            .filter(node -> fixture.world.layout().columnOf(node) == 0)
+            .toArray();
+    long calm = fixture.worstLag(3 * SECOND, owners);
+
+    fixture.world.network().drop((from, to, message) -> to == relay && isRoute(message, FEED));
+
+    assertThat(fixture.worstLag(4 * SECOND, owners)).isLessThan(calm + SECOND);
+  }
+
+  @Test
+  void aRelayThatAnnouncesItsShutdownIsStoodInForBeforeItFallsSilent() {
+    start(2, 24);
+    int relay = fixture.world.layout().relays(1, 0)[0];
+    int[] followers =
+        Arrays.stream(fixture.allBut(relay))
+            .filter(node -> fixture.world.layout().columnOf(node) == 0)
+            .toArray();
+    long calm = fixture.worstLag(3 * SECOND, followers);
+
+    fixture.world.machine(relay).host().loop().execute(fixture.routingOf[relay]::announceShutdown);
+    long announced = fixture.worstLag(SECOND, followers);
+    fixture
+        .world
+        .network()
+        .drop((from, to, message) -> from == relay && message[0] == MessageTopic.ROUTE.ordinal());
+
+    assertThat(Math.max(announced, fixture.worstLag(3 * SECOND, followers)))
+        .isLessThan(calm + 150 * MILLI);
+  }
+
+  @Test
+  @Tag("slow")
+  void aRegionCutOffIsFollowedFromItsLanesOtherHolders() {
+    start(3, 24);
+    int[] region = fixture.world.layout().nodesIn(1);
+    fixture.world.network().isolate(region);
+    assertThat(fixture.worstLag(6 * SECOND, fixture.allBut(region))).isLessThan(2 * SECOND);
+    fixture.world.network().heal();
+    fixture.world.runFor(6 * SECOND);
+    assertThat(fixture.worstLag(SECOND, fixture.allBut())).isLessThan(800 * MILLI);
+  }
+
+  @Test
+  void aLaneWithoutAQuorumIsNamedAndNeverSkipped() {
+    start(4, 24);
+    int[] holders = fixture.world.layout().holders(4);
+    fixture.world.machine(holders[0]).pause();
+    fixture.world.machine(holders[1]).pause();
+    fixture.world.runFor(4 * SECOND);
+    RouteFixture.Sink sink = fixture.sinks[0];
+    long frontier = sink.frontier;
+    int received = sink.received();
+    fixture.world.runFor(4 * SECOND);
+    assertThat(sink.frontier).isEqualTo(frontier);
+    assertThat(sink.received()).isGreaterThan(received);
+    assertThat(sink.feeds.heldBackBy()).containsExactly(4, 5);
+
+    fixture.world.machine(holders[0]).resume();
+    fixture.world.machine(holders[1]).resume();
+    fixture.world.runFor(6 * SECOND);
+    assertThat(fixture.worstLag(SECOND, fixture.allBut())).isLessThan(800 * MILLI);
+  }
+
+  @Test
+  @Tag("slow")
+  void lostAndReorderedMessagesLeaveNoGap() {
+    start(5, 13);
+    fixture.world.network().setConditions(NetworkConditions.STORMY);
+    fixture.world.runFor(15 * SECOND);
+    fixture.world.network().setConditions(NetworkConditions.CALM);
+    fixture.world.runFor(8 * SECOND);
+    assertThat(fixture.worstLag(SECOND, fixture.allBut())).isLessThan(800 * MILLI);
+  }
+
+  @Test
+  void aFeedThatIsOnlyQueuedIsNotAskedForAgain() {
+    start(6, 24);
+    int owner = 9;
+    int relay = fixture.world.layout().relays(1, fixture.world.layout().columnOf(owner))[0];
+    int[] requests = new int[24];
+    fixture
+        .world
+        .network()
+        .drop(
+            (from, to, message) -> {
+              boolean isFollow = message[0] == MessageTopic.ROUTE.ordinal() && message[1] == 0;
+              requests[from] += isFollow && to == relay ? 1 : 0;
+              return false;
+            });
+    fixture.world.network().slow(relay, 3 * SECOND);
+    fixture.world.runFor(7 * SECOND);
+    assertThat(relay).isNotEqualTo(owner);
+    assertThat(requests[owner]).isZero();
+  }
+
+  @Test
+  @Tag("slow")
+  void aNearestFollowerThatFallsBehindIsPassedOver() {
+    start(7, 24);
+    int[] holders = fixture.world.layout().holders(4);
+    fixture.world.network().cutOneWay(holders[0], holders[1]);
+    assertThat(fixture.worstLag(5 * SECOND, fixture.allBut())).isLessThan(1_200 * MILLI);
+    assertThat(fixture.worstLag(2 * SECOND, fixture.allBut())).isLessThan(800 * MILLI);
+  }
+
+  @Test
+  void everyHomeHearsWhenMostOwnersOfAKeyFallBehindButNotWhenOneDoes() {
+    start(8, 24);
+    int[] owners = fixture.world.layout().owners(0);
+    fixture.sinks[owners[0]].stuckAt = fixture.world.nowMicros();
+    fixture.world.runFor(3 * SECOND);
+    assertThat(fixture.routingOf).noneMatch(FeedRouting::ownersOverloaded);
+
+    fixture.sinks[owners[1]].stuckAt = fixture.world.nowMicros();
+    fixture.world.runFor(3 * SECOND);
+    assertThat(fixture.routingOf).allMatch(FeedRouting::ownersOverloaded);
+
+    fixture.sinks[owners[1]].stuckAt = NEVER;
+    fixture.world.runFor(SECOND);
+    assertThat(fixture.routingOf).noneMatch(FeedRouting::ownersOverloaded);
+  }
+
+  @Test
+  void ownersThatAreCatchingUpBesideAnotherSlowNobody() {
+    start(8, 12);
+    for (int owner : Arrays.copyOf(fixture.world.layout().owners(0), 2)) {
+      fixture.sinks[owner].stuckAt = fixture.world.nowMicros();
+      fixture.sinks[owner].standsIn = true;
+    }
+    fixture.world.runFor(3 * SECOND);
+    assertThat(fixture.routingOf).noneMatch(FeedRouting::ownersOverloaded);
+
+    Arrays.stream(fixture.sinks).forEach(sink -> sink.standsIn = false);
+    fixture.world.runFor(SECOND);
+    assertThat(fixture.routingOf).allMatch(FeedRouting::ownersOverloaded);
+  }
+
+  @Test
+  void ownersInTheirSlowStartSlowNobodyWhileAWarmOneKeepsUp() {
+    start(8, 12);
+    int[] owners = fixture.world.layout().owners(0);
+    fixture.world.network().isolate(owners[0], owners[1]);
+    fixture.world.runFor(5 * SECOND);
+    fixture.world.network().heal();
+    fixture.world.runFor(SECOND);
+    fixture.sinks[owners[0]].stuckAt = fixture.world.nowMicros();
+    fixture.sinks[owners[1]].stuckAt = fixture.world.nowMicros();
+    fixture.world.runFor(5 * SECOND);
+    assertThat(fixture.routingOf).noneMatch(FeedRouting::ownersOverloaded);
+
+    fixture.sinks[owners[2]].stuckAt = fixture.world.nowMicros();
+    fixture.world.runFor(2 * SECOND);
+    assertThat(fixture.routingOf).anyMatch(FeedRouting::ownersOverloaded);
+  }
+
+  @Test
+  void anOwnerThatWasCutOffForSomeSecondsCatchesUpFromTheBacklogs() {
+    start(9, 24);
+    long before = total(Counter.FEED_REREADS);
+    fixture.world.network().isolate(9);
+    fixture.world.runFor(4 * SECOND);
+    fixture.world.network().heal();
+    fixture.world.runFor(2 * SECOND);
+    assertThat(fixture.worstLag(SECOND, 9)).isLessThan(800 * MILLI);
+    assertThat(total(Counter.FEED_REREADS)).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, false", "20, true"})
+  void theLanesAreReadAgainOnlyForAFeedThatStartsBeforeTheBacklog(int seconds, boolean again) {
+    start(9, 6);
+    fixture.world.runFor(20 * SECOND);
+    long before = total(Counter.FEED_REREADS);
+    fixture.reopen(2, fixture.world.nowMicros() - seconds * SECOND);
+    fixture.world.runFor(2 * SECOND);
+    assertThat(fixture.worstLag(SECOND, 2)).isLessThan(800 * MILLI);
+    assertThat(total(Counter.FEED_REREADS) > before).isEqualTo(again);
+  }
+
+  @Test
+  @Tag("slow")
+  void theHolderThatARelayWouldAskNextIsKeptConnected() {
+    start(10, 48);
+    Layout layout = fixture.world.layout();
+    int relay = layout.relays(0, 0)[0];
+    Set<Integer> written = new HashSet<>();
+    fixture
+        .world
+        .network()
+        .drop(
+            (from, to, message) -> {
+              if (from == relay && message[0] == MessageTopic.ROUTE.ordinal()) {
+                written.add(to);
+              }
+              return false;
+            });
+    long before = detours();
+    fixture.world.runFor(4 * SECOND);
+    assertThat(detours()).isEqualTo(before);
+    assertThat(written).containsAll(Arrays.stream(layout.row(0)).boxed().toList());
+  }
+
+  @Test
+  @Tag("slow")
+  void swappingHoldersThatNoRelayReadsFromOpensNoStream() {
+    start(11, 24);
+    Arrays.stream(fixture.world.layout().nodesIn(2))
+        .forEach(node -> fixture.world.machine(node).pause());
+    fixture.world.runFor(4 * SECOND);
+    long detours = detours();
+    long swaps = total(Counter.LANE_HOLDER_CHANGES);
+    fixture.world.runFor(4 * SECOND);
+    assertThat(total(Counter.LANE_HOLDER_CHANGES) - swaps).isGreaterThanOrEqualTo(12);
+    assertThat(detours()).isEqualTo(detours);
+  }
+
+  @Test
+  @Tag("slow")
+  void aRelayThatWasCutOffDoesNotReadWhatItsOwnersNoLongerNeed() {
+    start(12, 6);
+    long calm = laneBytesReadIn(4 * SECOND);
+    fixture.world.network().isolate(1);
+    fixture.world.runFor(40 * SECOND);
+    fixture.world.network().heal();
+    // As an owner does once it has fetched a snapshot.
+    fixture
+        .world
+        .loop()
+        .schedule(500 * MILLI, () -> fixture.reopen(1, fixture.world.nowMicros() - SECOND));
+    assertThat(laneBytesReadIn(4 * SECOND)).isLessThan(2 * calm);
+    assertThat(fixture.worstLag(SECOND, 1)).isLessThan(800 * MILLI);
+  }
+
+  @Test
+  @Tag("slow")
+  void standInsThatWereAskedInAShortDelayDoNotAllSendTheBacklog() {
+    long undisturbed = laneBytesReadInAReplay(0);
+    assertThat(fixture.broken).isEmpty();
+    assertThat(laneBytesReadInAReplay(500 * MILLI)).isLessThan(undisturbed * 11 / 8);
+  }
+
+  @Test
+  @Tag("slow")
+  void emptyMessagesWaitForCreditToo() {
+    start(13, 3);
+    int feeds = 300;
+    for (int i = 0; i < feeds; i++) {
+      fixture
+          .world
+          .machine(2)
+          .host()
+          .loop()
+          .execute(() -> fixture.open(2, fixture.world.nowMicros()));
+    }
+    fixture.world.runFor(2 * SECOND);
+    Cancellable noCredit =
+        fixture.world.network().drop((from, to, message) -> from == 2 && isRoute(message, CREDIT));
+    // What was allowed before, and two probes a second.
+    assertThat(feedMessagesIn(2 * SECOND, to -> to == 2).values())
+        .hasSizeGreaterThanOrEqualTo(feeds)
+        .allMatch(messages -> messages <= 12);
+    noCredit.cancel();
+    fixture.world.runFor(SECOND);
+    assertThat(fixture.worstLag(SECOND, 2)).isLessThan(800 * MILLI);
+  }
+
+  @Test
+  @Tag("slow")
+  void lateStreamsDoNotMultiplyWhileNoLaneCommits() {
+    fixture = new RouteFixture(4, 9, Settings.of(Map.of("replicas", "5")));
+    fixture.world.runFor(8 * SECOND);
+    int calm = feedMessagesIn(SECOND, to -> true).size();
+    Cancellable noCommits =
+        fixture
+            .world
+            .network()
+            .drop((from, to, message) -> message[0] == MessageTopic.LANE.ordinal());
+    fixture.world.runFor(8 * SECOND);
+    assertThat(feedMessagesIn(SECOND, to -> true).size()).isLessThan(6 * calm);
+
+    noCommits.cancel();
+    fixture.world.runFor(6 * SECOND);
+    assertThat(fixture.worstLag(SECOND, fixture.allBut())).isLessThan(800 * MILLI);
+  }
+
+  @Test
+  void aNodeWhoseOwnLinkIsSlowKeepsNoStandInsButStillReplacesADeadRelay() {
+    start(14, 9);
+    int node = nodeThatIsNoRelay();
+    int calm = feedMessagesIn(SECOND, to -> to == node).size();
+    fixture.world.network().slow(node, 600 * MILLI);
+    fixture.world.runFor(8 * SECOND);
+    assertThat(feedMessagesIn(SECOND, to -> to == node)).hasSizeLessThanOrEqualTo(calm);
+
+    int relay = fixture.world.layout().relays(0, fixture.world.layout().columnOf(node))[0];
+    fixture.world.machine(relay).pause();
+    assertThat(fixture.worstLag(10 * SECOND, node)).isLessThan(6 * SECOND);
+  }
+
+  private int nodeThatIsNoRelay() {
+    Layout layout = fixture.world.layout();
+    return Arrays.stream(fixture.allBut())
+        .filter(
+            node ->
+                IntStream.range(0, layout.rows())
+                    .noneMatch(row -> layout.relays(row, layout.columnOf(node))[0] == node))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Runs on, and counts each stream's messages to some nodes. */
+  private Map<Long, Integer> feedMessagesIn(long micros, IntPredicate receivers) {
+    Map<Long, Integer> byStream = new HashMap<>();
+    Cancellable counting =
+        fixture
+            .world
+            .network()
+            .drop(
+                (from, to, message) -> {
+                  if (receivers.test(to) && isRoute(message, FEED)) {
+                    byStream.merge(ByteBuffer.wrap(message).getLong(2), 1, Integer::sum);
+                  }
+                  return false;
+                });
+    fixture.world.runFor(micros);
+    counting.cancel();
+    return byStream;
+  }
+
+  private static boolean isRoute(byte[] message, int type) {
+    return message[0] == MessageTopic.ROUTE.ordinal() && message[1] == type;
+  }
+
+  /** Node 2 replays 26 s in many small messages, and what it sends at first is this much late. */
+  private long laneBytesReadInAReplay(long delayMicros) {
+    start(9, 6);
+    fixture.world.runFor(20 * SECOND);
+    Set<SizeLimit> small = Set.of(SizeLimit.STREAM_CREDIT_BYTES, SizeLimit.LANE_READ_BYTES);
+    fixture
+        .world
+        .machines()
+        .forEach(machine -> machine.setTuning(size -> small.contains(size) ? 512 : size.usual()));
+    long before = total(Counter.LANE_BYTES_READ);
+    fixture.world.network().slowSending(2, delayMicros);
+    fixture.reopen(2, fixture.world.nowMicros() - 26 * SECOND);
+    fixture.world.runFor(400 * MILLI);
+    fixture.world.network().heal();
+    assertThat(
+            fixture.world.runUntil(
+                () -> fixture.sinks[2].frontier > fixture.world.nowMicros() - SECOND, 5 * SECOND))
+        .isTrue();
+    return total(Counter.LANE_BYTES_READ) - before;
+  }
+
+  private long laneBytesReadIn(long micros) {
+    long before = total(Counter.LANE_BYTES_READ);
+    fixture.world.runFor(micros);
+    return total(Counter.LANE_BYTES_READ) - before;
+  }
+
+  private long detours() {
+    return total(Counter.FEED_FAILOVERS);
+  }
+
+  private long total(Counter counter) {
+    return fixture.world.machines().stream()
+        .mapToLong(machine -> machine.host().counters().get(counter))
+        .sum();
+  }
+}

@@ -1,0 +1,56 @@
+package io.tidemark.route;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.testkit.world.World;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class OverloadDetectorTest {
+  private static final long STEP = 50 * MILLI;
+
+  private final World world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
+  private OverloadDetector overloadDetector;
+  private long fed;
+  private long worked;
+
+  @BeforeEach
+  void start() {
+    world.boot(host -> (from, message) -> {});
+    overloadDetector = new OverloadDetector(world.machine(0).host(), () -> worked, () -> 0);
+    assertThat(isEverOverloaded(1, 1, 5 * SECOND)).isFalse();
+  }
+
+  @Test
+  void anOwnerThatFallsBehindIsOverloadedUntilItGainsAgain() {
+    assertThat(isEverOverloaded(1, 0.5, 2 * SECOND)).isTrue();
+    assertThat(isEverOverloaded(1, 1, 2 * SECOND)).isTrue();
+    isEverOverloaded(1, 1.5, SECOND / 2);
+    assertThat(isEverOverloaded(1, 1.5, 5 * SECOND)).isFalse();
+  }
+
+  @Test
+  void aStallAndACatchUpInFitsAndStartsAreNoStrain() {
+    assertThat(isEverOverloaded(0, 1, 600 * SECOND)).isFalse();
+    for (int fit = 0; fit < 20; fit++) {
+      assertThat(isEverOverloaded(6, 5, SECOND)).isFalse();
+      assertThat(isEverOverloaded(0, 0, SECOND)).isFalse();
+    }
+  }
+
+  /** The speeds are in seconds of events for each second that passes. */
+  private boolean isEverOverloaded(double feeding, double working, long micros) {
+    boolean overloaded = false;
+    for (long left = micros; left > 0; left -= STEP) {
+      world.runFor(STEP);
+      fed += (long) (feeding * STEP);
+      worked = Math.min(fed, worked + (long) (working * STEP));
+      overloaded |= overloadDetector.isOverloaded(fed);
+    }
+    return overloaded;
+  }
+}

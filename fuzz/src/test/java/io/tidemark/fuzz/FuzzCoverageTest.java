@@ -1,0 +1,48 @@
+package io.tidemark.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.host.MessageTopic;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A fuzzer that is turned away at the door finds nothing, and looks the same as a sound system. */
+class FuzzCoverageTest {
+  @Test
+  void httpInputsReachSavedEventsAndFinalWindows() {
+    HttpRequests http = new HttpRequests();
+    assertThat(http.send("GET /v1/windows/" + SeedSamples.WINDOW + "/keys/m0\n"))
+        .contains("\"final\"")
+        .doesNotContain("\"possible\":0");
+    assertThat(http.send("POST /v1/events\n[{\"id\":\"s\",\"key\":\"k\",\"kind\":\"signal\"}]"))
+        .contains("\"saved\"");
+  }
+
+  @Test
+  void messagesOfEveryTopicPassThroughTheEdits() {
+    Set<MessageTopic> seen = new HashSet<>();
+    PeerMessages.play(
+        message -> {
+          seen.add(MessageTopic.values()[message[0]]);
+          return message;
+        });
+    assertThat(seen).containsExactlyInAnyOrder(MessageTopic.values());
+  }
+
+  @Test
+  void forgedChecksumsAreTheRealOnes() {
+    World world = new LiveCluster(3).boot(message -> message).world();
+    world.runFor(3_500 * Micros.MILLI);
+    Map<String, byte[]> forged = DataFolder.contents(world.machine(0).disk());
+    ChecksumForger.repair(forged);
+    assertThat(forged.keySet())
+        .anyMatch(path -> path.endsWith(".sum"))
+        .anyMatch(path -> path.endsWith(".index"));
+    DataFolder.contents(world.machine(0).disk())
+        .forEach((path, real) -> assertThat(forged.get(path)).as(path).isEqualTo(real));
+  }
+}

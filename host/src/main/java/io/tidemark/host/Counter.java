@@ -1,0 +1,47 @@
+package io.tidemark.host;
+
+/** What a node counts. Each becomes a metric named {@code tidemark_NAME_total}. */
+public enum Counter {
+  EVENTS_SAVED("Copies that this node took in and confirmed as saved."),
+  EVENTS_UNKNOWN("Copies that this node took in but could not confirm."),
+  HOLDS_REFUSED("Holds that were refused because this node, or their token, had too many."),
+  REPEATED_COPIES("Copies that this owner did not count, because another of the same id counts."),
+  CONFLICTING_COPIES("Repeated copies that differed in content."),
+  DIGEST_MISMATCHES(
+      "Comparisons in which this owner's finals differed from another's. Must stay 0."),
+  LANE_TAKEOVERS("Times that this node began to lead a lane."),
+  LANE_HOLDER_CHANGES("Times that this node, as a lane's leader, began to change its holders."),
+  LANE_MESSAGES_FORWARDED("Messages passed on between holders that do not hear each other."),
+  ENTRIES_REPAIRED("Damaged lane entries that were fetched again from a replica."),
+  DISK_ERRORS("Calls to the disk that failed, and were put off or repeated."),
+  HISTORY_BYTES_COPIED("Bytes of lane entries that this node lacked, and copied from others."),
+  ARCHIVE_REBUILDS("Times that stored finals were found damaged, and were replaced."),
+  ARCHIVE_BYTES_COPIED("Bytes of stored finals and events that were copied into gaps."),
+  ARCHIVE_RECOMPUTATIONS(
+      "Times that no node had some old finals, so they were computed from the lanes."),
+  LANE_BYTES_READ("Bytes of lane entries that this node looked through to feed relays."),
+  EVENT_BYTES_COMPUTED("Bytes of events that this owner took in, be they new or replayed."),
+  SNAPSHOTS_INSTALLED("Times that a partition here caught up from another node's snapshot."),
+  SNAPSHOT_BYTES_COPIED("Bytes of events that came in other nodes' snapshots."),
+  FEED_FAILOVERS("Times that a feed was late, and a stand-in was asked."),
+  FEED_REREADS("Times that this relay read its lanes again for one owner, beside its backlog."),
+  FEED_CREDIT_WAITS("Times that a feed used up its reader's credit, and had to wait for more."),
+  OWNER_OVERLOADS("Times that this owner fell behind its feeds, and asked for fewer events."),
+  EVENTS_THROTTLED("Copies that were refused as overloaded to keep this node's intake to a limit."),
+  COPY_THROTTLE_WAITS("Times that a request for old history had to wait for copy_mb_per_s."),
+  MESSAGES_SENT("Messages to other nodes."),
+  GOSSIP_BYTES_SENT("Bytes to other nodes, apart from events and results."),
+  PAYLOAD_BYTES_SENT("Bytes of events and results to other nodes."),
+  CROSS_REGION_BYTES_SENT("Bytes of all kinds to nodes in other regions."),
+  MALFORMED_MESSAGES("Messages from other nodes that could not be read.");
+
+  private final String help;
+
+  Counter(String help) {
+    this.help = help;
+  }
+
+  public String help() {
+    return help;
+  }
+}

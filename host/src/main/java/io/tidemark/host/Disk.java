@@ -1,0 +1,59 @@
+package io.tidemark.host;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * A node's data folder. Every call may block, so it belongs in a {@link Worker}'s job.
+ *
+ * <p>A call that fails throws {@link DiskUnavailableException}, and may be repeated; a write may
+ * have been done in part. There are two exceptions: a read beyond a file's end, and a failed sync,
+ * whether of a file or of its folder. After a failed sync, the operating system may show bytes that
+ * the disk does not have, and report the next sync as a success.
+ */
+public interface Disk {
+  /**
+   * Opens a file, such as {@code lanes/000001.log}, creating it and its folder durably if need be.
+   */
+  File open(String path) throws IOException;
+
+  /** The names in a folder, sorted; none if there is no such folder. */
+  List<String> list(String folder) throws IOException;
+
+  /** Unlike {@link #list}, this takes no longer in a large folder. */
+  boolean exists(String path) throws IOException;
+
+  /** Folders that this leaves empty go too. */
+  void delete(String path) throws IOException;
+
+  /** Replaces {@code to} atomically and durably. */
+  void rename(String from, String to) throws IOException;
+
+  long freeBytes() throws IOException;
+
+  /** Zeroed scratch memory that is backed by the disk and vanishes with the process. */
+  ByteBuffer spill(int bytes) throws IOException;
+
+  /**
+   * Several threads may use one file. Writes that were not synced may be lost or torn in a crash.
+   */
+  interface File extends Closeable {
+    long sizeBytes() throws IOException;
+
+    /** Reads exactly {@code length} bytes, or throws {@link java.io.EOFException}. */
+    void read(long position, byte[] into, int offset, int length) throws IOException;
+
+    void write(long position, byte[] from, int offset, int length) throws IOException;
+
+    /** As {@link #write}, for bytes that are not worth caching: they will seldom be read. */
+    default void writeOnce(long position, byte[] from, int offset, int length) throws IOException {
+      write(position, from, offset, length);
+    }
+
+    void truncate(long sizeBytes) throws IOException;
+
+    void sync() throws IOException;
+  }
+}

@@ -1,0 +1,56 @@
+package io.tidemark.host;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.time.Loop;
+import java.util.random.RandomGenerator;
+
+/** All that one node gets from the world. The server gives the real thing, the simulator a fake. */
+public interface Host {
+  /** The newest layout that this node knows. Any thread may call it. */
+  Layout layout();
+
+  /** Makes a newer layout the one that {@link #layout} gives. */
+  void adopt(Layout newer);
+
+  /** This node's number. */
+  int self();
+
+  /** The {@code id} in the cluster file, which tells this cluster from any other. */
+  String clusterId();
+
+  /** Where all but the owner's computing runs, and where messages arrive. */
+  Loop loop();
+
+  /** Where this node's {@code index}th partition is computed. May be {@link #loop} itself. */
+  Loop ownerLoop(int index);
+
+  Network network();
+
+  Disk disk();
+
+  /** A new queue for blocking work, whose results come back on {@code replyOn}. */
+  Worker worker(String name, Loop replyOn);
+
+  ClockSource clock();
+
+  /** For {@link #loop} only. It differs at each start, so it can make ids for this run. */
+  RandomGenerator random();
+
+  /** Has a seed that differs at each start, and that cannot be guessed from {@link #random}. */
+  TableHash tableHash();
+
+  Counters counters();
+
+  /** Notes the time. Any thread may call it. */
+  default void reached(Milestone milestone, long windowEndMicros) {
+    counters().milestones().reached(milestone, windowEndMicros, loop().nowMicros());
+  }
+
+  /** What the owner may hold in memory before it spills. */
+  long memoryBudget();
+
+  Tuning tuning();
+
+  /** Stops the node at once: it can no longer keep its promises. Any thread may call it. */
+  void halt(String reason, Throwable cause);
+}

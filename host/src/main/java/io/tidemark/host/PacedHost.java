@@ -1,0 +1,114 @@
+package io.tidemark.host;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import java.util.random.RandomGenerator;
+
+/**
+ * A host whose loop time runs slower by the {@code pace} setting. Protocols that are given it send
+ * less often and wait longer, all in proportion, without knowing.
+ */
+public record PacedHost(Host real, Loop loop) implements Host {
+  public static Host of(Host real) {
+    int pace = real.layout().settings().pace();
+    return pace == 1 ? real : new PacedHost(real, new SlowLoop(real.loop(), pace));
+  }
+
+  private record SlowLoop(Loop real, int pace) implements Loop {
+    @Override
+    public long nowMicros() {
+      return real.nowMicros() / pace;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      real.execute(task);
+    }
+
+    @Override
+    public Cancellable schedule(long delayMicros, Runnable task) {
+      return real.schedule(delayMicros * pace, task);
+    }
+  }
+
+  @Override
+  public void reached(Milestone milestone, long windowEndMicros) {
+    real.reached(milestone, windowEndMicros);
+  }
+
+  @Override
+  public Layout layout() {
+    return real.layout();
+  }
+
+  @Override
+  public int self() {
+    return real.self();
+  }
+
+  @Override
+  public Loop ownerLoop(int index) {
+    return real.ownerLoop(index);
+  }
+
+  @Override
+  public Network network() {
+    return real.network();
+  }
+
+  @Override
+  public String clusterId() {
+    return real.clusterId();
+  }
+
+  @Override
+  public Tuning tuning() {
+    return real.tuning();
+  }
+
+  @Override
+  public Disk disk() {
+    return real.disk();
+  }
+
+  @Override
+  public Worker worker(String name, Loop replyOn) {
+    return real.worker(name, replyOn);
+  }
+
+  @Override
+  public ClockSource clock() {
+    return real.clock();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return real.random();
+  }
+
+  @Override
+  public TableHash tableHash() {
+    return real.tableHash();
+  }
+
+  @Override
+  public Counters counters() {
+    return real.counters();
+  }
+
+  @Override
+  public long memoryBudget() {
+    return real.memoryBudget();
+  }
+
+  @Override
+  public void halt(String reason, Throwable cause) {
+    real.halt(reason, cause);
+  }
+
+  @Override
+  public void adopt(Layout newer) {
+    real.adopt(newer);
+  }
+}

@@ -1,0 +1,86 @@
+package io.tidemark.host;
+
+/**
+ * The sizes of buffers, caches, batches and credits. They decide how fast a node is, and never what
+ * it answers. A real node uses the usual value of each. The simulator draws values down to the
+ * least, so that a light load reaches the code that handles a full buffer.
+ */
+public enum SizeLimit {
+  /** An entry is appended at once when its events have this many bytes. */
+  ENTRY_BYTES(1 << 20, 1),
+  /** Events are refused while this much of a lane waits to be committed. */
+  UNCONFIRMED_BYTES(32 << 20, 16 << 10),
+  /** Events are refused while this much of the journal waits for this node's own disk. */
+  UNWRITTEN_BYTES(64 << 20, 16 << 10),
+  /** What a lane's leader may send a follower before the follower has synced it. */
+  REPLICATION_WINDOW_BYTES(16 << 20, 256 << 10),
+  REPLICATION_BATCH_BYTES(1 << 20, 256),
+
+  JOURNAL_CACHE_BYTES(32 << 20, 1),
+  JOURNAL_WRITE_BYTES(1 << 20, 1),
+  JOURNAL_SEGMENT_RECORDS(1 << 14, 16),
+  /** How much of a lane's history is sent at a time to a node that lacks it. */
+  HISTORY_REPLY_BYTES(1 << 20, 4 << 10),
+  /**
+   * Entries count as recent, and are copied at once, for this long after owners could need them.
+   */
+  RECENT_HISTORY_MARGIN_SECONDS(30, 1),
+  /**
+   * A follower that lacks more entries than this goes on from the present, and copies them later.
+   */
+  CATCH_UP_ENTRIES(1 << 10, 4),
+  /** How much of a lane is read at a time for a relay. */
+  LANE_READ_BYTES(1 << 20, 1),
+  /** The most credit that the reader of a stream gives its sender. */
+  STREAM_CREDIT_BYTES(8 << 20, 4 << 10),
+  /** A relay sends a batch at once when it has gathered this much. */
+  RELAY_BATCH_BYTES(1 << 20, 1),
+  /** The recent batches that a relay keeps for owners that are behind. */
+  RELAY_BACKLOG_BYTES(16 << 20, 1),
+  /** How far a shared feed may overrun an owner's limit before it waits. */
+  RELAY_OVERSHOOT_BYTES(256 << 10, 1),
+  /** An owner gives no more credit while this much waits to be computed. */
+  OWNER_BACKLOG_BYTES(16 << 20, 1 << 10),
+  /** How much of an archive or a snapshot is copied in one message. */
+  ARCHIVE_COPY_BYTES(1 << 20, 4 << 10),
+  /** An owner that is catching up lets others on its thread have a turn after this much. */
+  CATCH_UP_SLICE_BYTES(256 << 10, 1),
+  /** How many of one token's queries a partition computes at a time. The rest wait their turn. */
+  QUERY_JOBS_BY_TOKEN(8, 2),
+  /** An answer with finals ends once it has this many bytes, or this many windows. */
+  ANSWER_BYTES(2 << 20, 1),
+  ANSWER_WINDOWS(256, 2),
+
+  /** However many streams a node reads, each gets this much credit. */
+  MIN_STREAM_CREDIT_BYTES(512 << 10),
+  /** While a lane is stuck the frontier stands still, and an owner's queue shows only in bytes. */
+  LONG_OWNER_QUEUE_BYTES(12 << 20),
+  /** Recent entries do not wait for the node's throttle, but no lane's come faster than this. */
+  LANE_COPY_BYTES_PER_SECOND(4 << 20),
+  /** What the setting {@code copy_mb_per_s} counts as a megabyte. */
+  COPY_MEGABYTE_BYTES(1 << 20),
+  /** So little intake, in the whole cluster, is never the cause of congestion. */
+  MIN_INTAKE_BYTES_PER_SECOND(1 << 20);
+
+  private final int usual;
+  private final int least;
+
+  /** A size that the simulator does not draw. It scales it when one event stands for many. */
+  SizeLimit(int usual) {
+    this(usual, usual);
+  }
+
+  SizeLimit(int usual, int least) {
+    this.usual = usual;
+    this.least = least;
+  }
+
+  public int usual() {
+    return usual;
+  }
+
+  /** The smallest value with which a cluster still keeps up with the simulator's load. */
+  public int least() {
+    return least;
+  }
+}

@@ -1,0 +1,51 @@
+package io.tidemark.binary;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.ClusterCodec;
+import io.tidemark.cluster.KeyHash;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Proposal;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.List;
+
+/**
+ * What a node tells a client of its cluster.
+ *
+ * @param history the changes to the members since it was founded
+ * @param addresses where clients reach each node, removed ones too, by number
+ */
+public record ClusterDirectory(Cluster founding, List<Proposal> history, List<String> addresses) {
+  public Layout layout() {
+    return new Layout(founding).upTo(history);
+  }
+
+  public WireWriter write(WireWriter out) {
+    return ClusterCodec.write(out, founding, founding.settings().toMap())
+        .list(history, (to, change) -> change.writeTo(to))
+        .list(addresses, WireWriter::string);
+  }
+
+  public static ClusterDirectory read(WireReader in) {
+    var directory =
+        new ClusterDirectory(
+            ClusterCodec.read(in), in.list(Proposal::read), in.list(WireReader::string));
+    int joined =
+        directory.history.stream()
+            .mapToInt(
+                one -> one.change() instanceof MemberChange.Join join ? join.nodes().size() : 0)
+            .sum();
+    if (directory.addresses.size() != directory.founding.size() + joined) {
+      throw new MalformedException("The directory needs one address for each node.");
+    }
+    return directory;
+  }
+
+  /** Differs between clusters that were founded to place keys or cut windows differently. */
+  public static long fingerprint(Cluster founding) {
+    WireWriter out = ClusterCodec.write(new WireWriter(), founding, founding.settings().binding());
+    return KeyHash.hash(out.array(), 0, out.size());
+  }
+}

@@ -1,0 +1,100 @@
+package io.tidemark.cluster;
+
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A change to a running cluster. Operators ask for {@link Join} and {@link Leave}; the nodes
+ * themselves follow with {@link Activate} and {@link Retire} when the work is done.
+ */
+public sealed interface MemberChange {
+  /**
+   * A node that is to join.
+   *
+   * @param details whatever the server needs to reach it, such as addresses; the engine reads none
+   */
+  record Joiner(String name, int region, Map<String, String> details) {
+    public Joiner {
+      details = Collections.unmodifiableMap(new TreeMap<>(details));
+    }
+  }
+
+  /**
+   * Gives each new node the next number, as {@link MemberState#JOINING}.
+   *
+   * @param away nodes that should not be among the new lanes' first holders, since a lane starts
+   *     only when all of those are up
+   */
+  record Join(List<Joiner> nodes, List<Integer> away) implements MemberChange {
+    public Join(List<Joiner> nodes) {
+      this(nodes, List.of());
+    }
+  }
+
+  /** Counts the lanes of joining nodes, and gives those nodes their share of the work. */
+  record Activate(List<Integer> nodes) implements MemberChange {}
+
+  /** Takes all work from these nodes. One that is still joining has none, and is removed. */
+  record Leave(List<Integer> nodes) implements MemberChange {}
+
+  /** Removes leaving nodes, whose lanes are closed and whose history is on other nodes. */
+  record Retire(List<ClosedLane> lanes) implements MemberChange {}
+
+  /**
+   * A lane that takes no more entries. {@code reachMicros} is the highest time of anything in it.
+   */
+  record ClosedLane(int lane, long reachMicros) {}
+
+  /** In words, for a log. {@code cluster} must have all the nodes that it names. */
+  default String describe(Cluster cluster) {
+    if (this instanceof Join join) {
+      return join.nodes().stream().map(Joiner::name).toList() + " joining";
+    } else if (this instanceof Activate activate) {
+      return activate.nodes().stream().map(cluster::name).toList() + " active";
+    } else if (this instanceof Leave leave) {
+      return leave.nodes().stream().map(cluster::name).toList() + " leaving";
+    }
+    return ((Retire) this).lanes().stream().map(one -> cluster.name(one.lane())).toList()
+        + " removed";
+  }
+
+  default WireWriter writeTo(WireWriter out) {
+    if (this instanceof Join join) {
+      return writeNodes(out.int8(0).list(join.nodes(), MemberChange::writeJoiner), join.away());
+    } else if (this instanceof Activate activate) {
+      return writeNodes(out.int8(1), activate.nodes());
+    } else if (this instanceof Leave leave) {
+      return writeNodes(out.int8(2), leave.nodes());
+    }
+    return out.int8(3)
+        .list(((Retire) this).lanes(), (to, one) -> to.varint(one.lane()).int64(one.reachMicros()));
+  }
+
+  static MemberChange read(WireReader in) {
+    int type = in.int8();
+    return switch (type) {
+      case 0 -> new Join(in.list(MemberChange::readJoiner), in.list(WireReader::natural));
+      case 1 -> new Activate(in.list(WireReader::natural));
+      case 2 -> new Leave(in.list(WireReader::natural));
+      case 3 -> new Retire(in.list(one -> new ClosedLane(one.natural(), one.int64())));
+      default -> throw new MalformedException("There is no change of type " + type + ".");
+    };
+  }
+
+  private static WireWriter writeNodes(WireWriter out, List<Integer> nodes) {
+    return out.list(nodes, (to, node) -> to.varint(node));
+  }
+
+  private static void writeJoiner(WireWriter out, Joiner joiner) {
+    ClusterCodec.writeMap(out.string(joiner.name()).varint(joiner.region()), joiner.details());
+  }
+
+  private static Joiner readJoiner(WireReader in) {
+    return new Joiner(in.string(), in.natural(), ClusterCodec.readMap(in));
+  }
+}

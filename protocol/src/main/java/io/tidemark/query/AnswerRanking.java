@@ -1,0 +1,51 @@
+package io.tidemark.query;
+
+import io.tidemark.result.Stage;
+import java.util.Comparator;
+
+/** Which of two owners' answers to the same query a reader would rather have. */
+final class AnswerRanking {
+  private AnswerRanking() {}
+
+  /** Whether no other owner, and no more waiting, could improve on the answer. */
+  static boolean settles(Query query, Answer answer) {
+    if (query instanceof Query.Finals finals && answer instanceof Answer.Blocks blocks) {
+      return blocks.nextMicros() > finals.fromMicros();
+    }
+    return query instanceof Query.Busiest || stage(answer) == Stage.FINAL;
+  }
+
+  /** The one nearer to final, or else the one that has seen more events, or else the newer. */
+  static Answer better(Answer older, Answer newer) {
+    Comparator<Answer> order =
+        Comparator.comparing(AnswerRanking::stage).thenComparingLong(AnswerRanking::seen);
+    return order.compare(older, newer) > 0 ? older : newer;
+  }
+
+  private static Stage stage(Answer answer) {
+    if (answer instanceof Answer.OneResult one) {
+      return one.result().stage();
+    }
+    if (answer instanceof Answer.Blocks blocks) {
+      return blocks.blocks().isEmpty() ? Stage.PROVISIONAL : blocks.blocks().get(0).stage();
+    }
+    boolean open =
+        answer instanceof Answer.NotFound
+            || answer instanceof Answer.Found found && !found.isFinal()
+            || answer instanceof Answer.PairPage page && !page.isFinal();
+    return open ? Stage.PROVISIONAL : Stage.FINAL;
+  }
+
+  private static long seen(Answer answer) {
+    if (answer instanceof Answer.OneResult one) {
+      return one.result().totals().count() + one.result().totals().signals();
+    }
+    if (answer instanceof Answer.Blocks blocks) {
+      return blocks.blocks().stream().mapToLong(block -> block.bytes().length).sum();
+    }
+    if (answer instanceof Answer.PairPage page) {
+      return page.pairs().size();
+    }
+    return answer instanceof Answer.NotFound ? 0 : 1;
+  }
+}

@@ -1,0 +1,79 @@
+package io.tidemark.query;
+
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** One partition's provisional results, for a {@link Subscription}. */
+final class ChangesPoller {
+  private static final long WAIT_MICROS = Micros.SECOND;
+
+  /** A busy partition always has news; this keeps it from being asked without a break. */
+  private static final long PERIOD_MICROS = 50 * Micros.MILLI;
+
+  private final Subscription subscription;
+  private final HedgedReads reads;
+  private final Loop loop;
+  private final FinalsPoller finals;
+  private final Deque<ResultBlock> undelivered = new ArrayDeque<>();
+  private int owner;
+  private long token;
+  private long askedAtMicros;
+  private Cancellable pending;
+
+  ChangesPoller(Subscription subscription, HedgedReads reads, FinalsPoller finals) {
+    this.subscription = subscription;
+    this.reads = reads;
+    this.loop = reads.loop();
+    this.finals = finals;
+  }
+
+  void ask() {
+    Query.Finals wanted = finals.query();
+    var query =
+        new Query.Changes(wanted.partition(), token, wanted.keys(), wanted.stage() == Stage.FINAL);
+    askedAtMicros = loop.nowMicros();
+    pending = reads.ask(query, WAIT_MICROS, WAIT_MICROS + HedgedReads.HEDGE_MICROS, this::onAnswer);
+  }
+
+  private void onAnswer(Answer answer) {
+    pending = null;
+    if (answer instanceof Answer.Changes changes) {
+      owner = changes.owner();
+      token = changes.token();
+      undelivered.addAll(changes.blocks());
+      subscription.countUndelivered(ResultBlock.bytesOf(changes.blocks()));
+    }
+    deliver();
+    subscription.onAnswer();
+  }
+
+  void wake() {
+    loop.execute(this::deliver);
+  }
+
+  private void deliver() {
+    while (subscription.isFlowing() && !undelivered.isEmpty()) {
+      ResultBlock block = undelivered.remove();
+      subscription.countUndelivered(-block.memoryBytes());
+      if (block.window() >= finals.nextMicros()
+          && block.stage().compareTo(finals.query().stage()) < 0) {
+        subscription.listener().onProvisional(block, owner);
+      }
+    }
+    if (subscription.isFlowing() && pending == null) {
+      pending =
+          loop.schedule(Math.max(0, askedAtMicros + PERIOD_MICROS - loop.nowMicros()), this::ask);
+    }
+  }
+
+  void cancel() {
+    if (pending != null) {
+      pending.cancel();
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.tidemark.query;
+
+import io.tidemark.result.ResultBlock;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** One partition's finals, for a {@link Subscription}: each answer says what to ask for next. */
+final class FinalsPoller {
+  /** The first window may be about to end, however long windows are. */
+  private static final long FIRST_TIMEOUT_MICROS = Micros.SECOND;
+
+  private final Subscription subscription;
+  private final HedgedReads reads;
+  private final Loop loop;
+  private final long window;
+  private final Deque<ResultBlock> undelivered = new ArrayDeque<>();
+  private Query.Finals query;
+  private int owner;
+  private Cancellable asking;
+  private long askedAtMicros;
+
+  /** When a window's final usually arrives: on the loop's clock, less the window's end. */
+  private long usualLagMicros = Micros.NEVER;
+
+  /** Whether the last answer was waited for. If not, it was old, and says little of the next. */
+  private boolean waited;
+
+  FinalsPoller(Subscription subscription, HedgedReads reads, Query.Finals first) {
+    this.subscription = subscription;
+    this.reads = reads;
+    this.loop = reads.loop();
+    this.window = reads.layout().settings().windowMicros();
+    this.query = first;
+  }
+
+  Query.Finals query() {
+    return query;
+  }
+
+  /** The first window that has not been delivered. */
+  long nextMicros() {
+    return undelivered.isEmpty() ? query.fromMicros() : undelivered.peek().window();
+  }
+
+  void ask() {
+    askedAtMicros = loop.nowMicros();
+    long dueIn =
+        usualLagMicros == Micros.NEVER
+            ? Math.min(window, FIRST_TIMEOUT_MICROS)
+            : usualLagMicros + query.fromMicros() + window - askedAtMicros;
+    asking =
+        reads.ask(
+            query,
+            Micros.NEVER,
+            waited ? dueIn : Math.min(dueIn, HedgedRead.SLICE_MICROS),
+            this::onAnswer);
+  }
+
+  void askIfIdle() {
+    if (asking == null && undelivered.isEmpty() && subscription.mayAskFor(query.fromMicros())) {
+      ask();
+    }
+  }
+
+  private void onAnswer(Answer answer) {
+    asking = null;
+    if (!(answer instanceof Answer.Blocks blocks)) {
+      subscription.end(answer);
+      return;
+    }
+    // Down at once and up slowly, so that one late window does not become the usual.
+    long lag = loop.nowMicros() - blocks.nextMicros();
+    usualLagMicros = Math.min(lag, usualLagMicros + (lag - usualLagMicros) / 16);
+    waited = loop.nowMicros() - askedAtMicros > HedgedRead.SLICE_MICROS;
+    owner = blocks.owner();
+    undelivered.addAll(blocks.blocks());
+    subscription.countUndelivered(ResultBlock.bytesOf(blocks.blocks()));
+    query = new Query.Finals(query.partition(), blocks.nextMicros(), query.stage(), query.keys());
+    deliver();
+    subscription.onAnswer();
+  }
+
+  void wake() {
+    loop.execute(this::deliver);
+  }
+
+  private void deliver() {
+    while (subscription.isFlowing() && !undelivered.isEmpty()) {
+      ResultBlock block = undelivered.remove();
+      subscription.countUndelivered(-block.memoryBytes());
+      subscription.listener().onFinal(block, owner);
+    }
+    subscription.onProgress();
+    askIfIdle();
+  }
+
+  void cancel() {
+    if (asking != null) {
+      asking.cancel();
+    }
+  }
+}

@@ -1,0 +1,399 @@
+package io.tidemark.query;
+
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** One query on its way round a partition's owners. See {@link HedgedReads#ask}. */
+final class HedgedRead implements Cancellable {
+  /** A long wait is asked in slices, so that a lost ask or a dead owner shows. */
+  static final long SLICE_MICROS = 2 * Micros.SECOND;
+
+  private static final long SILENCE_MICROS = 500 * Micros.MILLI;
+  private static final long PAUSE_MICROS = 100 * Micros.MILLI;
+  private static final long GIVE_UP_MICROS = 4 * Micros.SECOND;
+
+  /** A second owner is asked in time for its final to come this much after the usual. */
+  private static final long HEDGE_MARGIN_MICROS = 30 * Micros.MILLI;
+
+  /** An overdue ask is repeated but not withdrawn: its answer may only be large, or slow. */
+  private static final int OPEN_ASKS = 4;
+
+  /** How far the search has come for stand-ins and for owners that the layout does not show. */
+  private enum Search {
+    NOT_NEEDED,
+    FIRST_ASK,
+    GOING_ON
+  }
+
+  private final HedgedReads reads;
+  private final Loop loop;
+  private final NodeBackoff backoff;
+  private final Query query;
+  private final long deadlineMicros;
+  private final Consumer<Answer> reply;
+  private final List<OwnerAttempt> attempts = new ArrayList<>();
+
+  /** Any owner but the last one asked answers a token at once, so such a race proves nothing. */
+  private final boolean races;
+
+  private long dueAtMicros;
+  private int started;
+  private int provisionalAnswers;
+  private Answer best;
+  private Answer.Removed removed;
+  private String trouble = "None answered in time.";
+  private Cancellable hedge = Cancellable.NOTHING;
+  private Cancellable end = Cancellable.NOTHING;
+  private Cancellable relocation = Cancellable.NOTHING;
+  private Search search = Search.NOT_NEEDED;
+  private boolean finished;
+
+  HedgedRead(HedgedReads reads, Query query, long waitMicros, Consumer<Answer> reply) {
+    this.reads = reads;
+    this.loop = reads.loop();
+    this.backoff = reads.backoff();
+    this.query = query;
+    this.deadlineMicros = loop.nowMicros() + waitMicros;
+    this.reply = reply;
+    this.races = !(query instanceof Query.Changes);
+    addAttempts();
+  }
+
+  /** Adds the owners that have no leg yet, to be asked next. Returns whether there were any. */
+  private boolean addAttempts() {
+    List<OwnerAttempt> fresh =
+        reads.owners(query, races ? backoff::isResting : backoff::contains).stream()
+            .filter(node -> attempts.stream().noneMatch(attempt -> attempt.node == node))
+            .map(node -> new OwnerAttempt(node))
+            .toList();
+    return attempts.addAll(started, fresh);
+  }
+
+  void start(long dueInMicros) {
+    if (waitLeftMicros() < Micros.NEVER / 2) {
+      end = loop.schedule(waitLeftMicros() + GIVE_UP_MICROS, this::settleForLess);
+    }
+    dueAtMicros = loop.nowMicros() + dueInMicros;
+    widen();
+    searchIfAnOwnerHasFailed();
+  }
+
+  /** A stand-in is usually beside the owner that failed, and so quicker than the other owners. */
+  private void searchIfAnOwnerHasFailed() {
+    if (query instanceof Query.Finals && reads.directory().lacksStandIn(query.partition())) {
+      startSearch();
+    }
+  }
+
+  /** Asks one more owner. A suspect is never asked alone, so trying it again costs no time. */
+  private void widen() {
+    hedge.cancel();
+    while (started < attempts.size()) {
+      OwnerAttempt attempt = attempts.get(started++);
+      attempt.ask();
+      if (!races || !backoff.contains(attempt.node)) {
+        hedge = loop.schedule(nextAskAt(attempt) - loop.nowMicros(), this::onHedge);
+        return;
+      }
+    }
+    startSearch();
+  }
+
+  /**
+   * If the answer is late, the other owners may be gone too, so the search does not wait for them.
+   */
+  private void onHedge() {
+    if (loop.nowMicros() >= dueAtMicros + HedgedReads.HEDGE_MICROS) {
+      startSearch();
+    }
+    widen();
+  }
+
+  private void startSearch() {
+    if (search == Search.NOT_NEEDED) {
+      search = Search.FIRST_ASK;
+      locate(OwnerDirectory.LOCATE_PERIOD_MICROS);
+    }
+  }
+
+  /** Asks who computes the partition, again and again while the read lasts, but ever less often. */
+  private void locate(long pauseMicros) {
+    reads
+        .directory()
+        .locate(
+            query.partition(),
+            () -> {
+              if (finished) {
+                return;
+              }
+              search = Search.GOING_ON;
+              relocation =
+                  loop.schedule(pauseMicros, () -> locate(Math.min(2 * pauseMicros, SLICE_MICROS)));
+              if (addAttempts()) {
+                widen();
+              } else if (attempts.stream().allMatch(attempt -> attempt.done)) {
+                settleForLess();
+              }
+            });
+  }
+
+  /**
+   * A window waits for hundreds of owners, so one of them is often late. A far owner would come too
+   * late if it were asked only then, so for a final that is not due yet, the second stands by. A
+   * suspect does not count as one of the two.
+   */
+  private long nextAskAt(OwnerAttempt last) {
+    long soonest = loop.nowMicros() + reads.roundTripMicros(last.node);
+    boolean alone =
+        attempts.subList(0, started).stream()
+            .allMatch(
+                attempt -> attempt == last || attempt.declined || backoff.contains(attempt.node));
+    if (races && alone && attempts.size() > started && dueAtMicros > soonest) {
+      OwnerAttempt second =
+          attempts.subList(started, attempts.size()).stream()
+              .filter(attempt -> !backoff.contains(attempt.node))
+              .findFirst()
+              .orElse(attempts.get(started));
+      return Math.max(
+          loop.nowMicros(), dueAtMicros + HEDGE_MARGIN_MICROS - reads.roundTripMicros(second.node));
+    }
+    return Math.max(dueAtMicros, soonest) + HedgedReads.HEDGE_MICROS;
+  }
+
+  private void onAnswer(OwnerAttempt attempt, Answer answer) {
+    attempt.declined = false;
+    if (answer instanceof Answer.Missing missing) {
+      onDeclined(attempt, missing.detail(), missing.owners());
+    } else if (answer instanceof Answer.Owners owners) {
+      onDeclined(attempt, "It does not compute that partition.", owners.nodes());
+    } else if (answer instanceof Answer.Unavailable unavailable) {
+      trouble = reads.layout().cluster().name(attempt.node) + ": " + unavailable.detail();
+      onFailure(attempt);
+    } else if (answer instanceof Answer.Removed gone) {
+      onRemoved(attempt, gone);
+      return;
+    } else if (AnswerRanking.settles(query, answer)) {
+      attempts.subList(0, attempts.indexOf(attempt)).stream()
+          .filter(one -> !one.declined)
+          .forEach(OwnerAttempt::onOtherAnsweredFirst);
+      if (races) {
+        backoff.succeeded(attempt.node);
+        // An owner that stands by is heard out too, or its death would show only when it is needed.
+        attempts.subList(attempts.indexOf(attempt) + 1, started).stream()
+            .filter(OwnerAttempt::isStandingBy)
+            .forEach(OwnerAttempt::onOtherAnsweredFirst);
+      }
+      finish(answer);
+      return;
+    } else {
+      best = best == null ? answer : AnswerRanking.better(best, answer);
+    }
+    if (waitLeftMicros() > 0) {
+      attempt.askAgainSoon();
+    } else if (answer instanceof Answer.NotFound) {
+      // Only an owner that is up to date says this, so it needs no second opinion.
+      settleForLess();
+    } else if (!attempt.done) {
+      onLastAnswer(attempt, !attempt.declined && !(answer instanceof Answer.Unavailable));
+    }
+  }
+
+  /**
+   * The node is well, so it is no suspect. It only lacks what is asked for, and may soon have it.
+   */
+  private void onDeclined(OwnerAttempt attempt, String detail, List<Integer> owners) {
+    trouble = reads.layout().cluster().name(attempt.node) + ": " + detail;
+    attempt.declined = true;
+    reads.directory().learn(query.partition(), attempt.node, owners);
+    if (addAttempts() || attempt == attempts.get(started - 1)) {
+      widen();
+    }
+  }
+
+  private void onFailure(OwnerAttempt attempt) {
+    backoff.failed(attempt.node);
+    if (attempt == attempts.get(started - 1)) {
+      widen();
+    }
+    searchIfAnOwnerHasFailed();
+  }
+
+  /** Owners remove windows at different times, and one with a new disk never had the old ones. */
+  private void onRemoved(OwnerAttempt attempt, Answer.Removed gone) {
+    attempt.done = true;
+    attempt.timer.cancel();
+    removed = removed != null && removed.oldestWindow() < gone.oldestWindow() ? removed : gone;
+    if (attempts.stream().allMatch(other -> other.done)) {
+      settleForLess();
+      return;
+    }
+    widen();
+    attempt.timer =
+        loop.schedule(
+            GIVE_UP_MICROS,
+            () -> {
+              if (best == null) {
+                settleForLess();
+              }
+            });
+  }
+
+  /** One owner may be cut off without knowing it, so a provisional answer gets a second opinion. */
+  private void onLastAnswer(OwnerAttempt attempt, boolean isOpinion) {
+    attempt.done = true;
+    attempt.timer.cancel();
+    if (isOpinion) {
+      provisionalAnswers++;
+    }
+    Optional<OwnerAttempt> hope =
+        attempts.stream()
+            .filter(
+                other -> !other.done && (provisionalAnswers == 0 || !backoff.isResting(other.node)))
+            .findFirst();
+    if (hope.isEmpty() && provisionalAnswers == 0 && search != Search.GOING_ON) {
+      startSearch();
+    } else if (provisionalAnswers == 2 || hope.isEmpty()) {
+      settleForLess();
+    } else if (isOpinion) {
+      if (attempts.indexOf(hope.get()) >= started) {
+        widen();
+      }
+      end.cancel();
+      end =
+          loop.schedule(
+              reads.roundTripMicros(hope.get().node) + HedgedReads.HEDGE_MICROS,
+              () -> {
+                backoff.failed(hope.get().node);
+                settleForLess();
+              });
+    }
+  }
+
+  private void settleForLess() {
+    best = best == null ? removed : best;
+    finish(
+        best != null
+            ? best
+            : new Answer.Unavailable(
+                "No owner of partition %d can answer now; try again. %s"
+                    .formatted(query.partition(), trouble)));
+  }
+
+  private void finish(Answer answer) {
+    cancel();
+    reply.accept(answer);
+  }
+
+  @Override
+  public void cancel() {
+    finished = true;
+    relocation.cancel();
+    hedge.cancel();
+    end.cancel();
+    attempts.stream().filter(attempt -> !attempt.trailing).forEach(OwnerAttempt::withdraw);
+  }
+
+  private long waitLeftMicros() {
+    return Math.max(0, deadlineMicros - loop.nowMicros());
+  }
+
+  /** The asks to one owner. */
+  private final class OwnerAttempt {
+    private final int node;
+    private final Deque<Cancellable> open = new ArrayDeque<>(OPEN_ASKS);
+    private Cancellable timer = Cancellable.NOTHING;
+    private long askedAtMicros;
+    private boolean done;
+
+    /** Its last answer was that it does not have what is asked for. */
+    private boolean declined;
+
+    /** It has lost the race, but is not late yet. */
+    private boolean trailing;
+
+    OwnerAttempt(int node) {
+      this.node = node;
+    }
+
+    void ask() {
+      if (open.size() == OPEN_ASKS) {
+        open.remove().cancel();
+      }
+      long wait = Math.min(waitLeftMicros(), SLICE_MICROS);
+      askedAtMicros = loop.nowMicros();
+      long extra = query instanceof Query.FindEvent ? Query.FindEvent.CONFIRMATION_MICROS : 0;
+      timer =
+          loop.schedule(
+              wait + extra + reads.roundTripMicros(node) + SILENCE_MICROS, this::onSilence);
+      // An asker may reply before it returns, and nothing here expects that.
+      open.add(
+          reads
+              .querySender()
+              .ask(node, query, wait, answer -> loop.execute(() -> deliver(answer))));
+    }
+
+    private void deliver(Answer answer) {
+      if (!finished) {
+        onAnswer(this, answer);
+      } else if (trailing && AnswerRanking.settles(query, answer)) {
+        backoff.succeeded(node);
+        trailing = false;
+        withdraw();
+      }
+    }
+
+    /** Whether it was asked for a final before that was due, and can still answer in time. */
+    boolean isStandingBy() {
+      return !declined
+          && !done
+          && askedAtMicros < dueAtMicros
+          && loop.nowMicros() < dueAtMicros + HEDGE_MARGIN_MICROS;
+    }
+
+    /** Only an owner that is really late becomes a suspect: other reads avoid those too. */
+    void onOtherAnsweredFirst() {
+      long timeLeft = dueAtMicros + HedgedReads.HEDGE_MICROS - loop.nowMicros();
+      timer.cancel();
+      trailing = timeLeft > 0;
+      if (trailing) {
+        timer = loop.schedule(Math.min(timeLeft, HedgedReads.HEDGE_MICROS), this::failed);
+      } else {
+        failed();
+      }
+    }
+
+    private void failed() {
+      backoff.failed(node);
+      reads.directory().locate(query.partition(), () -> {});
+      trailing = false;
+      withdraw();
+    }
+
+    private void onSilence() {
+      onFailure(this);
+      ask();
+    }
+
+    void askAgainSoon() {
+      timer.cancel();
+      timer =
+          loop.schedule(
+              Math.min(
+                  waitLeftMicros(), Math.max(0, askedAtMicros + PAUSE_MICROS - loop.nowMicros())),
+              this::ask);
+    }
+
+    void withdraw() {
+      timer.cancel();
+      open.forEach(Cancellable::cancel);
+      open.clear();
+    }
+  }
+}

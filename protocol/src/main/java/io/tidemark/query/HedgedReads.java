@@ -1,0 +1,131 @@
+package io.tidemark.query;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+
+/**
+ * Gets a query answered by whichever of its partition's owners can: the quickest first, and the
+ * others as soon as that one fails or falls silent. Use it only on its loop.
+ */
+public final class HedgedReads {
+  /** How much later than expected an owner may be before the next is asked too. */
+  static final long HEDGE_MICROS = 250 * Micros.MILLI;
+
+  private final Supplier<Layout> layout;
+  private final int region;
+  private final int self;
+  private final QuerySender querySender;
+  private final Loop loop;
+  private final NodeBackoff backoff;
+  private final OwnerDirectory directory;
+
+  /** For a client in {@code region}. {@code layout} gives the newest that it knows. */
+  public HedgedReads(Supplier<Layout> layout, int region, QuerySender querySender, Loop loop) {
+    this(layout, region, -1, querySender, loop);
+  }
+
+  private HedgedReads(
+      Supplier<Layout> layout, int region, int self, QuerySender querySender, Loop loop) {
+    this.layout = layout;
+    this.region = region;
+    this.self = self;
+    this.querySender = querySender;
+    this.loop = loop;
+    this.backoff = new NodeBackoff(loop);
+    this.directory = new OwnerDirectory(this, self, region);
+  }
+
+  /** For a node, which asks itself first when it is an owner. */
+  public static HedgedReads at(
+      int node, Supplier<Layout> layout, QuerySender querySender, Loop loop) {
+    return new HedgedReads(layout, layout.get().cluster().region(node), node, querySender, loop);
+  }
+
+  /**
+   * Replies once, in a later turn: with the first final answer, or after the wait with the better
+   * of two owners' provisional ones, or a few seconds after that with {@link Answer.Unavailable}.
+   */
+  public Cancellable ask(Query query, long waitMicros, Consumer<Answer> reply) {
+    return ask(query, waitMicros, 0, reply);
+  }
+
+  /**
+   * The same, for an answer that is not due for {@code dueInMicros}, so that silence means nothing.
+   */
+  Cancellable ask(Query query, long waitMicros, long dueInMicros, Consumer<Answer> reply) {
+    HedgedRead read = new HedgedRead(this, query, waitMicros, reply);
+    read.start(dueInMicros);
+    return read;
+  }
+
+  public Layout layout() {
+    return layout.get();
+  }
+
+  /** The owner that is asked first while all are well, but by a subscription. */
+  public int nearestOwner(int partition) {
+    return owners(partition, node -> false, this::roundTripMicros).get(0);
+  }
+
+  /** The owner that a subscription asks first for finals, while all are well. */
+  public int soonestOwner(int partition) {
+    return owners(partition, node -> false, this::finalArrivesMicros).get(0);
+  }
+
+  QuerySender querySender() {
+    return querySender;
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  OwnerDirectory directory() {
+    return directory;
+  }
+
+  NodeBackoff backoff() {
+    return backoff;
+  }
+
+  long roundTripMicros(int node) {
+    Cluster cluster = layout().cluster();
+    return node == self ? 0 : cluster.regions().roundTripMicros(region, cluster.region(node));
+  }
+
+  /**
+   * The owners and stand-ins that could answer, quickest first, but with those to be avoided at the
+   * end. A subscription waits for news from all regions, which may reach the nearest owner last.
+   */
+  List<Integer> owners(Query query, Predicate<Integer> avoided) {
+    ToLongFunction<Integer> waitMicros = this::roundTripMicros;
+    if (query instanceof Query.Finals) {
+      waitMicros = this::finalArrivesMicros;
+    } else if (query instanceof Query.Changes) {
+      // A change may just miss one poll, and then waits for the next to arrive.
+      waitMicros = node -> finalArrivesMicros(node) + roundTripMicros(node) / 2;
+    }
+    return owners(query.partition(), avoided, waitMicros);
+  }
+
+  private long finalArrivesMicros(int owner) {
+    return layout().fedAfterMicros(owner) + roundTripMicros(owner) / 2;
+  }
+
+  private List<Integer> owners(
+      int partition, Predicate<Integer> avoided, ToLongFunction<Integer> waitMicros) {
+    return directory
+        .owners(partition)
+        .sorted(Comparator.<Integer, Boolean>comparing(avoided::test).thenComparingLong(waitMicros))
+        .toList();
+  }
+}

@@ -1,0 +1,114 @@
+package io.tidemark.wire;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+
+/** Appends little-endian numbers, varints and strings to a growing array. */
+public final class WireWriter {
+  private byte[] bytes;
+  private int size;
+
+  public WireWriter() {
+    this(64);
+  }
+
+  public WireWriter(int capacity) {
+    bytes = new byte[capacity];
+  }
+
+  public WireWriter int8(int value) {
+    reserve(1);
+    bytes[size++] = (byte) value;
+    return this;
+  }
+
+  public WireWriter bool(boolean value) {
+    return int8(value ? 1 : 0);
+  }
+
+  public WireWriter int32(int value) {
+    reserve(4);
+    LittleEndian.setInt(bytes, size, value);
+    size += 4;
+    return this;
+  }
+
+  public WireWriter int64(long value) {
+    reserve(8);
+    LittleEndian.setLong(bytes, size, value);
+    size += 8;
+    return this;
+  }
+
+  /** Seven bits to a byte: short for small values that are not negative. */
+  public WireWriter varint(long value) {
+    reserve(10);
+    for (; (value & ~0x7FL) != 0; value >>>= 7) {
+      bytes[size++] = (byte) (value | 0x80);
+    }
+    bytes[size++] = (byte) value;
+    return this;
+  }
+
+  /** Short for small values of either sign. */
+  public WireWriter zigzag(long value) {
+    return varint(value << 1 ^ value >> 63);
+  }
+
+  public WireWriter raw(byte[] source, int offset, int length) {
+    reserve(length);
+    System.arraycopy(source, offset, bytes, size, length);
+    size += length;
+    return this;
+  }
+
+  public WireWriter raw(byte[] source) {
+    return raw(source, 0, source.length);
+  }
+
+  /** The length, then the bytes. */
+  public WireWriter bytes(byte[] source) {
+    return varint(source.length).raw(source);
+  }
+
+  public WireWriter string(String value) {
+    return bytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** A string that may be null. */
+  public WireWriter optional(String value) {
+    return value == null ? bool(false) : bool(true).string(value);
+  }
+
+  /** The number of items, then each. */
+  public <T> WireWriter list(Collection<T> items, BiConsumer<WireWriter, T> item) {
+    varint(items.size());
+    items.forEach(each -> item.accept(this, each));
+    return this;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** The live array, valid up to {@link #size} and until the next write. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  private void reserve(int length) {
+    if (length > bytes.length - size) {
+      bytes = Arrays.copyOf(bytes, Math.max(size + length, bytes.length * 2));
+    }
+  }
+}

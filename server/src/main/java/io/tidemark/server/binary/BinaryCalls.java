@@ -1,0 +1,251 @@
+package io.tidemark.server.binary;
+
+import io.tidemark.binary.ClusterDirectory;
+import io.tidemark.binary.Frame;
+import io.tidemark.binary.ReceiptCodec;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.event.Receipt;
+import io.tidemark.query.Answer;
+import io.tidemark.query.AnswerCodec;
+import io.tidemark.query.Query;
+import io.tidemark.query.QueryCodec;
+import io.tidemark.server.limits.Lease;
+import io.tidemark.server.limits.LimitException;
+import io.tidemark.server.limits.Resource;
+import io.tidemark.server.runtime.Caller;
+import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.server.runtime.Permission;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+
+/** Serves one greeted client's calls, on the node's loop. */
+final class BinaryCalls {
+  private static final int MAX_OPEN_ASKS = 10_000;
+  private static final long MAX_WAIT_MICROS = 60 * Micros.SECOND;
+
+  /** How long after its wait a forwarded ask is taken as lost. */
+  private static final long SILENCE_MICROS = 10 * Micros.SECOND;
+
+  /** The memory that a receipt of an event's own takes, and a key that a query names. */
+  private static final int RECEIPT_BYTES = 128;
+
+  private static final int KEY_BYTES = 104;
+
+  private final NodeContext node;
+  private final ClientChannel client;
+  private final Caller caller;
+  private final Executor inTurn;
+  private final Map<Long, Cancellable> asks = new HashMap<>();
+
+  BinaryCalls(NodeContext node, ClientChannel client, Caller caller, CallScheduler scheduler) {
+    this.inTurn = task -> scheduler.submit(caller, task);
+    this.node = node;
+    this.client = client;
+    this.caller = caller;
+  }
+
+  Caller caller() {
+    return caller;
+  }
+
+  /** A bad call gets an error of its own, and harms no other. {@code lease} is on the frame. */
+  void serve(Frame type, long call, WireReader body, Lease lease) {
+    try {
+      Optional<Permission> lacking = rightFor(type).filter(permission -> !caller.may(permission));
+      if (lacking.isPresent()) {
+        client.sendError(
+            call,
+            Frame.ErrorCode.FORBIDDEN,
+            "%s needs a token with the right to %s."
+                .formatted(type, lacking.get().name().toLowerCase(Locale.ROOT)));
+      } else if (type == Frame.SUBMIT) {
+        submit(call, body, lease);
+        return;
+      } else {
+        serveAtOnce(type, call, body);
+      }
+    } catch (MalformedException e) {
+      client.sendError(
+          call,
+          Frame.ErrorCode.MALFORMED,
+          "The %s frame can't be read, and was ignored. %s".formatted(type, e.getMessage()));
+    }
+    lease.close();
+    client.finish(body.array());
+  }
+
+  /** Empty if any known token will do. A frame that is not listed here is never served. */
+  private static Optional<Permission> rightFor(Frame type) {
+    return switch (type) {
+      case SUBMIT -> Optional.of(Permission.SEND);
+      case HOLD, LIFT -> Optional.of(Permission.HOLD);
+      case ASK -> Optional.of(Permission.READ);
+      case DESCRIBE, CANCEL -> Optional.empty();
+      default -> throw new MalformedException("A client may not send it now.");
+    };
+  }
+
+  private void serveAtOnce(Frame type, long call, WireReader body) {
+    switch (type) {
+      case DESCRIBE -> client.send(Frame.DIRECTORY, call, directory().write(new WireWriter()));
+      case ASK -> ask(call, body);
+      case CANCEL -> withdraw(call);
+      case HOLD -> hold(call, body.string(), body.int64(), body.bool());
+      case LIFT ->
+          client.send(
+              Frame.LIFTED,
+              call,
+              new WireWriter().bool(node.service().liftHold(body.string(), caller.name())));
+      default -> throw new IllegalStateException(type + " has a right, but nothing serves it.");
+    }
+  }
+
+  private void submit(long call, WireReader body, Lease lease) {
+    int ownReceipts =
+        node.service()
+            .submit(
+                body.array(),
+                body.position(),
+                body.remaining(),
+                receipts -> {
+                  client.send(Frame.RECEIPTS, call, ReceiptCodec.write(new WireWriter(), receipts));
+                  lease.close();
+                  client.finish(body.array());
+                });
+    lease.charge(Resource.REQUEST_BYTES, (long) RECEIPT_BYTES * ownReceipts);
+  }
+
+  private void hold(long call, String name, long wantedMicros, boolean orFrontier) {
+    long from = orFrontier ? Math.max(wantedMicros, node.service().promisedMicros()) : wantedMicros;
+    Receipt.Refused refused = node.service().hold(name, from, caller.name());
+    WireWriter reply = new WireWriter().bool(refused != null);
+    client.send(
+        Frame.HELD,
+        call,
+        refused == null ? reply.int64(from) : ReceiptCodec.writeRefused(reply, refused));
+  }
+
+  private void ask(long call, WireReader body) {
+    if (!client.isOpen()) {
+      return;
+    }
+    int length = body.remaining();
+    if (length > Frame.MAX_ASK_BYTES) {
+      throw new MalformedException(
+          "It has %d bytes; the limit is %d. Name fewer keys."
+              .formatted(length, Frame.MAX_ASK_BYTES));
+    }
+    int owner = body.below(cluster().size());
+    long waitMicros = body.varint();
+    Query query = QueryCodec.read(body);
+    withdraw(call);
+    if (asks.size() >= MAX_OPEN_ASKS) {
+      answer(
+          call,
+          new Answer.Unavailable(
+              "This connection has "
+                  + MAX_OPEN_ASKS
+                  + " open asks, its limit. Wait for some answers."));
+      return;
+    }
+    Lease lease = client.newLease();
+    try {
+      lease.take(Resource.QUERIES, 1);
+      lease.take(Resource.REQUEST_BYTES, length + (long) KEY_BYTES * keysNamedBy(query));
+    } catch (LimitException full) {
+      lease.close();
+      answer(call, new Answer.Unavailable(full.getMessage()));
+      return;
+    }
+    long wait = Math.max(0, Math.min(waitMicros, MAX_WAIT_MICROS));
+    Cancellable timeout =
+        node.host()
+            .loop()
+            .schedule(
+                wait + SILENCE_MICROS,
+                () ->
+                    answer(
+                        call,
+                        new Answer.Unavailable(
+                            cluster().name(owner) + " did not answer. Ask another owner.")));
+    Cancellable release =
+        () -> {
+          timeout.cancel();
+          lease.close();
+        };
+    asks.put(call, release);
+    Cancellable asked =
+        node.service()
+            .querySender(caller.name())
+            .ask(owner, query, wait, answer -> answer(call, answer));
+    // Replaced rather than put, because the owner may have replied already.
+    asks.replace(
+        call,
+        () -> {
+          release.cancel();
+          asked.cancel();
+        });
+  }
+
+  private static int keysNamedBy(Query query) {
+    if (query instanceof Query.Finals finals) {
+      return finals.keys().keys().size();
+    }
+    return query instanceof Query.Changes changes ? changes.keys().keys().size() : 0;
+  }
+
+  private void answer(long call, Answer answer) {
+    withdraw(call);
+    Answer sent =
+        client.isFarBehind()
+            ? new Answer.Unavailable(
+                "The client is not reading its answers. Read them, and ask again.")
+            : answer;
+    int bytes = AnswerCodec.capacityFor(sent);
+    try {
+      client.sendIfRoom(
+          Frame.ANSWER, call, bytes, () -> AnswerCodec.write(new WireWriter(bytes), sent), inTurn);
+    } catch (LimitException full) {
+      Answer why = new Answer.Unavailable(full.getMessage());
+      client.send(Frame.ANSWER, call, AnswerCodec.write(new WireWriter(), why));
+    }
+  }
+
+  private void withdraw(long call) {
+    Objects.requireNonNullElse(asks.remove(call), Cancellable.NOTHING).cancel();
+  }
+
+  /** Ends every open ask, so that the client asks elsewhere while this node shuts down. */
+  void sendReadersAway() {
+    Answer why = new Answer.Unavailable("This node is shutting down. Ask another.");
+    List.copyOf(asks.keySet()).forEach(call -> answer(call, why));
+  }
+
+  void withdrawAll() {
+    List.copyOf(asks.keySet()).forEach(this::withdraw);
+  }
+
+  private ClusterDirectory directory() {
+    Layout layout = node.host().layout();
+    return new ClusterDirectory(
+        layout.founding(),
+        layout.history(),
+        IntStream.range(0, layout.cluster().size()).mapToObj(node::clientAddress).toList());
+  }
+
+  private Cluster cluster() {
+    return node.host().layout().cluster();
+  }
+}

@@ -1,0 +1,238 @@
+package io.tidemark.server.binary;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.tidemark.binary.ClusterDirectory;
+import io.tidemark.binary.Frame;
+import io.tidemark.binary.Welcome;
+import io.tidemark.server.limits.Lease;
+import io.tidemark.server.limits.LimitException;
+import io.tidemark.server.limits.Resource;
+import io.tidemark.server.runtime.Caller;
+import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.server.runtime.Permission;
+import io.tidemark.server.runtime.PipelineEvent;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Cuts one connection into frames, checks its hello, and hands the rest to {@link BinaryCalls}. */
+final class BinarySession extends ByteToMessageDecoder {
+  private static final Logger LOG = LoggerFactory.getLogger(BinarySession.class);
+
+  /** A frame's type and call. */
+  private static final int MAX_HEADER_BYTES = 11;
+
+  /** A longer frame gets its whole array only once this much of it has really come. */
+  private static final int FIRST_BYTES = 256 << 10;
+
+  private final NodeContext node;
+  private final ClientChannel client;
+  private final CallScheduler scheduler;
+  private boolean magicRead;
+  private boolean closing;
+  private BinaryCalls calls;
+
+  /** The frame that is arriving, and the lease on it. Both are null if it is being skipped. */
+  private byte[] frame;
+
+  private Lease lease;
+  private int frameBytes;
+  private int missingBytes;
+  private boolean frameEnded;
+
+  BinarySession(NodeContext node, ClientChannel client, CallScheduler scheduler) {
+    this.scheduler = scheduler;
+    this.node = node;
+    this.client = client;
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    if (closing || !context.channel().isOpen()) {
+      in.skipBytes(in.readableBytes());
+    } else if (in.readableBytes() >= Integer.BYTES && !magicRead) {
+      magicRead = true;
+      in.skipBytes(Integer.BYTES);
+    } else {
+      try {
+        if (missingBytes > 0) {
+          continueFrame(in);
+        } else if (in.readableBytes() >= Integer.BYTES) {
+          beginFrame(in);
+        }
+      } catch (MalformedException e) {
+        closeWithError(Frame.ErrorCode.MALFORMED, "The frame can't be read. " + e.getMessage());
+      }
+    }
+  }
+
+  /** Makes room for the whole frame before any of it is kept, or refuses its call. */
+  private void beginFrame(ByteBuf in) {
+    long length = in.getUnsignedIntLE(in.readerIndex());
+    int limit = calls == null ? Frame.MAX_HELLO_BYTES : Frame.MAX_REQUEST_BYTES;
+    int headerBytes = (int) Math.min(length, MAX_HEADER_BYTES);
+    if (length > limit) {
+      closeWithError(
+          Frame.ErrorCode.TOO_LARGE,
+          "The frame has %d bytes; the limit is %d. Send smaller ones.".formatted(length, limit));
+    } else if (in.readableBytes() >= Integer.BYTES + headerBytes) {
+      in.skipBytes(Integer.BYTES);
+      WireReader header = new WireReader(ByteBufUtil.getBytes(in, in.readerIndex(), headerBytes));
+      header.oneOf(Frame.values());
+      long call = header.varint();
+      frameBytes = missingBytes = (int) length;
+      lease = client.newLease();
+      try {
+        if (calls != null) {
+          lease.take(Resource.REQUEST_BYTES, length + ClientChannel.FRAME_COST_BYTES);
+        }
+        frame = new byte[Math.min(missingBytes, FIRST_BYTES)];
+      } catch (LimitException full) {
+        lease = null;
+        if (length < ClientChannel.FRAME_COST_BYTES) {
+          // Refusing thousands of these for each read would cost more than serving them.
+          closeWithError(Frame.ErrorCode.OVERLOADED, full.getMessage());
+        } else {
+          client.sendError(call, Frame.ErrorCode.OVERLOADED, full.getMessage());
+        }
+      }
+    }
+  }
+
+  private void continueFrame(ByteBuf in) {
+    int count = Math.min(missingBytes, in.readableBytes());
+    if (frame == null) {
+      in.skipBytes(count);
+    } else {
+      int filled = frameBytes - missingBytes;
+      frame = filled + count > frame.length ? Arrays.copyOf(frame, frameBytes) : frame;
+      in.readBytes(frame, filled, count);
+    }
+    missingBytes -= count;
+    frameEnded |= missingBytes == 0;
+    if (missingBytes == 0 && frame != null) {
+      WireReader whole = new WireReader(frame);
+      Lease held = lease;
+      frame = null;
+      lease = null;
+      onFrame(whole, held);
+    }
+  }
+
+  private void onFrame(WireReader whole, Lease held) {
+    Frame type = whole.oneOf(Frame.values());
+    long call = whole.varint();
+    if (calls != null) {
+      client.begin(whole.array());
+      scheduler.submit(calls.caller(), () -> calls.serve(type, call, whole, held));
+    } else if (type == Frame.HELLO) {
+      greet(whole);
+    } else {
+      throw new MalformedException("The first frame must be HELLO, not " + type + ".");
+    }
+  }
+
+  private void greet(WireReader hello) {
+    long version = hello.varint();
+    if (version != Frame.VERSION) {
+      closeWithError(
+          Frame.ErrorCode.UNSUPPORTED_VERSION,
+          "The client speaks version %d, and this node %d. Use a matching client."
+              .formatted(version, Frame.VERSION));
+      return;
+    }
+    Caller caller = node.caller(hello.optional());
+    if (caller.isStranger()) {
+      closeWithError(
+          Frame.ErrorCode.FORBIDDEN, "The token is missing or unknown. Ask the operator for one.");
+      return;
+    }
+    try {
+      client.identify(caller);
+    } catch (LimitException full) {
+      closeWithError(Frame.ErrorCode.OVERLOADED, full.getMessage());
+      return;
+    }
+    calls = new BinaryCalls(node, client, caller, scheduler);
+    long cluster = ClusterDirectory.fingerprint(node.host().layout().founding());
+    var welcome =
+        new Welcome(
+            node.host().self(),
+            cluster,
+            caller.may(Permission.SEND),
+            caller.may(Permission.READ),
+            caller.may(Permission.HOLD));
+    client.send(Frame.WELCOME, Frame.CONNECTION, welcome.write(new WireWriter()));
+    tellLayoutVersion();
+  }
+
+  private void tellLayoutVersion() {
+    int version = node.host().layout().version();
+    if (version > 0) {
+      client.send(Frame.MEMBERS, Frame.CONNECTION, new WireWriter().varint(version));
+    }
+  }
+
+  private void closeWithError(Frame.ErrorCode problem, String detail) {
+    closing = true;
+    client.closeWithError(problem, detail);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+    if (event instanceof LimitException why) {
+      closeWithError(Frame.ErrorCode.OVERLOADED, why.getMessage());
+    } else if (event == PipelineEvent.SHUTTING_DOWN && calls == null) {
+      context.close();
+    } else if (event == PipelineEvent.SHUTTING_DOWN) {
+      client.send(Frame.GOODBYE, Frame.CONNECTION, new WireWriter());
+      node.host().loop().execute(calls::sendReadersAway);
+    } else if (event == PipelineEvent.MEMBERS_CHANGED && calls != null) {
+      tellLayoutVersion();
+    }
+    super.userEventTriggered(context, event);
+  }
+
+  /** The decoder would ask for more whenever it passes nothing on, even while reading is paused. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+    client.onRead(frameEnded, missingBytes > 0 || actualReadableBytes() > 0);
+    frameEnded = false;
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    client.adjustReading();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    if (lease != null) {
+      lease.close();
+    }
+    if (calls != null) {
+      scheduler.submit(calls.caller(), calls::withdrawAll);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOG.warn(
+          "Closing the connection of client {}: {}",
+          context.channel().remoteAddress(),
+          cause.toString());
+    }
+    context.close();
+  }
+}

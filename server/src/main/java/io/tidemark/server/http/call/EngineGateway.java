@@ -1,0 +1,214 @@
+package io.tidemark.server.http.call;
+
+import io.tidemark.cluster.ChangeOutcome;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipts;
+import io.tidemark.event.Refusal;
+import io.tidemark.host.Counters;
+import io.tidemark.host.Host;
+import io.tidemark.node.DiskLoss;
+import io.tidemark.node.NodeService;
+import io.tidemark.node.NodeStatus;
+import io.tidemark.node.PeerStatus;
+import io.tidemark.query.Answer;
+import io.tidemark.query.HedgedReads;
+import io.tidemark.query.Query;
+import io.tidemark.query.QuerySender;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.server.limits.Resource;
+import io.tidemark.server.runtime.Caller;
+import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The way from any thread onto the node's loop, with the answers as futures. */
+public final class EngineGateway {
+  /** A question to our own owner is not repeated, so it needs an end of its own. */
+  private static final long LOCAL_TIMEOUT_MICROS = 5 * Micros.SECOND;
+
+  private final NodeContext node;
+  private final Host host;
+  private final Map<Caller, HedgedReads> reads = new HashMap<>();
+
+  public EngineGateway(NodeContext node) {
+    this.node = node;
+    this.host = node.host();
+  }
+
+  public static boolean isKnown(long timeMicros) {
+    return timeMicros > Micros.BEGINNING / 2;
+  }
+
+  public Layout layout() {
+    return host.layout();
+  }
+
+  public Settings settings() {
+    return layout().settings();
+  }
+
+  public Counters counters() {
+    return host.counters();
+  }
+
+  public Loop loop() {
+    return host.loop();
+  }
+
+  public int self() {
+    return host.self();
+  }
+
+  public String name(int number) {
+    return layout().cluster().name(number);
+  }
+
+  /** Only on the loop. */
+  public HedgedReads reads(Caller caller) {
+    return reads.computeIfAbsent(
+        caller, key -> HedgedReads.at(self(), this::layout, askerOf(caller), loop()));
+  }
+
+  private QuerySender askerOf(Caller caller) {
+    return node.service().querySender(caller.name());
+  }
+
+  /** Only on the loop. Asks once, and may never be answered. */
+  public Cancellable askOwner(Caller caller, int owner, Query query, Consumer<Answer> done) {
+    return askerOf(caller).ask(owner, query, 0, done);
+  }
+
+  /** Only on the loop. */
+  public NodeStatus status() {
+    return node.service().status();
+  }
+
+  /** Only on the loop. See {@link NodeService#whyBehind}. */
+  public String whyBehind(long window, long waitedMicros) {
+    return node.service().whyBehind(window, waitedMicros);
+  }
+
+  public <T> CompletableFuture<T> call(Function<NodeService, T> task) {
+    return CompletableFuture.supplyAsync(() -> task.apply(node.service()), loop()::execute);
+  }
+
+  public CompletableFuture<Receipts> submit(EventWriter run) {
+    return await((service, done) -> service.submit(run.array(), 0, run.size(), done));
+  }
+
+  public CompletableFuture<ChangeOutcome> propose(MemberChange change) {
+    return await((service, done) -> service.propose(change, done));
+  }
+
+  public CompletableFuture<DiskLoss> considerGone(
+      Set<Integer> nodes, DiskLoss.Declaration word, boolean repeated) {
+    return await((service, done) -> service.considerGone(nodes, word, repeated, done));
+  }
+
+  public CompletableFuture<List<PeerStatus>> survey() {
+    return await(NodeService::survey);
+  }
+
+  /** Heeds the call's {@code wait} and {@code local}. An answer that says no is a problem. */
+  public CompletableFuture<Answer> ask(HttpCall call, Query query) {
+    return ask(call, query, call.waitMicros());
+  }
+
+  public CompletableFuture<Answer> ask(HttpCall call, Query query, long waitMicros) {
+    boolean local = call.flag("local");
+    call.lease().take(Resource.QUERIES, 1);
+
+    return this.<Answer>await(
+            (service, done) ->
+                cancelWith(
+                    call,
+                    local
+                        ? askSelf(call, query, waitMicros, done)
+                        : reads(call.caller()).ask(query, waitMicros, done)))
+        .thenApply(
+            answer -> {
+              Problem problem =
+                  answer instanceof Answer.Owners owners ? notAnOwner(owners) : problemOf(answer);
+              if (problem != null) {
+                throw problem;
+              }
+              call.lease().take(Resource.REPLY_BYTES, memoryOf(answer));
+              return answer;
+            });
+  }
+
+  /** Roughly what an answer takes on the heap. Those of a fixed size are part of their query. */
+  private static long memoryOf(Answer answer) {
+    if (answer instanceof Answer.PairPage page) {
+      return 256L * page.pairs().size();
+    } else if (answer instanceof Answer.Events list) {
+      return 512L * list.events().size();
+    }
+    return answer instanceof Answer.Blocks blocks ? ResultBlock.bytesOf(blocks.blocks()) : 0;
+  }
+
+  private Problem notAnOwner(Answer.Owners owners) {
+    return new Problem(
+        421,
+        "not-an-owner",
+        "%s does not compute that. Ask one of %s, or leave out local=true."
+            .formatted(name(self()), owners.nodes().stream().map(this::name).toList()));
+  }
+
+  public void cancelWith(HttpCall call, Cancellable work) {
+    call.whenOver(() -> loop().execute(work::cancel));
+  }
+
+  /** Null for an answer that is no failure. */
+  public static Problem problemOf(Answer answer) {
+    if (answer instanceof Answer.Unavailable unavailable) {
+      return Problem.refused(Refusal.UNAVAILABLE, unavailable.detail());
+    } else if (answer instanceof Answer.Missing missing) {
+      return Problem.refused(Refusal.UNAVAILABLE, missing.detail());
+    } else if (answer instanceof Answer.Removed removed) {
+      return new Problem(
+          410,
+          "removed",
+          "The 'keep' setting has removed all windows before " + removed.oldestWindow() + ".");
+    } else if (answer instanceof Answer.BeforeStart before) {
+      return Problem.notFound(before.detail());
+    }
+    return answer instanceof Answer.Invalid invalid
+        ? Problem.malformed(null, invalid.detail())
+        : null;
+  }
+
+  private Cancellable askSelf(HttpCall call, Query query, long waitMicros, Consumer<Answer> done) {
+    Cancellable asking = askerOf(call.caller()).ask(self(), query, waitMicros, done);
+    Cancellable timeout =
+        loop()
+            .schedule(
+                waitMicros + LOCAL_TIMEOUT_MICROS,
+                () -> done.accept(new Answer.Unavailable("This node is too busy. Try again.")));
+    return () -> {
+      asking.cancel();
+      timeout.cancel();
+    };
+  }
+
+  private <T> CompletableFuture<T> await(BiConsumer<NodeService, Consumer<T>> task) {
+    return call(service -> {
+          CompletableFuture<T> result = new CompletableFuture<>();
+          task.accept(service, result::complete);
+          return result;
+        })
+        .thenCompose(result -> result);
+  }
+}

@@ -1,0 +1,50 @@
+package io.tidemark.server.http.call;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.server.limits.Lease;
+import io.tidemark.server.limits.Resource;
+import java.util.Arrays;
+
+/** A request's body as it arrives, counted against what its caller may hold. */
+public final class RequestBody {
+  public static final int MAX_BYTES = 32 << 20;
+
+  private final int limitBytes;
+  private final Lease lease;
+  private byte[] bytes = new byte[0];
+  private int length;
+
+  public RequestBody(int limitBytes, long declaredLength, Lease lease) {
+    this.limitBytes = limitBytes;
+    this.lease = lease;
+    requireWithinLimit(declaredLength);
+  }
+
+  public void append(ByteBuf content) {
+    int more = content.readableBytes();
+    requireWithinLimit((long) length + more);
+    if (length + more > bytes.length) {
+      int capacity = Math.min(limitBytes, Math.max(length + more, 2 * length));
+      lease.take(Resource.REQUEST_BYTES, capacity - bytes.length);
+      bytes = Arrays.copyOf(bytes, capacity);
+    }
+    content.readBytes(bytes, length, more);
+    length += more;
+  }
+
+  public byte[] array() {
+    return bytes;
+  }
+
+  public int length() {
+    return length;
+  }
+
+  private void requireWithinLimit(long size) {
+    if (size > limitBytes) {
+      throw Problem.tooLarge(
+          "The body has %d bytes or more; the limit is %d. Nothing was saved: send less at a time."
+              .formatted(size, limitBytes));
+    }
+  }
+}

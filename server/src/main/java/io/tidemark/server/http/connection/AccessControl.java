@@ -1,0 +1,85 @@
+package io.tidemark.server.http.connection;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.NetUtil;
+import io.tidemark.server.http.call.Problem;
+import io.tidemark.server.runtime.Caller;
+import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.server.runtime.Permission;
+import java.net.URI;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** Who may call: tokens with the right, and no other web site through a user's browser. */
+public final class AccessControl {
+  private static final String BEARER = "Bearer ";
+  private static final Pattern PORT = Pattern.compile(":\\d*$");
+
+  private final NodeContext node;
+  private final boolean loopbackOnly;
+
+  public AccessControl(NodeContext node, boolean loopbackOnly) {
+    this.node = node;
+    this.loopbackOnly = loopbackOnly;
+  }
+
+  Caller callerOf(HttpHeaders headers) {
+    String header = headers.get(HttpHeaderNames.AUTHORIZATION, "");
+    boolean bearer = header.regionMatches(true, 0, BEARER, 0, BEARER.length());
+    return node.caller(bearer ? header.substring(BEARER.length()).strip() : null);
+  }
+
+  static void require(Permission permission, Caller caller) {
+    if (caller.may(permission)) {
+      return;
+    }
+    String needed =
+        "This call needs a token that may " + permission.name().toLowerCase(Locale.ROOT);
+    if (caller.isStranger()) {
+      throw new Problem(401, "unauthorized", needed + ". Send 'Authorization: Bearer TOKEN'.")
+          .header("WWW-Authenticate", "Bearer");
+    }
+    throw new Problem(403, "forbidden", needed + ", and this one may not.");
+  }
+
+  /** Only browsers send Origin and Sec-Fetch-Site, and a page can't forge them. */
+  void refuseOtherSites(HttpRequest request) {
+    HttpHeaders headers = request.headers();
+    String host = headers.get(HttpHeaderNames.HOST, "").toLowerCase(Locale.ROOT);
+    String origin = headers.get(HttpHeaderNames.ORIGIN);
+    String site = headers.get("Sec-Fetch-Site", "none");
+    boolean linkToPage = request.method().equals(HttpMethod.GET) && request.uri().equals("/");
+    boolean foreign =
+        origin != null
+                && !origin.equalsIgnoreCase("http://" + host)
+                && !origin.equalsIgnoreCase("https://" + host)
+            || !site.equals("none") && !site.equals("same-origin");
+    if (foreign && !linkToPage) {
+      throw new Problem(403, "cross-site", "Pages of other sites may not call this node.");
+    }
+    if (loopbackOnly && mayBeRebound(host) && !node.caller(null).isStranger()) {
+      throw new Problem(
+          403,
+          "cross-site",
+          "This node listens on loopback without tokens, so it does not answer as '%s'. Use %s."
+              .formatted(host, ownAddress()));
+    }
+  }
+
+  /** A site can point its own name at 127.0.0.1, but that takes a name in a public domain. */
+  private boolean mayBeRebound(String host) {
+    String name = PORT.matcher(host).replaceFirst("");
+    return name.contains(".")
+        && !name.startsWith("[")
+        && !NetUtil.isValidIpV4Address(name)
+        && !name.endsWith(".localhost")
+        && !name.equalsIgnoreCase(URI.create(ownAddress()).getHost());
+  }
+
+  private String ownAddress() {
+    return node.clientAddress(node.host().self());
+  }
+}

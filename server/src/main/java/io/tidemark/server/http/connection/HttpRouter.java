@@ -1,0 +1,59 @@
+package io.tidemark.server.http.connection;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.tidemark.server.http.call.HttpCall;
+import io.tidemark.server.http.call.Problem;
+import io.tidemark.server.http.call.RequestBody;
+import io.tidemark.server.limits.ClientConnection;
+import io.tidemark.server.limits.Lease;
+import io.tidemark.server.runtime.Caller;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Decides from a request's head alone who serves it, so that a stranger's body is never kept. */
+public final class HttpRouter {
+  record Admitted(HttpRoute.Endpoint endpoint, HttpCall call) {}
+
+  private final List<HttpRoute> routes;
+  private final AccessControl guard;
+
+  public HttpRouter(List<HttpRoute> routes, AccessControl guard) {
+    this.routes = routes;
+    this.guard = guard;
+  }
+
+  Admitted admit(HttpRequest request, ClientConnection client) {
+    guard.refuseOtherSites(request);
+    Caller caller = guard.callerOf(request.headers());
+    client.identify(caller);
+    RequestTarget target = RequestTarget.parse(request.uri());
+    String method = request.method().equals(HttpMethod.HEAD) ? "GET" : request.method().name();
+    List<String> allowed = new ArrayList<>();
+    for (HttpRoute route : routes) {
+      Map<String, String> named = route.match(target.segments());
+      if (named != null && route.method().equals(method)) {
+        route.permission().ifPresent(permission -> AccessControl.require(permission, caller));
+        route.refuseUnknown(target.query().keySet());
+        Lease lease = client.newLease();
+        RequestBody body =
+            new RequestBody(route.maxBodyBytes(), HttpUtil.getContentLength(request, 0L), lease);
+        return new Admitted(
+            route.endpoint(),
+            new HttpCall(caller, named, target.query(), request.headers(), body, lease));
+      } else if (named != null) {
+        allowed.add(route.method());
+      }
+    }
+    if (allowed.isEmpty()) {
+      throw Problem.notFound("There is no such path. /openapi.yaml lists them all.");
+    }
+    throw new Problem(
+            405,
+            "method-not-allowed",
+            "This path takes " + String.join(" or ", allowed) + ", not " + method + ".")
+        .header("Allow", String.join(", ", allowed));
+  }
+}

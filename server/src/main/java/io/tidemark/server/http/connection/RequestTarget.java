@@ -1,0 +1,38 @@
+package io.tidemark.server.http.connection;
+
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.tidemark.server.http.call.Problem;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * A request's path and query, decoded. Segments are never merged or resolved, because "." and ".."
+ * are keys like any other.
+ */
+record RequestTarget(List<String> segments, Map<String, List<String>> query) {
+  private static final Pattern SCHEME_AND_HOST = Pattern.compile("^https?://[^/?]*");
+
+  static RequestTarget parse(String uri) {
+    String relative = uri.startsWith("/") ? uri : SCHEME_AND_HOST.matcher(uri).replaceFirst("");
+    try {
+      QueryStringDecoder decoder =
+          new QueryStringDecoder(relative, StandardCharsets.UTF_8, true, Integer.MAX_VALUE, true);
+      List<String> segments =
+          Arrays.stream(decoder.rawPath().split("/", -1))
+              .skip(1)
+              .map(RequestTarget::decode)
+              .toList();
+      return new RequestTarget(segments, decoder.parameters());
+    } catch (IllegalArgumentException e) {
+      throw Problem.malformed(null, "The address has a broken percent-escape. Write % as %25.");
+    }
+  }
+
+  /** In a path, unlike a query, '+' stands for itself. */
+  private static String decode(String segment) {
+    return QueryStringDecoder.decodeComponent(segment.replace("+", "%2B"));
+  }
+}

@@ -1,0 +1,41 @@
+package io.tidemark.server.http.read;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.result.Result;
+import io.tidemark.server.http.call.Problem;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A final's place in the stream. All nodes send finals in the order of window, partition and key,
+ * so the last one that a subscriber saw says exactly which it still needs.
+ */
+record ResultEventId(long window, String key) {
+  private static final Pattern FORM = Pattern.compile("(-?\\d{1,18})-((?:[0-9a-f]{2}){1,64})");
+
+  static ResultEventId parse(String text) {
+    Matcher match = FORM.matcher(text);
+    if (!match.matches()) {
+      throw Problem.malformed(
+          "Last-Event-ID", "Last-Event-ID must be the id of an event from /v1/results, unchanged.");
+    }
+    return new ResultEventId(
+        Long.parseLong(match.group(1)),
+        new String(HexFormat.of().parseHex(match.group(2)), StandardCharsets.US_ASCII));
+  }
+
+  boolean precedes(Result result, Layout layout) {
+    if (window != result.window()) {
+      return window < result.window();
+    }
+    int order = Integer.compare(layout.partitionOf(key), layout.partitionOf(result.key()));
+    return order == 0 ? key.compareTo(result.key()) < 0 : order < 0;
+  }
+
+  /** The key is in hex, because a header loses the spaces at its ends. */
+  String format() {
+    return window + "-" + HexFormat.of().formatHex(key.getBytes(StandardCharsets.US_ASCII));
+  }
+}

@@ -1,0 +1,103 @@
+package io.tidemark.server.http.read;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.tidemark.cluster.Settings;
+import io.tidemark.node.NodeStatus;
+import io.tidemark.query.Interest;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Result;
+import io.tidemark.result.Stage;
+import io.tidemark.server.http.call.EngineGateway;
+import io.tidemark.server.http.call.HttpCall;
+import io.tidemark.server.http.call.HttpReply;
+import io.tidemark.server.http.call.NameValidator;
+import io.tidemark.server.http.call.Problem;
+import io.tidemark.server.limits.Resource;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** {@code GET /v1/results}: the text of the server-sent events. {@link ResultQueue} orders them. */
+public final class ResultEventStream implements HttpReply.Chunks {
+  private final EngineGateway engine;
+  private final ResultQueue queue;
+  private final ResultEventId lastSeen;
+  private ResultChunks current = new ResultChunks(List.of(), ResultJson::writeLine);
+  private boolean ended;
+
+  private ResultEventStream(EngineGateway engine, ResultQueue queue, ResultEventId lastSeen) {
+    this.engine = engine;
+    this.queue = queue;
+    this.lastSeen = lastSeen;
+  }
+
+  public static CompletableFuture<HttpReply> open(EngineGateway engine, HttpCall call) {
+    String header = call.header("Last-Event-ID");
+    ResultEventId lastSeen =
+        header == null || header.isEmpty() ? null : ResultEventId.parse(header);
+    Optional<Long> from = lastSeen == null ? call.time("from") : Optional.of(lastSeen.window());
+    List<String> keys =
+        call.all("key").stream().map(key -> NameValidator.require("key", key)).toList();
+    KeyFilter filter = keys.isEmpty() ? KeyFilter.ALL : KeyFilter.only(keys);
+    Interest interest = new Interest(Stage.FINAL, filter, call.flag("provisional"));
+    int partitions = engine.layout().partitions();
+    int polled = keys.isEmpty() ? partitions : Math.min(partitions, keys.size());
+    call.lease().take(Resource.STREAMS, 1);
+    call.lease().take(Resource.QUERIES, (interest.provisional() ? 3L : 1L) * polled);
+    return engine.call(
+        service -> {
+          long start = from.orElseGet(() -> oldestOpenMicros(service.status(), engine.settings()));
+          ResultQueue queue = new ResultQueue(engine, interest, start, call);
+          engine.cancelWith(call, queue);
+          return HttpReply.stream(
+              HttpReply.EVENT_STREAM, new ResultEventStream(engine, queue, lastSeen));
+        });
+  }
+
+  /** No event that is saved from now on can fall before this, whatever its node's clock says. */
+  private static long oldestOpenMicros(NodeStatus status, Settings settings) {
+    return EngineGateway.isKnown(status.frontier())
+        ? status.frontier()
+        : System.currentTimeMillis() * Micros.MILLI - settings.horizonMicros();
+  }
+
+  @Override
+  public CompletableFuture<byte[]> next() {
+    if (ended || !current.isDone()) {
+      return current.next();
+    }
+    return engine
+        .call(service -> queue.take())
+        .thenCompose(blocks -> blocks)
+        .thenCompose(
+            blocks -> {
+              current = new ResultChunks(blocks, this::write);
+              return current.next();
+            })
+        .exceptionally(this::lastWords);
+  }
+
+  private byte[] lastWords(Throwable failure) {
+    ended = true;
+    current = new ResultChunks(List.of(), this::write);
+    return Problem.of(failure).toEvent();
+  }
+
+  private void write(JsonGenerator out, Result result, String computedBy) throws IOException {
+    boolean isFinal = result.stage() == Stage.FINAL;
+    if (lastSeen != null
+        && !(isFinal
+            ? lastSeen.precedes(result, engine.layout())
+            : lastSeen.window() < result.window())) {
+      return;
+    }
+    if (isFinal) {
+      out.writeRaw("id: " + new ResultEventId(result.window(), result.key()).format() + "\n");
+    }
+    out.writeRaw("data: ");
+    ResultJson.writeLine(out, result, computedBy);
+    out.writeRaw('\n');
+  }
+}

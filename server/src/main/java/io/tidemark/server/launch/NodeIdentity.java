@@ -1,0 +1,197 @@
+package io.tidemark.server.launch;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Member;
+import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.lane.store.SavedCluster;
+import io.tidemark.lane.store.UnusableFolderException;
+import io.tidemark.membership.SavedChanges;
+import io.tidemark.server.runtime.ClockSpec;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.FolderDisk;
+import io.tidemark.server.runtime.NodeAddresses;
+import io.tidemark.server.runtime.NodeEntry;
+import io.tidemark.server.runtime.SetupException;
+import io.tidemark.server.security.Tls;
+import io.tidemark.server.transport.LayoutRequest;
+import io.tidemark.wire.MalformedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Who a starting node is, and the layout that it starts from. A founder finds itself in the cluster
+ * file. A node that joined later finds itself in the layout on its disk or, if that is empty, in
+ * one that it gets from a peer.
+ *
+ * <p>The file also tells a node that its disk is behind: it lists added nodes that the disk does
+ * not know. A node whose disk is empty then waits for a peer, so as not to found the cluster anew.
+ */
+record NodeIdentity(Layout layout, int self, NodeEntry entry) {
+  private static final Logger LOG = LoggerFactory.getLogger("Node");
+  private static final int ASKED_AT_ONCE = 8;
+  private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(200);
+
+  /** A name that neither the file nor the cluster knows after this long is taken as a mistake. */
+  private static final Duration UNLISTED_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Blocks until the node is known to be a member. Fails by {@link SetupException}. */
+  static NodeIdentity find(ProcessContext shared, String name) {
+    ClusterFile file = shared.file();
+    if (file.removed().contains(name)) {
+      throw new SetupException(
+          "The cluster file says that this node has been removed. To use the machine again, add it under a new name.");
+    }
+    boolean listed = file.entry(name).isPresent();
+    Optional<Layout> saved = saved(shared, name);
+    Layout layout = saved.orElse(shared.founding());
+    if (layout.cluster().numberOf(name) < 0) {
+      LOG.info("{}: Asking its peers for its place in the cluster.", name);
+      layout = awaitMembership(shared, name, layout, listed);
+    } else if (saved.isEmpty() && !unknownTo(layout, file).isEmpty()) {
+      layout = awaitGrownLayout(shared, name, layout);
+    } else if (layout.cluster().size() < file.nodes().size()) {
+      // The peers that this layout names may all have left, so those in the file are asked too.
+      layout = askPeers(shared, name, layout).orElse(layout);
+    }
+    int self = layout.cluster().numberOf(name);
+
+    return new NodeIdentity(
+        layout,
+        self,
+        listed ? file.entry(name).orElseThrow() : unlistedEntry(file, name, layout.details(self)));
+  }
+
+  boolean isRemoved() {
+    return !layout.isMember(self);
+  }
+
+  /** Empty if the folder holds nothing of this cluster. */
+  private static Optional<Layout> saved(ProcessContext shared, String name) {
+    Path folder = shared.file().dataFolderFor(name);
+    try {
+      Disk disk = FolderDisk.forReading(folder);
+      // Another cluster's changes must not reach our peers. The engine refuses such a folder.
+      boolean ours =
+          Files.isDirectory(folder)
+              && SavedCluster.readBeforeStart(disk)
+                  .filter(saved -> saved.clusterId().equals(shared.file().id()))
+                  .isPresent();
+      if (!ours) {
+        return Optional.empty();
+      }
+      return SavedChanges.read(disk)
+          .filter(
+              saved ->
+                  saved.layout().founding().members().equals(shared.file().cluster().members()))
+          .map(saved -> shared.founding().upTo(saved.layout().history()))
+          .or(() -> Optional.of(shared.founding()));
+    } catch (IOException
+        | DiskUnavailableException
+        | UnusableFolderException
+        | MalformedException e) {
+      throw new SetupException("Refusing to start from " + folder + ". " + e.getMessage(), e);
+    }
+  }
+
+  /** The names of the nodes that the file says were added, and that the layout has never had. */
+  private static List<String> unknownTo(Layout layout, ClusterFile file) {
+    return file.joined().stream()
+        .map(Member::name)
+        .filter(joined -> layout.cluster().numberOf(joined) < 0)
+        .toList();
+  }
+
+  /** Without this wait, founders with empty disks would found their lanes again. */
+  private static Layout awaitGrownLayout(ProcessContext shared, String name, Layout known) {
+    LOG.warn(
+        "{}: Its disk is empty, and the cluster file lists the added nodes {}. It waits for a peer that knows them. If they were never added, take them out of the file and restart it.",
+        name,
+        unknownTo(known, shared.file()));
+    while (true) {
+      Layout answer = askPeers(shared, name, known).orElse(known);
+      if (answer.cluster().size() > known.cluster().size()) {
+        return answer;
+      }
+      LockSupport.parkNanos(BETWEEN_ROUNDS.toNanos());
+    }
+  }
+
+  private static Layout awaitMembership(
+      ProcessContext shared, String name, Layout known, boolean listed) {
+    long deadline = System.nanoTime() + UNLISTED_TIMEOUT.toNanos();
+    while (true) {
+      Optional<Layout> answer = askPeers(shared, name, known);
+      if (answer.isPresent() && answer.get().cluster().numberOf(name) >= 0) {
+        return answer.get();
+      } else if (!listed && (answer.isEmpty() || System.nanoTime() > deadline)) {
+        throw new SetupException(
+            "There is no node named '%s' in the cluster file, and %s. A new node is first added with `tidemark members add`."
+                .formatted(name, answer.isEmpty() ? "no peer answers" : "the cluster has none"));
+      }
+      LockSupport.parkNanos(BETWEEN_ROUNDS.toNanos());
+    }
+  }
+
+  /** The newest layout among the first few peers that answer; empty if none in the file does. */
+  private static Optional<Layout> askPeers(ProcessContext shared, String name, Layout known) {
+    ClusterFile file = shared.file();
+    Tls tls = Tls.of(file.security(), name);
+    List<Integer> peers = new ArrayList<>(file.present());
+    peers.remove(Integer.valueOf(file.listed().numberOf(name)));
+    Collections.shuffle(peers);
+    for (int first = 0; first < peers.size(); first += ASKED_AT_ONCE) {
+      List<CompletableFuture<Layout>> answers =
+          peers.stream()
+              .skip(first)
+              .limit(ASKED_AT_ONCE)
+              .map(
+                  peer -> LayoutRequest.ask(file, tls, name, peer, shared.threads().nextHttpLoop()))
+              .toList();
+      Optional<Layout> newest =
+          answers.stream()
+              .flatMap(NodeIdentity::await)
+              .max(Comparator.comparingInt(Layout::version));
+      if (newest.isPresent()) {
+        return Optional.of(known.upTo(newest.get().history()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Stream<Layout> await(CompletableFuture<Layout> answer) {
+    try {
+      return Stream.of(answer.join());
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof SetupException refusal) {
+        throw refusal;
+      }
+      return Stream.empty();
+    }
+  }
+
+  private static NodeEntry unlistedEntry(
+      ClusterFile file, String name, Map<String, String> details) {
+    NodeAddresses addresses = NodeAddresses.of(details);
+    return new NodeEntry(
+        addresses.peer(),
+        addresses.client(),
+        null,
+        file.dataFolderFor(name),
+        file.simulated() ? ClockSpec.EXACT : null);
+  }
+}

@@ -1,0 +1,103 @@
+package io.tidemark.server.launch;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.tidemark.server.binary.BinaryApi;
+import io.tidemark.server.http.HttpApi;
+import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.server.runtime.SharedThreads;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Tells a client's protocol by its first byte, then steps aside. The binary protocol stays on the
+ * node's loop. HTTP moves to another thread, where parsing and printing JSON delay no frontier.
+ */
+final class ProtocolSniffer extends ChannelInboundHandlerAdapter {
+  private final NodeContext node;
+  private final SharedThreads threads;
+  private final List<ByteBuf> early = new ArrayList<>();
+  private boolean inputEnded;
+
+  ProtocolSniffer(NodeContext node, SharedThreads threads) {
+    this.node = node;
+    this.threads = threads;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object read) {
+    ByteBuf bytes = (ByteBuf) read;
+    if (!bytes.isReadable()) {
+      bytes.release();
+      return;
+    }
+    early.add(bytes);
+    if (early.size() > 1) {
+      return;
+    }
+    if (bytes.getUnsignedByte(bytes.readerIndex()) == BinaryApi.MAGIC >>> 24) {
+      BinaryApi.install(context.pipeline(), node);
+      stepAside(context);
+    } else {
+      moveToHttp(context);
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    inputEnded |= event instanceof ChannelInputShutdownEvent;
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    early.forEach(ByteBuf::release);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    context.close();
+  }
+
+  private void moveToHttp(ChannelHandlerContext context) {
+    Channel channel = context.channel();
+    // A client may finish talking at any moment from now on, and still want its replies.
+    channel.config().setAutoRead(false).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    // Netty tells the pipeline in a task of its own; the move must come after it.
+    channel
+        .deregister()
+        .addListener(
+            left ->
+                node.host()
+                    .loop()
+                    .execute(
+                        () ->
+                            threads
+                                .nextHttpLoop()
+                                .register(channel)
+                                .addListener(
+                                    arrived -> {
+                                      if (arrived.isSuccess()) {
+                                        HttpApi.install(context.pipeline(), node);
+                                        channel.config().setAutoRead(true);
+                                        stepAside(context);
+                                      }
+                                    })));
+  }
+
+  private void stepAside(ChannelHandlerContext context) {
+    List<ByteBuf> waiting = List.copyOf(early);
+    early.clear();
+    waiting.forEach(context::fireChannelRead);
+    context.fireChannelReadComplete();
+    if (inputEnded) {
+      context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    }
+    if (!context.isRemoved()) {
+      context.pipeline().remove(this);
+    }
+  }
+}

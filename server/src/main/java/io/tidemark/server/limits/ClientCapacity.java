@@ -1,0 +1,72 @@
+package io.tidemark.server.limits;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.EnumMap;
+import java.util.Map;
+
+/**
+ * How much of each resource all clients of a process may hold. They get at most half of its file
+ * descriptors and about two fifths of its heap; the rest is kept for disks, peers and owners.
+ */
+public record ClientCapacity(Map<Resource, Long> amounts) {
+  /** What a connection's own buffers take, with TLS. */
+  private static final long CONNECTION_BYTES = 64 << 10;
+
+  private static final long QUERY_BYTES = 2 << 10;
+
+  /** Even a small heap must take the largest body. */
+  private static final long MIN_BYTES = 64 << 20;
+
+  /** The property {@code tidemark.limit.RESOURCE} overrides each amount. */
+  public static ClientCapacity ofThisProcess() {
+    long files =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            ? unix.getMaxFileDescriptorCount()
+            : Integer.MAX_VALUE;
+    ClientCapacity capacity = of(Runtime.getRuntime().maxMemory(), files);
+    for (Resource resource : Resource.values()) {
+      Long chosen = Long.getLong("tidemark.limit." + resource.label());
+      capacity = chosen == null ? capacity : capacity.with(resource, chosen);
+    }
+    return capacity;
+  }
+
+  public static ClientCapacity of(long heapBytes, long files) {
+    long strangers = Math.min(files / 8, between(256, heapBytes / 32 / CONNECTION_BYTES, 4_096));
+    long connections = Math.min(files / 4, Math.max(256, heapBytes / 16 / CONNECTION_BYTES));
+    long bytes = Math.max(MIN_BYTES, heapBytes / 8);
+    return new ClientCapacity(
+        Map.of(
+            Resource.UNAUTHENTICATED_CONNECTIONS, strangers,
+            Resource.PEER_HANDSHAKES, strangers,
+            Resource.CONNECTIONS, connections,
+            Resource.REQUEST_BYTES, bytes,
+            Resource.REPLY_BYTES, bytes,
+            Resource.STREAMS, connections / 2,
+            Resource.QUERIES, between(16_384, heapBytes / 64 / QUERY_BYTES, 65_536)));
+  }
+
+  public ClientCapacity with(Resource resource, long amount) {
+    Map<Resource, Long> changed = new EnumMap<>(amounts);
+    changed.put(resource, amount);
+    return new ClientCapacity(changed);
+  }
+
+  public long total(Resource resource) {
+    return amounts.get(resource);
+  }
+
+  /** One token leaves a quarter for the others. */
+  long tokenShare(Resource resource) {
+    return total(resource) - total(resource) / 4;
+  }
+
+  long sockets() {
+    return amounts.keySet().stream().filter(Resource::isSocket).mapToLong(this::total).sum();
+  }
+
+  private static long between(long least, long wanted, long most) {
+    return Math.max(least, Math.min(wanted, most));
+  }
+}

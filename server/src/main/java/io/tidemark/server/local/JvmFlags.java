@@ -1,0 +1,145 @@
+package io.tidemark.server.local;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The flags of every JVM that runs nodes, whether {@code node}, {@code up} or {@code bench} starts
+ * it. They depend on its share of the machine, and never on the load that is expected. {@code
+ * TIDEMARK_JAVA_OPTS} adds to and overrides them.
+ */
+public final class JvmFlags {
+  private static final long GIB = 1024;
+
+  /** More processes than this, and start-up time and memory matter more than speed. */
+  private static final int CROWD = 64;
+
+  /** What a node's heap starts at. It holds 100,000 events a second on six nodes. */
+  private static final long START_MIB = 384;
+
+  private static final long MAX_START_MIB = GIB;
+
+  private static final Pattern HEAP_LIMIT = Pattern.compile("(?i)-Xmx(\\d+)([mg])\\b");
+
+  /** With fewer to a process, an eager compiler would keep them from the nodes. */
+  private static final int CORES_TO_SPARE = 4;
+
+  private JvmFlags() {}
+
+  /** Prints the flags for a node with a machine to itself, for the launcher. */
+  public static void main(String[] args) {
+    System.out.println(String.join(" ", forNodes(1, 1)));
+  }
+
+  /** For a process of {@code nodes} nodes, on a machine that it shares among {@code processes}. */
+  static List<String> forNodes(int nodes, int processes) {
+    List<String> flags = new ArrayList<>();
+    flags.add("-Dtidemark.processes=" + processes);
+    flags.add("--enable-native-access=ALL-UNNAMED");
+    if (Runtime.version().feature() >= 23) {
+      flags.add("--sun-misc-unsafe-memory-access=allow");
+    }
+    flags.addAll(
+        List.of(
+            "-XX:-UsePerfData",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-Dio.netty.leakDetection.level=disabled"));
+    String extra = System.getenv().getOrDefault("TIDEMARK_JAVA_OPTS", "").strip();
+    long heap = heapMib(nodes, processes, extra);
+    flags.add("-Xmx" + heap + "m");
+    flags.addAll(processes > CROWD ? frugal() : fast(processes));
+    if (processes <= CROWD) {
+      // A node on its own machine may be given the hottest keys, and a heap that has to grow pauses
+      // for hundreds of milliseconds.
+      long share = processes == 1 ? heap / 4 : heap / 16;
+      long start = Math.max(START_MIB * nodes, Math.min(MAX_START_MIB, share));
+      flags.addAll(followingLiveData(Math.min(heap, start)));
+      if (processes == 1 || 2 * processes <= Runtime.getRuntime().availableProcessors()) {
+        // A virtual machine is slow to give memory that is touched for the first time, and that
+        // should not happen in a collector's pause. On a crowded machine, memory matters more.
+        flags.add("-XX:+AlwaysPreTouch");
+      }
+    }
+    if (processes > CROWD || processes >= 3 * Runtime.getRuntime().availableProcessors()) {
+      // So many optimising compilers would keep the cores from the nodes for minutes.
+      flags.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1"));
+    }
+    if (!extra.isEmpty()) {
+      if (extra.matches(".*-XX:\\+Use\\w+GC\\b.*")) {
+        flags.removeIf(flag -> flag.matches("-XX:\\+Use\\w+GC"));
+      }
+      flags.addAll(List.of(extra.split("\\s+")));
+    }
+    return flags;
+  }
+
+  /**
+   * A share of 30 GiB, or 2 GiB a node if that is more; but all heaps fit in 60% of the machine.
+   */
+  private static long heapMib(int nodes, int processes, String extra) {
+    Matcher chosen = HEAP_LIMIT.matcher(extra);
+    if (chosen.find()) {
+      return Long.parseLong(chosen.group(1)) * (chosen.group(2).equalsIgnoreCase("g") ? GIB : 1);
+    }
+    var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    long affordable = (system.getTotalMemorySize() >> 20) * 6 / 10 / processes;
+    return Math.max(96, Math.min(affordable, Math.max(30 * GIB / processes, 2 * GIB * nodes)));
+  }
+
+  /**
+   * Left to itself, G1 lets garbage fill the heap before it marks, and then grows the heap because
+   * it is full. It also grows it after slow pauses, which new memory only makes slower.
+   */
+  private static List<String> followingLiveData(long startMib) {
+    return List.of(
+        "-Xms" + startMib + "m",
+        "-XX:-G1UseAdaptiveIHOP",
+        "-XX:InitiatingHeapOccupancyPercent=55",
+        "-XX:GCTimeRatio=1");
+  }
+
+  private static List<String> frugal() {
+    return List.of("-XX:+UseSerialGC", "-Xms32m", "-Xss512k");
+  }
+
+  private static List<String> fast(int processes) {
+    int cores = Math.max(1, Runtime.getRuntime().availableProcessors() / processes);
+    List<String> flags =
+        new ArrayList<>(
+            List.of(
+                "-XX:+UseG1GC",
+                "-XX:MaxGCPauseMillis=10",
+                "-XX:MetaspaceSize=128m",
+                // A fifth less compiling, which every node process pays for in its first minute.
+                "-XX:MaxInlineLevel=8",
+                "-XX:InlineSmallCode=1000",
+                "-XX:ParallelGCThreads=" + Math.min(8, cores + 1),
+                "-XX:ConcGCThreads=" + (cores + 7) / 8,
+                "-XX:CICompilerCount=" + Math.min(4, cores + 1)));
+    if (cores >= CORES_TO_SPARE) {
+      // Code that runs once a tick would otherwise be compiled bit by bit, for minutes.
+      flags.addAll(List.of("-XX:CompileThresholdScaling=0.05", "-XX:Tier4LoadFeedback=30"));
+    }
+    if (hugePagesOnRequest()) {
+      flags.add("-XX:+UseTransparentHugePages");
+    }
+    return flags;
+  }
+
+  /** The JVM warns if it is asked for huge pages that the kernel does not give. */
+  private static boolean hugePagesOnRequest() {
+    try {
+      return !Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
+          .contains("[never]");
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

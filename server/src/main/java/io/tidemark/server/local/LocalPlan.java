@@ -1,0 +1,168 @@
+package io.tidemark.server.local;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.server.runtime.ClockSpec;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.HostPort;
+import io.tidemark.server.runtime.NodeAddresses;
+import io.tidemark.server.runtime.NodeEntry;
+import io.tidemark.server.runtime.SecurityConfig;
+import io.tidemark.server.runtime.SetupException;
+import io.tidemark.server.security.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/** Turns a {@link LocalSpec}, and what its folder already holds, into a cluster file. */
+final class LocalPlan {
+  private final LocalSpec spec;
+  private final Path dir;
+  private final ClusterFile before;
+  private final Cluster cluster;
+
+  /** Refuses, before anything is touched, a spec that does not fit the folder's cluster. */
+  LocalPlan(LocalSpec spec, Path dir) {
+    this.spec = spec;
+    this.dir = dir;
+    Path path = dir.resolve(ClusterFile.NAME);
+    before = Files.exists(path) ? ClusterFile.read(path) : null;
+    cluster = before == null ? newCluster() : sameCluster();
+  }
+
+  /** Call it while the cluster is stopped, because it checks that the ports are free. */
+  ClusterFile file() throws IOException {
+    List<NodeEntry> nodes = keepsPorts() ? sameNodes() : nodes(firstPort());
+    SecurityConfig security = before == null ? null : before.security();
+    if (security == null && spec.secure) {
+      security = new Credentials(dir).create(listed(), nodes);
+    }
+    String id = before == null ? UUID.randomUUID().toString() : before.id();
+    boolean wan = spec.wan != null ? spec.wan : before != null && before.wan();
+    return before == null
+        ? new ClusterFile(id, cluster, nodes, true, wan, 0, security)
+        : new ClusterFile(
+            id, cluster, before.joined(), before.removed(), nodes, true, wan, 0, security);
+  }
+
+  /** For each node, its process. A process fills up from one region, so its end is survivable. */
+  static SortedMap<Integer, Integer> group(
+      Cluster cluster, List<Integer> nodes, Set<Integer> alone, int perProcess, int firstProcess) {
+    SortedMap<Integer, Integer> processOf = new TreeMap<>();
+    nodes.stream()
+        .filter(alone::contains)
+        .forEach(node -> processOf.put(node, firstProcess + processOf.size()));
+    int next = firstProcess + processOf.size();
+    List<Integer> sharing =
+        nodes.stream()
+            .filter(node -> !alone.contains(node))
+            .sorted(Comparator.comparingInt(cluster::region))
+            .toList();
+    for (int i = 0; i < sharing.size(); i++) {
+      processOf.put(sharing.get(i), next + i / Math.max(1, perProcess));
+    }
+    return processOf;
+  }
+
+  private Cluster listed() {
+    return before == null ? cluster : before.listed();
+  }
+
+  private Cluster newCluster() {
+    if (spec.nodes == 0) {
+      throw new SetupException(
+          "There is no cluster in " + dir + " yet. Give its size with --nodes.");
+    }
+    Map<String, String> settings = new HashMap<>(spec.settings);
+    settings.putIfAbsent("pace", String.valueOf(LocalSpec.usualPace(spec.nodes)));
+    return Cluster.standard(spec.nodes, Settings.of(settings));
+  }
+
+  private Cluster sameCluster() {
+    Cluster old = before.cluster();
+    if (!before.simulated()) {
+      throw new SetupException(
+          dir + " describes a real cluster. Run its nodes with `tidemark node`.");
+    }
+    if (spec.nodes != 0 && spec.nodes != old.size() && spec.nodes != before.present().size()) {
+      throw differs("--nodes", spec.nodes, old.size());
+    }
+    Map<String, String> values = old.settings().toMap();
+    values.putAll(spec.settings);
+    Settings settings = Settings.of(values);
+    old.settings()
+        .binding()
+        .forEach(
+            (name, was) -> {
+              if (!was.equals(settings.binding().get(name))) {
+                throw differs("The setting " + name, settings.binding().get(name), was);
+              }
+            });
+    return new Cluster(old.members(), old.regions(), settings);
+  }
+
+  private SetupException differs(String what, Object now, Object was) {
+    return new SetupException(
+        "%s is %s, but the cluster in %s was made with %s. Leave it at %4$s, or use a new --dir."
+            .formatted(what, now, dir, was));
+  }
+
+  private boolean keepsPorts() {
+    return before != null && (spec.port == 0 || spec.port == before.node(0).client().port());
+  }
+
+  private List<NodeEntry> sameNodes() {
+    for (int node : before.present()) {
+      Ports.requireFree(before.node(node).client().port(), 1);
+      Ports.requireFree(before.node(node).peer().port(), 1);
+    }
+    return IntStream.range(0, listed().size())
+        .mapToObj(node -> entry(node, before.node(node).addresses()))
+        .toList();
+  }
+
+  private int firstPort() {
+    int count = 2 * listed().size();
+    if (spec.port == 0) {
+      return Ports.findFree(count);
+    }
+    Ports.requireFree(spec.port, count);
+    return spec.port;
+  }
+
+  private List<NodeEntry> nodes(int port) {
+    int size = listed().size();
+    return IntStream.range(0, size)
+        .mapToObj(
+            node ->
+                entry(
+                    node,
+                    new NodeAddresses(
+                        HostPort.loopback(port + size + node), HostPort.loopback(port + node))))
+        .toList();
+  }
+
+  private NodeEntry entry(int node, NodeAddresses addresses) {
+    ClockSpec clock =
+        spec.clocks != null
+            ? spec.clocks.get(node)
+            : before == null
+                ? ClockSpec.standard(cluster.size()).get(node)
+                : before.node(node).simulatedClock();
+    return new NodeEntry(
+        addresses.peer(),
+        addresses.client(),
+        null,
+        dir.resolve("data").resolve(listed().name(node)),
+        clock);
+  }
+}

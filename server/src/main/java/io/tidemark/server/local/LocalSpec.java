@@ -1,0 +1,92 @@
+package io.tidemark.server.local;
+
+import io.tidemark.server.runtime.ClockSpec;
+import io.tidemark.server.runtime.SetupException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** What {@link LocalCluster#start} is asked for. What is not set stays as it was on a restart. */
+public final class LocalSpec {
+  final Path dir;
+  int nodes;
+  int perProcess;
+  Set<Integer> alone = Set.of();
+  int port;
+  Map<String, String> settings = Map.of();
+  Boolean wan;
+  boolean secure;
+  List<ClockSpec> clocks;
+  boolean detached;
+
+  public LocalSpec(Path dir) {
+    this.dir = dir;
+  }
+
+  /** Node {@code i} is in region {@code i mod 6}. */
+  public LocalSpec nodes(int count) {
+    nodes = within("--nodes", count, 1, 4_000);
+    return this;
+  }
+
+  public LocalSpec perProcess(int count) {
+    perProcess = within("--per-process", count, 1, 4_000);
+    return this;
+  }
+
+  /** These get a process each, so that they can be killed or paused without the others. */
+  public LocalSpec alone(Set<Integer> victims) {
+    alone = Set.copyOf(victims);
+    return this;
+  }
+
+  /** Clients use this port and those after it, then peers the next. By default, any free ones. */
+  public LocalSpec port(int first) {
+    port = within("--port", first, 1, 65_534);
+    return this;
+  }
+
+  public LocalSpec settings(Map<String, String> overrides) {
+    settings = overrides;
+    return this;
+  }
+
+  public LocalSpec wan(boolean delayed) {
+    wan = delayed;
+    return this;
+  }
+
+  /** TLS and tokens. */
+  public LocalSpec secure(boolean secured) {
+    secure = secured;
+    return this;
+  }
+
+  /** One for each node. By default, {@link ClockSpec#standard}. */
+  public LocalSpec clocks(List<ClockSpec> perNode) {
+    clocks = List.copyOf(perNode);
+    return this;
+  }
+
+  /** Whether the nodes outlive this process. */
+  public LocalSpec detached(boolean outlive) {
+    detached = outlive;
+    return this;
+  }
+
+  private static int within(String option, int value, int least, int most) {
+    if (value < least || value > most) {
+      throw new SetupException(
+          option + " is " + value + "; it must be from " + least + " to " + most + ".");
+    }
+    return value;
+  }
+
+  /** The {@code pace} at which this machine can carry so many nodes' messages and syncs. */
+  public static int usualPace(int nodes) {
+    return nodes <= 24
+        ? 1
+        : Math.min(10, 1 + nodes / (3 * Runtime.getRuntime().availableProcessors()));
+  }
+}

@@ -1,0 +1,70 @@
+package io.tidemark.server.local;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import javax.net.ssl.SSLContext;
+
+/** The few HTTP calls that run a local cluster. */
+final class NodeCalls {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private final IntFunction<String> addressOf;
+  private final String token;
+  private final HttpClient http;
+
+  NodeCalls(IntFunction<String> addressOf, String token, SSLContext tls) {
+    this.addressOf = addressOf;
+    this.token = token;
+    var builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY);
+    http = (tls == null ? builder : builder.sslContext(tls)).build();
+  }
+
+  /** Completes with why the node is not ready, or with null if it is. */
+  CompletableFuture<String> whyNotReady(int node) {
+    return send(request(node, "/v1/status"))
+        .handle(
+            (response, failure) ->
+                failure != null ? "it does not answer" : whyNotReady(response.body()));
+  }
+
+  CompletableFuture<HttpResponse<String>> post(int node, String path, Map<String, ?> body) {
+    return send(
+        request(node, path)
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString(JSON.valueToTree(body).toString())));
+  }
+
+  private static String whyNotReady(String status) {
+    try {
+      JsonNode fields = JSON.readTree(status);
+      return fields.path("ready").asBoolean()
+          ? null
+          : fields.has("not_ready") ? fields.get("not_ready").toString() : status;
+    } catch (IOException e) {
+      return "its status is not JSON";
+    }
+  }
+
+  private HttpRequest.Builder request(int node, String path) {
+    var request =
+        HttpRequest.newBuilder(URI.create(addressOf.apply(node) + path))
+            .timeout(Duration.ofSeconds(10));
+    return token == null ? request : request.header("Authorization", "Bearer " + token);
+  }
+
+  private CompletableFuture<HttpResponse<String>> send(HttpRequest.Builder request) {
+    return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+}

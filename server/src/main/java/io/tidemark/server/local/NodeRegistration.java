@@ -1,0 +1,41 @@
+package io.tidemark.server.local;
+
+import io.tidemark.cluster.Member;
+import io.tidemark.server.runtime.ClockSpec;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.NodeAddresses;
+import io.tidemark.server.runtime.NodeEntry;
+import io.tidemark.server.runtime.SecurityConfig;
+import io.tidemark.server.security.CertificateAuthority;
+import java.io.IOException;
+import java.nio.file.Files;
+
+/** Enters a new node in a cluster's file, and gives it a certificate if the cluster needs one. */
+public final class NodeRegistration {
+  private NodeRegistration() {}
+
+  /** Does nothing for a node that the file has. {@code clock} is null unless it is simulated. */
+  public static ClusterFile enter(
+      ClusterFile file, Member member, NodeAddresses addresses, ClockSpec clock)
+      throws IOException {
+    if (file.entry(member.name()).isPresent()) {
+      return file;
+    }
+    if (file.security() != null) {
+      certify(file.security(), member.name(), addresses.client().host());
+    }
+    return file.withJoined(
+        member,
+        new NodeEntry(
+            addresses.peer(), addresses.client(), null, file.dataFolderFor(member.name()), clock));
+  }
+
+  /** Returns whether the node has a certificate now. Making one takes the authority's key. */
+  public static boolean certify(SecurityConfig security, String name, String host)
+      throws IOException {
+    if (!Files.exists(security.certificate(name)) && Files.exists(security.key("ca"))) {
+      CertificateAuthority.load(security).issue(name, host);
+    }
+    return Files.exists(security.certificate(name));
+  }
+}

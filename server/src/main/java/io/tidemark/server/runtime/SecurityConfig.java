@@ -1,0 +1,27 @@
+package io.tidemark.server.runtime;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A cluster's credentials.
+ *
+ * @param folder holds {@code ca.pem}, and each node's {@code NAME.pem} and {@code NAME.key}
+ */
+public record SecurityConfig(Path folder, List<Token> tokens) {
+  /** Only a token's hash is kept, so the cluster file is no secret. */
+  public record Token(String name, String sha256, Set<Permission> permissions) {}
+
+  public Path authority() {
+    return folder.resolve("ca.pem");
+  }
+
+  public Path certificate(String name) {
+    return folder.resolve(name + ".pem");
+  }
+
+  public Path key(String name) {
+    return folder.resolve(name + ".key");
+  }
+}

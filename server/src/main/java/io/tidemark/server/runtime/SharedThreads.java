@@ -1,0 +1,80 @@
+package io.tidemark.server.runtime;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultEventExecutorGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.EventExecutorGroup;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The threads that all nodes of a process share. A thread starts when it is first needed. The
+ * properties {@code tidemark.loops} and {@code tidemark.ownerLoops} override their numbers.
+ */
+public final class SharedThreads implements AutoCloseable {
+  private final EventLoopGroup protocol;
+  private final EventExecutorGroup owners;
+  private final EventLoopGroup http;
+  private final ExecutorService blocking = Executors.newCachedThreadPool(named("worker"));
+  private final ScheduledExecutorService background =
+      Executors.newSingleThreadScheduledExecutor(named("chores"));
+
+  public SharedThreads(int nodes) {
+    int processes = Integer.getInteger("tidemark.processes", 1);
+    int cores = Math.max(1, Runtime.getRuntime().availableProcessors() / processes);
+    // A busy thread batches better than two idle ones, so there are few more than cores.
+    int loops = Integer.getInteger("tidemark.loops", cores + 1);
+    protocol =
+        new MultiThreadIoEventLoopGroup(
+            Math.min(nodes, loops), named("node"), Sockets.ioHandlers());
+    owners =
+        new DefaultEventExecutorGroup(
+            Integer.getInteger("tidemark.ownerLoops", cores), named("owner"));
+    http =
+        new MultiThreadIoEventLoopGroup(
+            Math.min(8, (cores + 1) / 2), named("http"), Sockets.ioHandlers());
+  }
+
+  public EventLoop nextNodeLoop() {
+    return protocol.next();
+  }
+
+  public EventExecutor nextOwnerLoop() {
+    return owners.next();
+  }
+
+  public EventLoop nextHttpLoop() {
+    return http.next();
+  }
+
+  /** For disks and name look-ups. It has at most one thread for each worker or look-up. */
+  public Executor blocking() {
+    return blocking;
+  }
+
+  /** For slow polls. */
+  public ScheduledExecutorService background() {
+    return background;
+  }
+
+  @Override
+  public void close() {
+    background.shutdownNow();
+    for (EventExecutorGroup group : List.of(http, protocol, owners)) {
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+    blocking.shutdown();
+  }
+
+  private static ThreadFactory named(String name) {
+    return new DefaultThreadFactory(name, true);
+  }
+}

@@ -1,0 +1,164 @@
+package io.tidemark.server.security;
+
+import io.netty.util.NetUtil;
+import io.tidemark.server.runtime.SecurityConfig;
+import io.tidemark.server.runtime.SetupException;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Date;
+import java.util.List;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** The cluster's own certificate authority. A node's certificate has its name as common name. */
+public final class CertificateAuthority {
+  private static final Duration LIFETIME = Duration.ofDays(3_650);
+  private static final X500Name NAME = new X500Name("CN=Tidemark cluster authority");
+
+  private final SecurityConfig security;
+  private final X509CertificateHolder certificate;
+  private final PrivateKey key;
+
+  private CertificateAuthority(
+      SecurityConfig security, X509CertificateHolder certificate, PrivateKey key) {
+    this.security = security;
+    this.certificate = certificate;
+    this.key = key;
+  }
+
+  static CertificateAuthority create(SecurityConfig security) throws IOException {
+    try {
+      KeyPair keys = newKeys();
+      var draft =
+          draft(NAME, NAME, keys)
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+      var authority =
+          new CertificateAuthority(security, sign(draft, keys.getPrivate()), keys.getPrivate());
+      authority.save("ca", authority.certificate, keys);
+      return authority;
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new SetupException("Can't make a certificate authority: " + e.getMessage(), e);
+    }
+  }
+
+  /** Needs {@code ca.key}, which nodes never do. */
+  public static CertificateAuthority load(SecurityConfig security) throws IOException {
+    return new CertificateAuthority(
+        security,
+        read(security.authority(), X509CertificateHolder.class),
+        new JcaPEMKeyConverter().getPrivateKey(read(security.key("ca"), PrivateKeyInfo.class)));
+  }
+
+  /** Writes a new key and certificate for a node that clients reach at {@code host}. */
+  public void issue(String node, String host) throws IOException {
+    try {
+      KeyPair keys = newKeys();
+      KeyPurposeId[] uses = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+      var draft =
+          draft(certificate.getSubject(), new X500Name("CN=" + node), keys)
+              .addExtension(
+                  Extension.authorityKeyIdentifier,
+                  false,
+                  new JcaX509ExtensionUtils()
+                      .createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+              .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(uses))
+              .addExtension(Extension.subjectAlternativeName, false, hostNames(host));
+      save(node, sign(draft, key), keys);
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new SetupException("Can't make a certificate for " + node + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Only a node that is itself on loopback may pass for localhost. */
+  private static GeneralNames hostNames(String host) {
+    List<String> loopback = List.of("localhost", "127.0.0.1");
+    return new GeneralNames(
+        (loopback.contains(host) ? loopback : List.of(host))
+            .stream()
+                .map(
+                    name ->
+                        new GeneralName(
+                            NetUtil.createByteArrayFromIpAddressString(name) == null
+                                ? GeneralName.dNSName
+                                : GeneralName.iPAddress,
+                            name))
+                .toArray(GeneralName[]::new));
+  }
+
+  private static KeyPair newKeys() throws GeneralSecurityException {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec("secp256r1"));
+    return generator.generateKeyPair();
+  }
+
+  private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, KeyPair keys)
+      throws IOException, GeneralSecurityException {
+    // Backdated, so that a node whose clock is far behind can still be reached and told so.
+    Instant from = Instant.now().minus(Duration.ofDays(30));
+    var serial = new BigInteger(127, new SecureRandom());
+    return new JcaX509v3CertificateBuilder(
+            issuer,
+            serial,
+            Date.from(from),
+            Date.from(from.plus(LIFETIME)),
+            subject,
+            keys.getPublic())
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+  }
+
+  private static X509CertificateHolder sign(X509v3CertificateBuilder draft, PrivateKey key)
+      throws OperatorCreationException {
+    return draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
+  }
+
+  private void save(String name, X509CertificateHolder signed, KeyPair keys) throws IOException {
+    Credentials.writeSecret(security.key(name), pem("PRIVATE KEY", keys.getPrivate().getEncoded()));
+    Files.writeString(security.certificate(name), pem("CERTIFICATE", signed.getEncoded()));
+  }
+
+  private static String pem(String label, byte[] der) {
+    String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
+    return "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n";
+  }
+
+  private static <T> T read(Path path, Class<T> type) throws IOException {
+    try (var parser = new PEMParser(Files.newBufferedReader(path))) {
+      Object found = parser.readObject();
+      if (!type.isInstance(found)) {
+        throw new SetupException(path + " is not a file that `tidemark init` made.");
+      }
+      return type.cast(found);
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package io.tidemark.server.transport;
+
+import io.netty.channel.Channel;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.server.runtime.HostPort;
+import io.tidemark.server.runtime.SetupException;
+import io.tidemark.time.Micros;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Decides whom a node talks to, and whether it may run at all.
+ *
+ * <p>A node is <em>settled</em> once most of a few witnesses, or any settled peer, share its terms.
+ * When two nodes differ, they don't talk; and if only one is settled, the other stops. So a
+ * misconfigured node stops itself, whichever started first, and never stops another.
+ */
+final class PeerHandshake {
+  private static final int WITNESSES = 6;
+  private static final long POLL_MICROS = 50 * Micros.MILLI;
+  private static final long FIRST_ROUND_MICROS = 2 * Micros.SECOND;
+
+  /** After a move, this many peers are told in each round of {@link #ANNOUNCE_MICROS}. */
+  private static final int TOLD_AT_ONCE = 16;
+
+  private static final long ANNOUNCE_MICROS = 200 * Micros.MILLI;
+
+  private final PeerNetwork network;
+  private final PeerSetup setup;
+
+  private final Map<String, String> terms;
+
+  private final BitSet met = new BitSet();
+  private final CompletableFuture<Void> cleared = new CompletableFuture<>();
+  private boolean settled;
+  private boolean announcing;
+
+  PeerHandshake(PeerNetwork network, PeerSetup setup) {
+    this.network = network;
+    this.setup = setup;
+    terms = PeerHello.termsOf(setup.file().cluster());
+  }
+
+  /**
+   * Completes once the witnesses that are up have had their say, so that the disk may be opened.
+   */
+  CompletableFuture<Void> begin() {
+    setup.loop().schedule(FIRST_ROUND_MICROS, () -> cleared.complete(null));
+    askWitnesses();
+    return cleared;
+  }
+
+  /** Whether the two have greeted each other since this node started. */
+  private boolean met(int peer) {
+    return met.get(peer);
+  }
+
+  PeerHello hello(int to) {
+    return hello(setup.cluster().name(to), setup.addresses().peer(to), false);
+  }
+
+  /** The answer to a caller, which may have joined after this node last heard of a change. */
+  PeerHello replyTo(PeerHello theirs) {
+    int sender = setup.cluster().numberOf(theirs.from());
+    return hello(
+        theirs.from(),
+        sender < 0 ? theirs.peer() : setup.addresses().peer(sender),
+        hasDuplicateProcess(theirs));
+  }
+
+  private PeerHello hello(String to, HostPort theirAddress, boolean rivalRuns) {
+    return new PeerHello(
+        setup.file().id(),
+        setup.name(),
+        to,
+        terms,
+        settled,
+        rivalRuns,
+        setup.layout().get().version(),
+        setup.addresses().peer(setup.self()),
+        setup.addresses().client(setup.self()),
+        theirAddress);
+  }
+
+  /** Whether the sender is who it says, in this cluster, and so is to be answered. */
+  boolean authenticate(PeerHello hello, Channel channel, int expected) {
+    int sender = setup.cluster().numberOf(hello.from());
+    if (!hello.clusterId().equals(setup.file().id())) {
+      return turnAway(hello, "its cluster file has another id");
+    } else if (sender == setup.self()) {
+      return turnAway(hello, "that is this node's own name");
+    } else if (!setup.tls().proves(channel, hello.from())) {
+      return turnAway(hello, "its certificate is in another name");
+    } else if (!hello.to().equals(setup.name())
+        || expected != PeerConnection.UNKNOWN && sender != expected) {
+      return turnAway(hello, "an address in a cluster file leads to the wrong node");
+    }
+    return true;
+  }
+
+  /** Whether another process, at another address, is being heard under the sender's name. */
+  boolean hasDuplicateProcess(PeerHello hello) {
+    int sender = setup.cluster().numberOf(hello.from());
+    return sender >= 0
+        && hello.layoutVersion() != PeerHello.NO_LAYOUT
+        && !hello.peer().equals(setup.addresses().peer(sender))
+        && network.link(sender).heardLately();
+  }
+
+  /** Returns what the sender is told as it is turned away. */
+  List<byte[]> rejectDuplicateProcess(PeerHello hello) {
+    int sender = setup.cluster().numberOf(hello.from());
+    turnAway(hello, "that node is still running at " + setup.addresses().peer(sender));
+    return network.noticesForDuplicateOf(sender);
+  }
+
+  /** Whether an authenticated sender has the same founders and settings. */
+  boolean sharesTerms(PeerHello hello) {
+    String difference = hello.differenceFrom(terms);
+    if (difference != null) {
+      differ(
+          difference,
+          hello.settled() && setup.layout().get().isMember(setup.cluster().numberOf(hello.from())));
+    }
+    return difference == null;
+  }
+
+  /** Nothing that a removed node says is believed, not even a newer layout. */
+  boolean isRemoved(PeerHello hello) {
+    int sender = setup.cluster().numberOf(hello.from());
+    return sender >= 0 && !setup.layout().get().isMember(sender);
+  }
+
+  /**
+   * The last step, once both ends have the newer of their layouts. Returns the sender's number, or
+   * {@link PeerConnection#UNKNOWN} if it is not a member.
+   */
+  int admit(PeerHello hello) {
+    int sender = setup.cluster().numberOf(hello.from());
+    if (hello.layoutVersion() == PeerHello.NO_LAYOUT) {
+      return PeerConnection.UNKNOWN;
+    } else if (!setup.layout().get().isMember(sender)) {
+      turnAway(hello, sender < 0 ? "no peer has that name" : "it has been removed");
+      return PeerConnection.UNKNOWN;
+    }
+    met.set(sender);
+    settled |= hello.settled();
+    if (setup.addresses().move(sender, hello.peer(), hello.client())) {
+      network.link(sender).disconnect();
+    }
+    if (!announcing && !hello.yourAddress().equals(setup.addresses().peer(setup.self()))) {
+      announcing = true;
+      announce(0);
+    }
+    return sender;
+  }
+
+  private boolean turnAway(PeerHello hello, String problem) {
+    network.warnRateLimited(
+        "Turned away '%s' at %s: %s."
+            .formatted(hello.from().replaceAll("[^ -~]", "?"), hello.peer(), problem));
+    return false;
+  }
+
+  static SetupException refusal(String difference) {
+    return new SetupException(
+        "Refusing to start: "
+            + difference
+            + ". Give this node the same cluster file as the others.");
+  }
+
+  private void differ(String difference, boolean peerSettled) {
+    if (peerSettled && !settled) {
+      SetupException refusal = refusal(difference);
+      cleared.completeExceptionally(refusal);
+      setup.halt().halt(refusal.getMessage(), refusal);
+    } else {
+      network.warnRateLimited("Not talking to a peer that differs: " + difference + ".");
+    }
+  }
+
+  private void askWitnesses() {
+    Layout layout = setup.layout().get();
+    int[] witnesses =
+        IntStream.range(1, layout.cluster().size())
+            .map(step -> (setup.self() + step) % layout.cluster().size())
+            .filter(layout::isMember)
+            .limit(WITNESSES)
+            .toArray();
+    int[] silent = Arrays.stream(witnesses).filter(witness -> !met(witness)).toArray();
+    settled |= 2 * silent.length <= witnesses.length;
+    if (settled || Arrays.stream(silent).allMatch(witness -> network.link(witness).unreachable())) {
+      cleared.complete(null);
+    }
+    if (!settled) {
+      Arrays.stream(silent).forEach(witness -> network.link(witness).connect());
+      setup.loop().schedule(POLL_MICROS, this::askWitnesses);
+    }
+  }
+
+  /** Greets every peer once, however long that takes: a hello tells them the new address. */
+  private void announce(int from) {
+    Cluster cluster = setup.cluster();
+    int next = from;
+    int dialed = 0;
+    for (int step = 0; step < cluster.size() && dialed < TOLD_AT_ONCE; step++) {
+      if (next != setup.self() && !met(next) && setup.layout().get().isMember(next)) {
+        network.link(next).connect();
+        dialed++;
+      }
+      next = (next + 1) % cluster.size();
+    }
+    if (dialed > 0) {
+      int resumeAt = next;
+      setup.loop().schedule(ANNOUNCE_MICROS, () -> announce(resumeAt));
+    }
+  }
+}

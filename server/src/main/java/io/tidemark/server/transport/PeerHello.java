@@ -1,0 +1,140 @@
+package io.tidemark.server.transport;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.KeyHash;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Proposal;
+import io.tidemark.server.runtime.HostPort;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What each end of a connection says first.
+ *
+ * @param terms all that nodes must agree on
+ * @param settled whether the sender has found that its peers share its terms
+ * @param duplicateRuns whether the sender turns the receiver away, since it hears another process
+ *     of that name. Only the engine's notices follow
+ * @param layoutVersion that of the sender's layout, or {@link #NO_LAYOUT}. The end with the higher
+ *     one sends its history of changes next
+ * @param yourAddress where the sender believed the receiver to be
+ */
+public record PeerHello(
+    String clusterId,
+    String from,
+    String to,
+    Map<String, String> terms,
+    boolean settled,
+    boolean duplicateRuns,
+    int layoutVersion,
+    HostPort peer,
+    HostPort client,
+    HostPort yourAddress) {
+  static final int MAX_BYTES = 8 << 10;
+  static final int MAX_HISTORY_BYTES = 16 << 20;
+
+  /** From a process that only asks for the layout, and then hangs up. */
+  static final int NO_LAYOUT = -1;
+
+  /** "TMP1". The digit is the version of this greeting and of the frames. */
+  private static final int MAGIC = 0x31504D54;
+
+  /** The version of the messages that follow. */
+  private static final String FORMAT = "2";
+
+  static byte[] encodeHistory(Layout layout) {
+    return new WireWriter().list(layout.history(), (out, change) -> change.writeTo(out)).toBytes();
+  }
+
+  /** The layout with a peer's newer changes too. It keeps its own settings. */
+  static Layout withHistory(Layout layout, byte[] history) {
+    return layout.upTo(new WireReader(history).list(Proposal::read));
+  }
+
+  /** They cover the founders only, so they stay the same as nodes come and go. */
+  static Map<String, String> termsOf(Cluster cluster) {
+    Map<String, String> terms = new LinkedHashMap<>();
+    terms.put("wire format", FORMAT);
+    terms.putAll(cluster.settings().binding());
+    terms.put(
+        "the list of nodes",
+        digest(
+            cluster.members().stream()
+                .map(member -> member.name() + "@" + member.region())
+                .toList()));
+    terms.put("the table of regions", digest(cluster.regions().roundTripMs()));
+    return terms;
+  }
+
+  public static PeerHello decode(byte[] bytes) {
+    var in = new WireReader(bytes);
+    if (in.int32() != MAGIC) {
+      throw new MalformedException("It is not a Tidemark node of this version.");
+    }
+    return new PeerHello(
+        in.string(),
+        in.string(),
+        in.string(),
+        readTerms(in),
+        in.bool(),
+        in.bool(),
+        in.int32(),
+        address(in),
+        address(in),
+        address(in));
+  }
+
+  public byte[] encode() {
+    var out =
+        new WireWriter()
+            .int32(MAGIC)
+            .string(clusterId)
+            .string(from)
+            .string(to)
+            .varint(terms.size());
+    terms.forEach((name, value) -> out.string(name).string(value));
+    return out.bool(settled)
+        .bool(duplicateRuns)
+        .int32(layoutVersion)
+        .string(peer.toString())
+        .string(client.toString())
+        .string(yourAddress.toString())
+        .toBytes();
+  }
+
+  /** The first term on which the sender differs from {@code ours}, in words, or null. */
+  String differenceFrom(Map<String, String> ours) {
+    return ours.keySet().stream()
+        .filter(name -> !ours.get(name).equals(terms.get(name)))
+        .map(
+            name ->
+                "%s is %s here, but %s on %s"
+                    .formatted(name, ours.get(name), terms.get(name), from))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static String digest(List<?> items) {
+    return "%d long (hash %016x)".formatted(items.size(), KeyHash.hash(items.toString()));
+  }
+
+  private static Map<String, String> readTerms(WireReader in) {
+    Map<String, String> terms = new LinkedHashMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      terms.put(in.string(), in.string());
+    }
+    return terms;
+  }
+
+  private static HostPort address(WireReader in) {
+    try {
+      return HostPort.parse(in.string());
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException(e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package io.tidemark.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+@OnCluster
+class IngestTest {
+  private static final String SIGNAL = "{\"id\":\"s\",\"key\":\"ingest\",\"kind\":\"signal\"}";
+
+  private final HttpTestClient node = SharedClusters.node(1);
+
+  @Test
+  void eachMisshapenEventIsRefusedAloneAndCounted() {
+    List<String> bad =
+        Stream.of(
+                "'kind':'authorization'",
+                "'kind':'authorization','amount':'5'",
+                "'kind':'authorization','amount':5.0",
+                "'kind':'authorization','amount':1e2",
+                "'kind':'authorization','amount':null",
+                "'kind':'authorization','amount':[1,{'id':'inner'}]",
+                "'kind':'authorization','amount':100000000000",
+                "'kind':'authorization','amount':-9223372036854775808",
+                "'kind':'authorization','amount':9223372036854775808",
+                "'kind':'authorization','amount':" + "9".repeat(5_000),
+                "'kind':'signal','amount':0",
+                "'kind':'refund'",
+                "'kind':'authorization','amount':5,'currency':'JPY'",
+                "'kind':'authorization','amount':5,'amount':6",
+                "'kind':'signal','extra':{'id':[null]}",
+                "'kind':'signal','device':''",
+                "'kind':'signal','device':'caf\u00e9'",
+                "'kind':'signal','device':'\\ud800'",
+                "'kind':'signal','device':'" + "d".repeat(65) + "'",
+                "'kind':'signal','sent':true",
+                "'kind':'signal','earliest':5",
+                "'kind':'signal','earliest':5,'latest':4")
+            .map(fields -> ("{'key':'ingest'," + fields + ",'id':'bad'}").replace('\'', '"'))
+            .toList();
+    long before = malformedSoFar();
+
+    var response =
+        node.post(
+            "/v1/events", "[null,[" + SIGNAL + "],7," + String.join(",", bad) + "," + SIGNAL + "]");
+
+    assertThat(response.status()).isEqualTo(207);
+    List<JsonNode> receipts = response.json().valueStream().toList();
+    assertThat(receipts).hasSize(bad.size() + 4);
+    List<JsonNode> refused = receipts.subList(0, bad.size() + 3);
+    assertThat(refused).allMatch(receipt -> receipt.path("code").asText().equals("malformed"));
+    assertThat(refused.subList(0, 3)).allMatch(receipt -> receipt.get("id").isNull());
+    assertThat(refused.subList(3, refused.size()))
+        .allMatch(r -> r.get("id").asText().equals("bad"));
+    assertThat(receipts.get(receipts.size() - 1).get("status").asText()).isEqualTo("saved");
+    assertThat(malformedSoFar() - before).isEqualTo(refused.size());
+  }
+
+  @Test
+  void extremeTimesAreRefusedByTheirOwnRules() {
+    String event = "{\"id\":\"t\",\"key\":\"ingest\",\"kind\":\"signal\",%s}";
+    String body =
+        Stream.of(
+                "\"earliest\":%d,\"latest\":%d".formatted(Long.MIN_VALUE, Long.MAX_VALUE),
+                "\"earliest\":%d,\"latest\":%1$d".formatted(Long.MIN_VALUE),
+                "\"earliest\":%d,\"latest\":%1$d".formatted(Long.MAX_VALUE),
+                "\"sent\":" + Long.MIN_VALUE,
+                "\"sent\":" + Long.MAX_VALUE)
+            .map(event::formatted)
+            .collect(Collectors.joining(",", "[", "]"));
+
+    assertThat(node.post("/v1/events", body).json().findValuesAsText("status"))
+        .containsOnly("refused")
+        .hasSize(5);
+  }
+
+  @Test
+  void aBodyThatIsNoArrayFailsAsAWhole() {
+    for (String body :
+        List.of("", "{}", SIGNAL, "[" + SIGNAL, "[" + SIGNAL + ",]", "[] x", "[][]")) {
+      assertThat(node.post("/v1/events", body).problem()).as(body).isEqualTo("400 malformed");
+    }
+    assertThat(node.post("/v1/events", "[]").status()).isEqualTo(200);
+  }
+
+  @Test
+  void receiptsOfAHugeBatchKeepItsOrder() {
+    ArrayNode events = HttpTestClient.JSON.createArrayNode();
+    for (int i = 0; i < 40_000; i++) {
+      ObjectNode event = events.addObject().put("id", "s" + i).put("key", "bulk-" + i % 7);
+      event.put("kind", i % 1_000 == 0 ? "wrong" : "signal");
+      if (i % 1_000 == 1) {
+        event.put("sent", 0);
+      }
+    }
+
+    JsonNode receipts = node.post("/v1/events", events).json();
+
+    for (int i = 0; i < events.size(); i++) {
+      assertThat(receipts.get(i).get("id").asText()).isEqualTo("s" + i);
+      assertThat(receipts.get(i).path("code").asText("saved"))
+          .isEqualTo(i % 1_000 == 0 ? "malformed" : i % 1_000 == 1 ? "past-horizon" : "saved");
+    }
+  }
+
+  @Test
+  void aHoldBehindTheFrontierIsRefused() {
+    assertThat(
+            node.call("PUT", "/v1/holds/late", "{\"from\": " + SavedEventsFixture.window() + "}")
+                .status())
+        .isEqualTo(409);
+    assertThat(node.call("PUT", "/v1/holds/late", "{\"from\": \"now\"}").problem())
+        .isEqualTo("400 malformed");
+    assertThat(node.call("PUT", "/v1/holds/late", "{\"from\": 0, \"until\": 9}").problem())
+        .isEqualTo("400 malformed");
+    assertThat(node.call("DELETE", "/v1/holds/late", "").status()).isEqualTo(204);
+  }
+
+  private long malformedSoFar() {
+    return node.get("/v1/status").json().at("/refused/malformed").asLong();
+  }
+}

@@ -1,0 +1,168 @@
+package io.tidemark.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** The web page in a real browser. Skipped unless Chromium and its driver are on the PATH. */
+@OnCluster
+class PageTest {
+  private static ChromeDriver browser;
+
+  @BeforeAll
+  static void openBrowser() throws IOException {
+    var options =
+        new ChromeOptions()
+            .setBinary(ProgramRun.find("chromium", "chromium-browser", "google-chrome"))
+            .addArguments(
+                "--headless",
+                "--disable-gpu",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--window-size=1400,1100");
+    // With a profile of its own the browser is closed gently, and removes its temporary files.
+    options.addArguments(
+        "--user-data-dir="
+            + Files.createTempDirectory(Path.of("target").toAbsolutePath(), "browser"));
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox");
+    }
+    options.setAcceptInsecureCerts(true);
+    var driver =
+        new ChromeDriverService.Builder().usingDriverExecutable(ProgramRun.find("chromedriver"));
+    browser = new ChromeDriver(driver.build(), options);
+  }
+
+  @AfterAll
+  static void closeBrowser() {
+    if (browser != null) {
+      browser.quit();
+    }
+  }
+
+  @Test
+  void showsProgressClocksAndAMerchantWhoseNameIsMarkup() {
+    String window = String.valueOf(SavedEventsFixture.window());
+    String url = SharedClusters.plain().address(3);
+    browser.get(url);
+    awaitText("#frontier", "UTC");
+    SharedClusters.await(() -> count(".clock.good") == SharedClusters.NODES);
+    SharedClusters.await(
+        () -> count(".clock rect.own") + count(".clock rect.narrowed") == 2 * SharedClusters.NODES);
+
+    awaitText("#fatal", "none");
+    awaitText("#missing", "none");
+
+    type("key", SavedEventsFixture.MARKUP);
+    type("window", window + "\n");
+
+    awaitText("#merchant-result", "2 authorizations for 47.00");
+    assertThat(text("#merchant-result"))
+        .contains(SavedEventsFixture.MARKUP, "totals final", "pairs final");
+    assertThat(
+            Stream.of("g.authorization", "g.signal", ".pair", ".pair.certain").map(PageTest::count))
+        .containsExactly(2, 3, 3, 1);
+    assertThat(count("main img")).isZero();
+    assertThat(
+            (List<?>)
+                browser.executeScript(
+                    "return performance.getEntriesByType('resource').map(r => r.name)"))
+        .isNotEmpty()
+        .allMatch(name -> name.toString().startsWith(url));
+  }
+
+  @Test
+  void listsABusyMerchantWhoseNameIsMarkupAsText() {
+    String key = "<b><img src=y></b>";
+    HttpTestClient node = SharedClusters.node(1);
+    browser.get(node.url);
+    SharedClusters.await(
+        () -> {
+          ArrayNode events = HttpTestClient.JSON.createArrayNode();
+          events
+              .addObject()
+              .put("id", "s" + System.nanoTime())
+              .put("key", key)
+              .put("kind", "signal");
+          node.post("/v1/events", events);
+          return text("#busiest").contains(key);
+        });
+
+    assertThat(count("main img")).isZero();
+  }
+
+  @Test
+  void buttonsBreakAndHealAnotherNodesClock() {
+    browser.get(SharedClusters.plain().address(0));
+    awaitText("#fault-buttons", "Heal everything");
+
+    browser.findElement(By.xpath("//option[.='london-0']")).click();
+    browser.findElement(By.xpath("//button[.='Jump clock +1 h']")).click();
+    awaitText("#clocks-note", "london-0: +60 min");
+    SharedClusters.await(() -> count(".clock.bad[data-node='london-0']") == 1);
+
+    browser.findElement(By.xpath("//button[.='Heal everything']")).click();
+    SharedClusters.await(() -> count(".clock.good") == SharedClusters.NODES);
+  }
+
+  @Test
+  @Tag("slow")
+  void theHeaderTellsOfARegionThatIsDownAndTimeToFinalOfAStall() {
+    var cluster = SharedClusters.plain();
+    browser.get(cluster.address(0));
+    awaitText("#ready", "all 4 nodes ready");
+    try {
+      cluster.faults().cut(Set.of(3));
+      awaitText("#ready", "no answer from region frankfurt");
+      awaitText("#waiting", "with 1 down");
+
+      cluster.faults().cut(Set.of(2, 3));
+      awaitText("#ready", "finals are waiting");
+      SharedClusters.await(() -> text("#to-final").matches("over [\\d.]+ s"));
+    } finally {
+      cluster.faults().heal();
+      cluster.awaitReady();
+    }
+  }
+
+  @Test
+  void asksForATokenWhereOneIsNeeded() {
+    browser.get(SharedClusters.secure().address(0));
+    awaitText("#trouble", "needs a token");
+
+    type("token", SharedClusters.secure().token() + "\n");
+
+    awaitText("#frontier", "UTC");
+  }
+
+  private static void type(String id, String keys) {
+    browser.findElement(By.id(id)).clear();
+    browser.findElement(By.id(id)).sendKeys(keys);
+  }
+
+  private static void awaitText(String selector, String part) {
+    SharedClusters.await(() -> text(selector).contains(part));
+  }
+
+  private static String text(String selector) {
+    return browser.findElement(By.cssSelector(selector)).getText();
+  }
+
+  private static int count(String selector) {
+    return browser.findElements(By.cssSelector(selector)).size();
+  }
+}

@@ -1,0 +1,119 @@
+package io.tidemark.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.tidemark.server.http.HttpTestClient.SentEvent;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+@OnCluster
+class ResultStreamTest {
+  /** Every key touches two windows. */
+  private static final int FINALS = 2 * SavedEventsFixture.KEYS.size();
+
+  private static final int MORE_THAN_BUFFERS_HOLD = 40_000;
+
+  private final String path =
+      "/v1/results?from=0"
+          + SavedEventsFixture.KEYS.stream()
+              .map(key -> "&key=" + HttpTestClient.encode(key))
+              .collect(Collectors.joining());
+
+  @Test
+  void aSubscriberCanMoveAfterEveryEventAndMissOrRepeatNothing() {
+    long window = SavedEventsFixture.window();
+    List<SentEvent> unbroken = SharedClusters.node(0).firstEvents(FINALS, path);
+    List<HttpTestClient> nodes =
+        IntStream.range(0, SharedClusters.NODES).mapToObj(SharedClusters::node).toList();
+
+    List<String> moving = new ArrayList<>(List.of(unbroken.get(0).id()));
+    while (moving.size() < FINALS) {
+      HttpTestClient next = nodes.get(moving.size() % nodes.size());
+      String last = moving.get(moving.size() - 1);
+      moving.add(next.firstEvents(1, path, "Last-Event-ID", last).get(0).id());
+    }
+
+    assertThat(unbroken).map(SentEvent::id).doesNotHaveDuplicates().isEqualTo(moving);
+    assertThat(unbroken.subList(0, SavedEventsFixture.KEYS.size()))
+        .allMatch(event -> event.data().get("window").asLong() == window)
+        .allMatch(event -> event.data().get("totals").equals(SavedEventsFixture.TOTALS));
+  }
+
+  @Test
+  void aProvisionalSubscriberSeesEachStageInTurnAndOnlyTheLastHasAnId() {
+    HttpTestClient node = SharedClusters.node(0);
+    long window = SavedEventsFixture.holdFreshWindow(node, "stages");
+    ArrayNode events = HttpTestClient.JSON.createArrayNode();
+    SavedEventsFixture.add(events, "stages", "a1", window, 800, 1100).put("amount", 5);
+    SavedEventsFixture.add(events, "stages", "s1", window, 900, 910);
+
+    try (Stream<SentEvent> stream =
+        SharedClusters.node(3).events("/v1/results?key=stages&provisional=true")) {
+      Iterator<String> seen =
+          stream
+              .filter(event -> event.data().get("window").asLong() == window)
+              .map(ResultStreamTest::describe)
+              .distinct()
+              .iterator();
+      SavedEventsFixture.save(node, events);
+      assertThat(seen.next()).isEqualTo("[provisional, provisional] 1 pair, no id");
+
+      // The window has ended, but a signal could still pair with a1.
+      node.call("PUT", "/v1/holds/stages", "{\"from\": " + (window + Micros.SECOND) + "}");
+      assertThat(seen.next()).isEqualTo("[final, provisional] 1 pair, no id");
+
+      node.call("DELETE", "/v1/holds/stages", "");
+      assertThat(seen.next()).isEqualTo("[final, final] 1 pair, an id");
+    }
+  }
+
+  @Test
+  void aStuckSubscriberHoldsUpNobodyAndMissesNothing() {
+    HttpTestClient node = SharedClusters.node(1);
+    String everything = "/v1/results?from=" + (SharedClusters.now() - Micros.SECOND);
+    ArrayNode events = HttpTestClient.JSON.createArrayNode();
+    for (int i = 0; i < MORE_THAN_BUFFERS_HOLD; i++) {
+      events.addObject().put("id", "s").put("key", "stuck-" + i).put("kind", "signal");
+    }
+
+    try (Stream<SentEvent> stuck = node.events(everything)) {
+      SavedEventsFixture.save(node, events);
+      try (Stream<SentEvent> lively = SharedClusters.node(1).events(everything)) {
+        List<String> seen = keysWithSignals(lively);
+
+        assertThat(seen).hasSize(events.size()).doesNotHaveDuplicates();
+        assertThat(keysWithSignals(stuck)).isEqualTo(seen);
+      }
+    }
+  }
+
+  private static List<String> keysWithSignals(Stream<SentEvent> events) {
+    return events
+        .filter(event -> event.data().at("/totals/signals").asInt() > 0)
+        .map(event -> event.data().get("key").asText())
+        .filter(key -> key.startsWith("stuck-"))
+        .limit(MORE_THAN_BUFFERS_HOLD)
+        .toList();
+  }
+
+  @Test
+  void aForeignIdIsAProblem() {
+    assertThat(SharedClusters.node(0).get(path, "Last-Event-ID", "17").problem())
+        .isEqualTo("400 malformed");
+  }
+
+  private static String describe(SentEvent event) {
+    return "%s %s pair, %s id"
+        .formatted(
+            event.data().findValuesAsText("status"),
+            event.data().at("/pairs/possible"),
+            event.id() == null ? "no" : "an");
+  }
+}

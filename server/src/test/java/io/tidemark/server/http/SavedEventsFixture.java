@@ -1,0 +1,99 @@
+package io.tidemark.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.time.Micros;
+import java.util.List;
+
+/**
+ * Events with their own stamps, so that their results are known beforehand. They are saved once,
+ * under a hold, and every key has the same ones.
+ */
+public final class SavedEventsFixture {
+  public static final String MARKUP = "<img src=x onerror=\"document.title='owned'\">";
+  public static final List<String> KEYS =
+      List.of(
+          "m42", "a/b", "a+b c", "100%", "%2F", ".", "..", " edge ", "?&=#;\\", "pairs", MARKUP);
+
+  /** What each key's final is, in the story's window. */
+  public static final JsonNode TOTALS =
+      HttpTestClient.parse(
+          """
+          {"status": "final", "count": 2, "sum": 4700, "sum_low": 1200, "sum_high": 4700, "signals": 3}
+          """);
+
+  private static long window;
+
+  private SavedEventsFixture() {}
+
+  public static synchronized long window() {
+    if (window == 0) {
+      window = tell(SharedClusters.node(0));
+    }
+    return window;
+  }
+
+  public static String path(String key) {
+    return "/v1/windows/" + window() + "/keys/" + HttpTestClient.encode(key);
+  }
+
+  /** Places a hold at the start of a window that has no events yet, and waits until it is past. */
+  public static long holdFreshWindow(HttpTestClient node, String hold) {
+    while (true) {
+      long start = (SharedClusters.now() / Micros.SECOND + 2) * Micros.SECOND;
+      var held = node.call("PUT", "/v1/holds/" + hold, "{\"from\": " + start + "}");
+      if (held.status() == 200) {
+        SharedClusters.await(() -> SharedClusters.now() > start + Micros.SECOND);
+        return start;
+      }
+      // On a busy machine the frontier may get there first, or the node lose its lane for a moment.
+      if (SharedClusters.now() < start || held.status() != 409) {
+        assertThat(held.problem()).isEqualTo("503 unavailable");
+      } else {
+        assertThat(held.problem()).isEqualTo("409 frontier-passed");
+      }
+      SharedClusters.await(() -> node.get("/readyz").status() == 200);
+    }
+  }
+
+  /** Sends again what a busy machine refused or left open, as any producer would. */
+  public static void save(HttpTestClient node, ArrayNode events) {
+    SharedClusters.await(
+        () -> {
+          HttpTestClient.Response response = node.post("/v1/events", events);
+          assertThat(response.json().findValuesAsText("code"))
+              .isSubsetOf("clock-untrusted", "overloaded", "unavailable");
+          return response.status() == 200;
+        });
+  }
+
+  public static ObjectNode add(
+      ArrayNode events, String key, String id, long window, int fromMs, int toMs) {
+    return events
+        .addObject()
+        .put("id", id)
+        .put("key", key)
+        .put("kind", id.startsWith("a") ? "authorization" : "signal")
+        .put("earliest", window + fromMs * Micros.MILLI)
+        .put("latest", window + toMs * Micros.MILLI);
+  }
+
+  private static long tell(HttpTestClient node) {
+    long start = holdFreshWindow(node, "story");
+    ArrayNode events = HttpTestClient.JSON.createArrayNode();
+    for (String key : KEYS) {
+      add(events, key, "a/1", start, 100, 104).put("amount", 1200).put("device", "phone");
+      add(events, key, "a2", start, 700, 1100).put("amount", 3500);
+      add(events, key, "s-certain", start, 102, 106);
+      add(events, key, "s-likely", start, 60, 150);
+      add(events, key, "s-possible", start, 110, 200);
+    }
+    save(node, events);
+    assertThat(node.call("DELETE", "/v1/holds/story", "").status()).isEqualTo(204);
+    node.get("/v1/windows/" + (start + Micros.SECOND) + "?wait=100s");
+    return start;
+  }
+}

@@ -1,0 +1,181 @@
+package io.tidemark.simulator;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.host.SimulatedClock;
+import io.tidemark.simulator.check.FaultAllowances;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.SimulatedNetwork;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** The one thing that goes wrong in an otherwise calm run, so that its cost can be measured. */
+enum MeasuredFault {
+  /** The process dies, and its machine refuses connections. */
+  KILL,
+  /** The node gets SIGTERM, and hands its work over before it exits. */
+  SHUTDOWN,
+  POWER_CUT,
+  PAUSE,
+  /** All that the node sends takes 200 ms longer. */
+  SLOW,
+  /** The process dies, and starts again with an empty disk. */
+  WIPE,
+  /** The process dies, and starts again with its disk as it was 10 s earlier. */
+  ROLLBACK,
+  /** The node's clock is 3 s ahead. */
+  CLOCK_JUMP,
+  CLOCK_FREEZE,
+  /** The node's clock runs a tenth too slowly. */
+  CLOCK_DRIFT,
+  /** The node's clock declares 200 ms either way. */
+  CLOCK_WIDEN,
+  REGION_CUT,
+  /** A region is cut off node by node, within a second and a half, as test networks do it. */
+  GRADUAL_CUT,
+  /** No node fails, but 0.05% of all packets are lost, and TCP sends them again. */
+  PACKET_LOSS,
+  REGION_KILL,
+  /** A region is killed, and then one node in each of four other regions, 12 s apart. */
+  ATTRITION,
+  /** Eight nodes join at once. They stay when the strike is over. */
+  ADD_NODES,
+  /** Nothing fails, but the node gets no events. */
+  NO_PRODUCERS;
+
+  private static final long SLOWNESS_MICROS = 200 * Micros.MILLI;
+  private static final long BACKUP_AGE_MICROS = 10 * Micros.SECOND;
+  private static final long JUMP_MICROS = 3 * Micros.SECOND;
+  private static final int DRIFT_PPM = -100_000;
+  private static final long WIDE_BOUND_MICROS = 200 * Micros.MILLI;
+  private static final double LOST_SHARE = 0.0005;
+  private static final int FURTHER_LOSSES = 4;
+  private static final long LOSS_GAP_MICROS = 12 * Micros.SECOND;
+  private static final long GRADUAL_CUT_MICROS = 1_500 * Micros.MILLI;
+  private static final int JOINERS = 8;
+
+  /** Returns what ends the fault. All nodes that are down then start at once. */
+  Runnable begin(SimulatedCluster nodes, int victim) {
+    World world = nodes.world();
+    SimulatedMachine machine = world.machine(victim);
+    SimulatedNetwork network = world.network();
+    int[] region = world.layout().nodesIn(world.layout().cluster().region(victim));
+    switch (this) {
+      case KILL -> machine.kill();
+      case SHUTDOWN -> nodes.shutDown(machine);
+      case POWER_CUT -> machine.crash();
+      case PAUSE -> machine.pause();
+      case SLOW -> network.slowSending(victim, SLOWNESS_MICROS);
+      case WIPE -> damage(nodes, machine, SimulatedDisk::wipe);
+      case ROLLBACK -> {
+        SimulatedDisk backup = machine.disk().snapshot();
+        world.runFor(BACKUP_AGE_MICROS);
+        damage(nodes, machine, disk -> disk.rollBackTo(backup));
+      }
+      case CLOCK_JUMP -> {
+        return misset(nodes, machine, clock -> clock.jump(JUMP_MICROS));
+      }
+      case CLOCK_FREEZE -> {
+        return misset(nodes, machine, SimulatedClock::freeze);
+      }
+      case CLOCK_DRIFT -> {
+        return misset(nodes, machine, clock -> clock.drift(DRIFT_PPM));
+      }
+      case CLOCK_WIDEN -> {
+        return misset(nodes, machine, clock -> clock.widen(WIDE_BOUND_MICROS));
+      }
+      case REGION_CUT -> network.isolate(region);
+      case GRADUAL_CUT -> cutGradually(world, region);
+      case PACKET_LOSS -> network.losePackets(LOST_SHARE);
+      case REGION_KILL, ATTRITION ->
+          IntStream.of(region).mapToObj(world::machine).forEach(SimulatedMachine::kill);
+      case ADD_NODES -> addNodes(nodes, victim);
+      case NO_PRODUCERS -> {}
+    }
+    return () -> {
+      network.heal();
+      machine.resume();
+      world.machines().forEach(SimulatedMachine::start);
+    };
+  }
+
+  /** Plays what follows once the strike's first blow has lasted its time, if anything does. */
+  void goOn(World world, int victim) {
+    Cluster cluster = world.layout().cluster();
+    for (int loss = 1; this == ATTRITION && loss <= FURTHER_LOSSES; loss++) {
+      int region = (cluster.region(victim) + loss) % cluster.regions().names().size();
+      int[] nodes = world.layout().nodesIn(region);
+      world.machine(nodes[world.random().nextInt(nodes.length)]).kill();
+      world.runFor(LOSS_GAP_MICROS);
+    }
+  }
+
+  /** Whether a client that sits on that node suffers the fault itself. */
+  boolean hits(Cluster cluster, int victim, int node) {
+    return switch (this) {
+      case KILL, SHUTDOWN, POWER_CUT, PAUSE, SLOW, WIPE, ROLLBACK -> node == victim;
+      case CLOCK_JUMP, CLOCK_FREEZE, CLOCK_DRIFT, CLOCK_WIDEN -> false;
+      case REGION_CUT, GRADUAL_CUT -> cluster.region(node) == cluster.region(victim);
+      case PACKET_LOSS, REGION_KILL, ATTRITION, ADD_NODES, NO_PRODUCERS -> false;
+    };
+  }
+
+  /** From a moment of its own, no message to or from a node crosses the region's border. */
+  private static void cutGradually(World world, int[] region) {
+    Cluster cluster = world.layout().cluster();
+    int cutOff = cluster.region(region[0]);
+    long[] cutAt =
+        world
+            .random()
+            .longs(cluster.size(), world.nowMicros(), world.nowMicros() + GRADUAL_CUT_MICROS)
+            .toArray();
+    world
+        .network()
+        .drop(
+            (from, to, message) ->
+                (cluster.region(from) == cutOff) != (cluster.region(to) == cutOff)
+                    && world.nowMicros() >= Math.min(cutAt[from], cutAt[to]));
+  }
+
+  private static void damage(
+      SimulatedCluster nodes, SimulatedMachine machine, Consumer<SimulatedDisk> how) {
+    machine.kill();
+    nodes.allowances().damaged(machine.node());
+    how.accept(machine.disk());
+  }
+
+  /** Returns what puts the clock right again. */
+  private static Runnable misset(
+      SimulatedCluster nodes, SimulatedMachine machine, Consumer<SimulatedClock> how) {
+    nodes.allowances().clocksLie(FaultAllowances.Liars.MINORITY);
+    nodes.allowances().lied(machine.node());
+    nodes.clocksChanged();
+    how.accept(machine.clock());
+    return () -> {
+      machine.clock().reset();
+      nodes.allowances().clockRepaired(machine.node(), nodes.world().nowMicros());
+    };
+  }
+
+  private static void addNodes(SimulatedCluster nodes, int asked) {
+    World world = nodes.world();
+    int regions = world.layout().cluster().regions().names().size();
+    List<MemberChange.Joiner> joiners =
+        IntStream.range(nodes.size(), nodes.size() + JOINERS)
+            .mapToObj(node -> new MemberChange.Joiner("new-" + node, node % regions, Map.of()))
+            .toList();
+    Runnable startAll = () -> world.machines().forEach(SimulatedMachine::start);
+    nodes.allowances().changeAskedFor();
+    nodes.call(
+        asked,
+        service ->
+            service.propose(
+                new MemberChange.Join(joiners), outcome -> world.loop().execute(startAll)));
+  }
+}

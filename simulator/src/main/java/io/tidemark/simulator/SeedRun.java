@@ -1,0 +1,235 @@
+package io.tidemark.simulator;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Counter;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.query.HedgedReads;
+import io.tidemark.query.Interest;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Stage;
+import io.tidemark.simulator.check.Promise;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.simulator.client.EventGenerator;
+import io.tidemark.simulator.client.QueryClient;
+import io.tidemark.simulator.client.SimulatedProducer;
+import io.tidemark.simulator.client.SimulatedSubscriber;
+import io.tidemark.simulator.fault.BrokenLinks;
+import io.tidemark.simulator.fault.FaultSchedule;
+import io.tidemark.simulator.fault.FaultSequence;
+import io.tidemark.simulator.fault.Nemesis;
+import io.tidemark.simulator.fault.OverloadFault;
+import io.tidemark.simulator.fault.RandomDraws;
+import io.tidemark.simulator.fault.WrongDigests;
+import io.tidemark.testkit.log.SimulatedLog;
+import io.tidemark.testkit.world.NetworkUsage;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One seed's story: load under faults, then healing, then a reckoning with the logs. */
+final class SeedRun {
+  private static final Logger LOG = LoggerFactory.getLogger(SeedRun.class);
+  private static final long MAX_HOLD_UP_MICROS = 2 * Micros.SECOND;
+
+  private static final int SEEDS_PER_OVERLOAD = 5;
+
+  /** The load controls, by their names in the report. Back-pressure is counted by its messages. */
+  private static final Map<String, Counter> LOAD_CONTROLS =
+      Map.of(
+          "strain", Counter.OWNER_OVERLOADS,
+          "throttle", Counter.EVENTS_THROTTLED,
+          "credit", Counter.FEED_CREDIT_WAITS,
+          "copy_throttle", Counter.COPY_THROTTLE_WAITS);
+
+  private final Scenario scenario;
+  private final Settings settings;
+  private final World world;
+  private final RandomDraws draws;
+  private final SimulatedCluster nodes;
+  private final EventGenerator generator;
+  private final QueryClient queryClient;
+  private final Nemesis nemesis;
+  private final RecoveryCheck recovery;
+  private final List<SimulatedSubscriber> subscribers = new ArrayList<>();
+  private final Optional<OverloadFault> overload;
+
+  private SeedRun(Scenario scenario, World world, RandomDraws draws, RandomDraws overloadDraws) {
+    this.scenario = scenario;
+    this.settings = scenario.cluster().settings();
+    this.world = world;
+    this.draws = draws;
+    nodes = new SimulatedCluster(world);
+    generator = new EventGenerator(world, scenario.merchants(), draws.split());
+    queryClient = new QueryClient(nodes, generator, draws.split());
+    nemesis = new Nemesis(nodes, draws.split());
+    recovery = new RecoveryCheck(nodes);
+    overload =
+        scenario.isChaos() && overloadDraws.oneIn(SEEDS_PER_OVERLOAD)
+            ? Optional.of(new OverloadFault(nodes, generator, overloadDraws))
+            : Optional.empty();
+  }
+
+  static SeedResult run(long seed, int nodes) {
+    RandomDraws draws = new RandomDraws(new SplittableRandom(seed));
+    Scenario scenario = Scenario.draw(draws, nodes);
+    World world = new World(draws.random().nextLong(), scenario.cluster());
+    SimulatedLog.follow(world);
+    RandomDraws overloadDraws = new RandomDraws(new SplittableRandom(~seed));
+    return SeedResult.of(seed, world, new SeedRun(scenario, world, draws, overloadDraws)::play);
+  }
+
+  private Map<String, Double> play() {
+    LOG.info("{} nodes under {}, with {}", nodes.size(), scenario.faults(), settings.toMap());
+    LOG.info("Tolerable: {}; memory: {} bytes", scenario.tolerable(), scenario.memoryBudget());
+    boot();
+    SimulatedProducer producer = new SimulatedProducer(nodes, generator, draws.split());
+    producer.start(
+        scenario.batchGapMicros(), scenario.tolerable() ? Micros.NEVER : 4 * Micros.SECOND);
+    Cancellable asking =
+        world.loop().every(2 * scenario.batchGapMicros(), queryClient::askAnything);
+    addRoamingSubscriber();
+    if (scenario.tolerable()) {
+      endureSingleFaults();
+    } else if (scenario.sequence() != FaultSequence.NONE) {
+      recovery.awaitReady();
+      world.runFor(draws.between(0, 2 * Micros.SECOND));
+      new FaultSchedule(world, nemesis, draws.split())
+          .occasionally(scenario.faults(), scenario.durationMicros());
+      nemesis.run(scenario.sequence());
+    } else {
+      addRoamingSubscriber();
+      new FaultSchedule(world, nemesis, draws.split())
+          .chaos(scenario.faults(), scenario.durationMicros());
+      overload.ifPresent(flood -> flood.schedule(scenario.durationMicros()));
+      if (draws.oneIn(3)) {
+        BrokenLinks.schedule(nodes, draws, scenario.durationMicros());
+      }
+      if (draws.oneIn(8)) {
+        WrongDigests.start(nodes, draws.split(), 8);
+      }
+      world.runFor(scenario.durationMicros());
+    }
+    LOG.info("Healing");
+    nemesis.heal();
+    producer.stop();
+    recovery.require(generator, queryClient, subscribers);
+    asking.cancel();
+    return checkResults();
+  }
+
+  private void boot() {
+    if (draws.oneIn(2)) {
+      LOG.info("Paths are asymmetric");
+      world.network().makePathsAsymmetric();
+    }
+    Map<SizeLimit, Integer> sizes = scenario.drawSizes(draws.split());
+    overload.map(OverloadFault::sizes).ifPresent(sizes::putAll);
+    LOG.info("Sizes that differ from the usual: {}", sizes);
+    for (SimulatedMachine machine : world.machines()) {
+      long bound = draws.pick(1, 20, 100, 100, 100) * Micros.MILLI;
+      // A clock with the truth on its very edge leaves no room to hide a mistake.
+      long offset = draws.oneIn(3) ? draws.pick(-1, 1) * bound : draws.between(-bound, bound);
+      machine.setClock(offset, bound, (int) draws.between(-100, 100));
+      machine.monotonic().setRate(draws.between(-100, 100));
+      machine.setMemoryBudget(scenario.memoryBudget());
+      machine.setTuning(size -> sizes.getOrDefault(size, size.usual()));
+    }
+    nodes.boot(scenario.segmentBytes());
+  }
+
+  private void addRoamingSubscriber() {
+    SimulatedSubscriber subscriber =
+        new SimulatedSubscriber(
+            nodes, queryClient.interest(), world.nowMicros() - Micros.SECOND, anyReads());
+    subscribers.add(subscriber);
+    long stay = draws.between(Micros.SECOND, 5 * Micros.SECOND);
+    world.loop().every(stay, () -> subscriber.moveTo(anyReads()));
+  }
+
+  /** A subscriber outside the stricken region must get every window, neither early nor late. */
+  private void endureSingleFaults() {
+    recovery.awaitReady();
+    world.runFor(Micros.SECOND);
+    Cluster cluster = scenario.cluster();
+    int region = cluster.region(anyNode());
+    int[] spared =
+        IntStream.range(0, nodes.size()).filter(n -> cluster.region(n) != region).toArray();
+    long start = settings.windowOf(world.nowMicros());
+    Interest totals = new Interest(Stage.TOTALS_FINAL, KeyFilter.ALL, false);
+    SimulatedSubscriber witness =
+        new SimulatedSubscriber(nodes, totals, start, nodes.reads(draws.pick(spared), false));
+    subscribers.add(witness);
+    new FaultSchedule(world, nemesis, draws.split())
+        .singly(scenario.faults(), region, scenario.durationMicros());
+    world.runFor(scenario.durationMicros());
+    for (long end = start + settings.windowMicros();
+        end <= world.nowMicros();
+        end += settings.windowMicros()) {
+      long lag = witness.lagMicros(end);
+      long at = end - World.EPOCH_MICROS;
+      Promise.NOT_EARLY.require(lag >= 0, "the window ending at %d us was final too soon", at);
+      Promise.FINALS_GO_ON.require(
+          lag <= settings.graceMicros() + MAX_HOLD_UP_MICROS,
+          "the window ending at %d us took %d us",
+          at,
+          lag);
+    }
+  }
+
+  private Map<String, Double> checkResults() {
+    subscribers.forEach(SimulatedSubscriber::close);
+    nodes.checkResults();
+    double seconds =
+        (double) (world.nowMicros() - World.EPOCH_MICROS - world.skippedMicros()) / Micros.SECOND;
+    Map<String, Double> figures =
+        new HashMap<>(
+            Map.of(
+                "messages_per_node_s", sent(NetworkUsage::messages) / seconds / nodes.size(),
+                "simulated_s_per_seed", seconds,
+                "faults_per_seed", (double) nemesis.strikes(),
+                "saved_per_seed", (double) nodes.receipts().savedCopies(),
+                "answers_per_seed", (double) nodes.answers().size()));
+    figures.put(
+        "snapshots_per_seed", (double) nodes.count(all -> all.get(Counter.SNAPSHOTS_INSTALLED)));
+    figures.put("overload_pct", percent(overload.isPresent()));
+    figures.put(
+        "relief_pct", percent(sent(traffic -> traffic.messages(MessageTopic.BACKPRESSURE)) > 0));
+    LOAD_CONTROLS.forEach(
+        (name, counter) ->
+            figures.put(name + "_pct", percent(nodes.count(all -> all.get(counter)) > 0)));
+    return figures;
+  }
+
+  private long sent(ToLongFunction<NetworkUsage> count) {
+    return IntStream.range(0, nodes.size())
+        .mapToObj(world.network()::traffic)
+        .mapToLong(count)
+        .sum();
+  }
+
+  /** Its mean over the seeds is the share of them in which something happened. */
+  private static double percent(boolean happened) {
+    return happened ? 100 : 0;
+  }
+
+  private HedgedReads anyReads() {
+    return nodes.reads(anyNode(), draws.oneIn(4));
+  }
+
+  private int anyNode() {
+    return draws.pick(world.layout().members());
+  }
+}

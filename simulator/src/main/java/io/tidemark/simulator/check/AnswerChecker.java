@@ -1,0 +1,262 @@
+package io.tidemark.simulator.check;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Pair;
+import io.tidemark.result.PairCounts;
+import io.tidemark.result.Result;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
+import io.tidemark.result.Totals;
+import io.tidemark.testkit.oracle.Oracle;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Every answer that a client got. They are judged at the end of the run, against the whole of the
+ * logs: a final that any later event would have changed is wrong.
+ */
+public final class AnswerChecker {
+  private record Heard(long timeMicros, Object what, Runnable check) {}
+
+  private final World world;
+  private final Layout layout;
+  private final ReplicationChecker replication;
+  private final List<Heard> heard = new ArrayList<>();
+  private final Map<String, Long> digests = new HashMap<>();
+  private final Map<Long, List<Pair>> pairsByDigest = new HashMap<>();
+  private final Map<Integer, NavigableMap<Long, List<String>>> keysByWindow = new HashMap<>();
+  private Oracle oracle;
+  private long heardAtMicros;
+
+  public AnswerChecker(World world, ReplicationChecker replication) {
+    this.world = world;
+    this.layout = world.layout();
+    this.replication = replication;
+  }
+
+  public void heard(int owner, Query query, long askedAtMicros, Answer answer) {
+    if (replication.allowances().removedByOwnKeep(owner, askedAtMicros, answer)) {
+      return;
+    }
+    note(List.of(query, "from node", owner), () -> judge(query, answer));
+    if (answer instanceof Answer.NotFound) {
+      note(
+          List.of(query, "from node", owner),
+          () -> judgeDenial((Query.FindEvent) query, askedAtMicros));
+    }
+  }
+
+  /** All the pages of one listing, each of which was final. */
+  public void listed(Query.Pairs query, List<Pair> pairs) {
+    note(query, () -> judgeListing(query, pairs));
+  }
+
+  /** An answer from an owner that had already called the event's whole neighbourhood final. */
+  public void searched(Query.FindEvent query, Answer answer) {
+    note(query, () -> require(answer instanceof Answer.Found f && f.isFinal(), answer, "a final"));
+  }
+
+  /** All that a subscriber was given of one partition's windows in a range. */
+  public void followed(Query.Finals query, List<ResultBlock> blocks, long endMicros) {
+    note(query, () -> requireComplete(Promise.GAPLESS_SUBSCRIPTIONS, query, blocks, endMicros));
+  }
+
+  public int size() {
+    return heard.size();
+  }
+
+  public void compareWith(Oracle oracle) {
+    this.oracle = oracle;
+    oracle.keysByWindow(Micros.BEGINNING, Micros.NEVER).forEach(this::sortByPartition);
+    for (Heard one : heard) {
+      heardAtMicros = one.timeMicros;
+      try {
+        one.check.run();
+      } catch (Violation violation) {
+        violation.addSuppressed(
+            new AssertionError(
+                "heard at %d us: %s".formatted(one.timeMicros - World.EPOCH_MICROS, one.what)));
+        throw violation;
+      }
+    }
+  }
+
+  private void sortByPartition(long window, Set<String> keys) {
+    for (String key : keys) {
+      keysOf(layout.partitionOf(key)).computeIfAbsent(window, unused -> new ArrayList<>()).add(key);
+    }
+  }
+
+  private NavigableMap<Long, List<String>> keysOf(int partition) {
+    return keysByWindow.computeIfAbsent(partition, unused -> new TreeMap<>());
+  }
+
+  private void note(Object what, Runnable check) {
+    heard.add(new Heard(world.nowMicros(), what, check));
+  }
+
+  private void judge(Query query, Answer answer) {
+    if (answer instanceof Answer.Blocks blocks) {
+      blocks.blocks().forEach(block -> block.toList().forEach(r -> judge(r, block.hasPairs())));
+      judgeCoverage(query, blocks);
+    } else if (answer instanceof Answer.Changes changes) {
+      changes.blocks().forEach(block -> block.toList().forEach(r -> judge(r, block.hasPairs())));
+    } else if (answer instanceof Answer.OneResult one) {
+      judge(one.result(), true);
+    } else if (answer instanceof Answer.Found found && found.isFinal()) {
+      judge(found);
+    } else if (answer instanceof Answer.Events events) {
+      int filed = oracle.copiesFiled(((Query.Events) query).key(), ((Query.Events) query).window());
+      require(events.events().size() <= filed, events, "at most " + filed + " events");
+    } else if (answer instanceof Answer.Removed removed) {
+      long keep = layout.settings().keepMicros();
+      require(keep > 0, removed, "nothing removed");
+      requireClosed(removed.oldestWindow() - layout.settings().windowMicros());
+      long age =
+          heardAtMicros
+              - replication.closedAt(removed.oldestWindow() - layout.settings().windowMicros());
+      Promise.KEPT_LONG_ENOUGH.require(
+          age >= keep - keep / (replication.allowances().wasAnySlewedFast() ? 10 : 1_000),
+          "%s, only %d us after it became final",
+          removed,
+          age);
+    }
+    require(!(answer instanceof Answer.Invalid), answer, "an answer");
+  }
+
+  private void judgeCoverage(Query query, Answer.Blocks answer) {
+    if (query instanceof Query.Finals finals) {
+      requireComplete(Promise.RIGHT_ANSWERS, finals, answer.blocks(), answer.nextMicros());
+    } else if (query instanceof Query.Window window) {
+      require(answer.blocks().size() == 1, answer, "one block");
+      Stage stage = answer.blocks().get(0).stage();
+      if (stage != Stage.PROVISIONAL) {
+        requireComplete(
+            Promise.RIGHT_ANSWERS,
+            new Query.Finals(window.partition(), window.window(), stage, KeyFilter.ALL),
+            answer.blocks(),
+            window.window() + layout.settings().windowMicros());
+      }
+    }
+  }
+
+  /** Requires one result, at the stage asked for, for each key and window that has any. */
+  private void requireComplete(
+      Promise promise, Query.Finals query, List<ResultBlock> blocks, long endMicros) {
+    if (endMicros > query.fromMicros()) {
+      requireClosed(endMicros);
+    }
+    List<String> got = new ArrayList<>();
+    for (ResultBlock block : blocks) {
+      require(block.stage().compareTo(query.stage()) >= 0, block, query.stage());
+      block.toList().stream().map(r -> r.window() + " " + r.key()).sorted().forEach(got::add);
+    }
+    List<String> expected = new ArrayList<>();
+    keysOf(query.partition())
+        .subMap(query.fromMicros(), Math.max(query.fromMicros(), endMicros))
+        .forEach(
+            (window, keys) ->
+                keys.stream()
+                    .filter(key -> isWanted(query, key))
+                    .forEach(key -> expected.add(window + " " + key)));
+    promise.require(got.equals(expected), "got results for %s instead of %s", got, expected);
+  }
+
+  private static boolean isWanted(Query.Finals query, String key) {
+    return query.keys().accepts(key.getBytes(StandardCharsets.US_ASCII), 0, key.length());
+  }
+
+  private void judge(Result result, boolean hasPairs) {
+    if (result.stage() == Stage.PROVISIONAL) {
+      int filed = oracle.copiesFiled(result.key(), result.window());
+      long seen = result.totals().count() + result.totals().signals();
+      require(seen <= filed, result, "at most " + filed + " events");
+      return;
+    }
+    requireClosed(result.window() + layout.settings().windowMicros());
+    Totals totals = oracle.totals(result.key(), result.window());
+    require(result.totals().equals(totals), result, totals);
+    if (result.stage() == Stage.FINAL) {
+      require(hasPairs, result, "its pairs");
+      List<Pair> pairs = oracle.pairs(result.key(), result.window());
+      long digest =
+          digests.computeIfAbsent(
+              result.window() + " " + result.key(), unused -> result.pairs().digest());
+      PairCounts counts = Oracle.tally(pairs, digest);
+      require(result.pairs().equals(counts), result, counts);
+      require(
+          pairsByDigest.computeIfAbsent(digest, unused -> pairs).equals(pairs),
+          result,
+          "a digest that no other list of pairs has");
+    }
+  }
+
+  private void judge(Answer.Found found) {
+    Event event = found.event();
+    List<Event> counted = oracle.counted(Oracle.Identity.of(event));
+    require(counted.contains(event), found, counted);
+    if (event.kind() == Kind.AUTHORIZATION) {
+      requireClosed(event.stamp().latest() + layout.settings().withinMicros() + 1);
+      PairCounts counts = Oracle.tally(oracle.pairsOf(event), found.pairs().digest());
+      require(found.pairs().equals(counts), found, counts);
+    }
+  }
+
+  /** Without {@code sent}, a look-up goes back two horizons. */
+  private void judgeDenial(Query.FindEvent query, long askedAtMicros) {
+    long horizon = layout.settings().horizonMicros();
+    // The lane's clock may be ahead, and the owner's behind.
+    long error = 2 * replication.clockErrorMicros();
+    for (Event copy : oracle.counted(new Oracle.Identity(query.key(), query.kind(), query.id()))) {
+      long earliest = copy.stamp().earliest();
+      boolean inScope =
+          query.sent() == null
+              ? earliest >= heardAtMicros - 2 * horizon + error
+              : Math.abs(earliest - query.sent()) <= horizon;
+      Promise.NO_FALSE_DENIALS.require(
+          !inScope || replication.savedAt(copy) + error >= askedAtMicros,
+          "%s was not found, though it had been saved %d us before the look-up",
+          copy,
+          askedAtMicros - replication.savedAt(copy));
+    }
+  }
+
+  private void judgeListing(Query.Pairs query, List<Pair> pairs) {
+    List<Pair> expected =
+        oracle.pairs(query.key(), query.window()).stream()
+            .filter(pair -> pair.grade().compareTo(query.grade()) <= 0)
+            .filter(
+                pair ->
+                    query.authorization() == null
+                        || query.authorization().equals(pair.authorization()))
+            .toList();
+    require(pairs.equals(expected), pairs, expected);
+  }
+
+  private void requireClosed(long timeMicros) {
+    if (replication.closedAt(timeMicros) > heardAtMicros) {
+      Promise.NOT_EARLY.require(
+          false,
+          "all before %d was called final before every lane's frontier had reached it: %s",
+          timeMicros,
+          replication.passedAt(timeMicros));
+    }
+  }
+
+  private static void require(boolean right, Object got, Object expected) {
+    Promise.RIGHT_ANSWERS.require(right, "got %s instead of %s", got, expected);
+  }
+}

@@ -1,0 +1,234 @@
+package io.tidemark.simulator.check;
+
+import io.tidemark.host.Counter;
+import io.tidemark.query.Answer;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** What the faults have done that a promise's own wording makes allowance for. */
+public final class FaultAllowances {
+  /** The most clocks that have been wrong at once. A lie lives on in the frontiers it made. */
+  public enum Liars {
+    NONE,
+    MINORITY,
+    MAJORITY
+  }
+
+  private final Map<Integer, Object> damage = new HashMap<>();
+  private final BitSet notYetWhole = new BitSet();
+  private final BitSet corrupted = new BitSet();
+  private final BitSet failedSyncs = new BitSet();
+  private final Map<Integer, Long> liedUntil = new HashMap<>();
+  private final List<Set<Integer>> brokenLinks = new ArrayList<>();
+  private final Map<Integer, Long> falsifiedDigests = new HashMap<>();
+  private boolean lossAccepted;
+  private final Map<Integer, ShortKeep> shortKeeps = new HashMap<>();
+  private boolean membersMayChange;
+  private Liars liars = Liars.NONE;
+  private boolean mostLieNow;
+  private boolean anySuspended;
+  private boolean timeLost;
+  private boolean lieTakenForDrift;
+  private boolean anySlewedFast;
+
+  public void falsifiedDigest(int receiver) {
+    falsifiedDigests.merge(receiver, 1L, Long::sum);
+  }
+
+  /** How many times that node may have raised this alarm. */
+  long allowed(Counter alarm, int node) {
+    return alarm == Counter.DIGEST_MISMATCHES ? falsifiedDigests.getOrDefault(node, 0L) : 0;
+  }
+
+  /** Whether the node's disk has lost synced data, and has not yet got all of it back. */
+  public boolean isDamaged(int node) {
+    return damage.containsKey(node);
+  }
+
+  public void damaged(int node) {
+    damage.put(node, new Object());
+    notYetWhole.set(node);
+  }
+
+  /**
+   * Whether the node's disk is still the one that its lanes may lose. That ends when the nodes say
+   * that they are whole, since an operator has nothing else to go by. Flipped bytes, of which a
+   * node may not know yet, must also have been read and repaired.
+   */
+  public boolean countsAsLost(int node) {
+    return notYetWhole.get(node) || isCorrupt(node);
+  }
+
+  void saidWhole(int node) {
+    notYetWhole.clear(node);
+  }
+
+  boolean isLossAccepted() {
+    return lossAccepted;
+  }
+
+  public void acceptLoss() {
+    lossAccepted = true;
+  }
+
+  /** Whether its damage may be flipped bytes, which even an old backup can bring back. */
+  boolean isCorrupt(int node) {
+    return isDamaged(node) && wasCorrupted(node);
+  }
+
+  /** Stored finals may stay corrupt, until they are read, long after the logs are whole again. */
+  public boolean wasCorrupted(int node) {
+    return corrupted.get(node);
+  }
+
+  public void corrupted(int node) {
+    corrupted.set(node);
+  }
+
+  /** Stored finals that a failed sync left unwritten are missed only after a later power cut. */
+  public void failedSync(int node) {
+    failedSyncs.set(node);
+  }
+
+  boolean mayHaveDamagedFinals(int node) {
+    return wasCorrupted(node) || failedSyncs.get(node);
+  }
+
+  /**
+   * What to run once the damage so far is repaired. It does nothing if more has been done since.
+   */
+  Runnable repairing(int node) {
+    Object soFar = damage.get(node);
+    return () -> damage.remove(node, soFar);
+  }
+
+  /** How far one process has removed finals, and when its node's next process started. */
+  private record ShortKeep(long keptFrom, long endedAtMicros) {}
+
+  void keepsOnlyFrom(int node, long timeMicros) {
+    shortKeeps.merge(
+        node,
+        new ShortKeep(timeMicros, Micros.NEVER),
+        (old, next) -> new ShortKeep(Math.max(old.keptFrom, timeMicros), Micros.NEVER));
+  }
+
+  /** A new process has the cluster's {@code keep} again. */
+  void starts(int node, long nowMicros) {
+    shortKeeps.computeIfPresent(
+        node, (unused, old) -> new ShortKeep(old.keptFrom, Math.min(old.endedAtMicros, nowMicros)));
+  }
+
+  /**
+   * Whether the answer tells of a removal by a shorter {@code keep} that this very node had when it
+   * was asked.
+   */
+  public boolean removedByOwnKeep(int node, long askedAtMicros, Answer answer) {
+    ShortKeep keep = shortKeeps.get(node);
+    return answer instanceof Answer.Removed removed
+        && keep != null
+        && askedAtMicros <= keep.endedAtMicros
+        && removed.oldestWindow() <= keep.keptFrom;
+  }
+
+  /** Whether the node's own clock has ever left its bound. */
+  boolean hasLied(int node) {
+    return liedUntil.containsKey(node);
+  }
+
+  boolean hasLiedSince(int node, long timeMicros) {
+    return liedUntil.getOrDefault(node, Micros.BEGINNING) >= timeMicros;
+  }
+
+  public void lied(int node) {
+    liedUntil.put(node, Micros.NEVER);
+  }
+
+  public void clockRepaired(int node, long nowMicros) {
+    liedUntil.computeIfPresent(node, (unused, until) -> Math.min(until, nowMicros));
+  }
+
+  /** Whether a question from one of these to the other, or its answer, is lost for good. */
+  public boolean isBroken(int one, int other) {
+    return one != other && brokenLinks.contains(Set.of(one, other));
+  }
+
+  public void broke(int one, int other) {
+    brokenLinks.add(Set.of(one, other));
+  }
+
+  public void repaired(int one, int other) {
+    brokenLinks.remove(Set.of(one, other));
+  }
+
+  /** Whether most regions have a wrong clock now, or had one so lately that peers remember it. */
+  public boolean mostClocksLieNow() {
+    return mostLieNow;
+  }
+
+  public void mostClocksLieNow(boolean lie) {
+    mostLieNow = lie;
+  }
+
+  /** Whether a monotonic clock has stood still. A node that starts may take its time from that. */
+  boolean wasAnySuspended() {
+    return anySuspended;
+  }
+
+  /** Whether a monotonic clock has left its stated drift, and so may have counted time too fast. */
+  boolean wasAnySlewedFast() {
+    return anySlewedFast;
+  }
+
+  public void slewedFast() {
+    anySlewedFast = true;
+  }
+
+  public void suspended() {
+    anySuspended = true;
+  }
+
+  /**
+   * Whether the nodes may have lost all good memory of the time. They may then believe any jump,
+   * and may need an operator to believe the truth.
+   */
+  public boolean mayHaveLostTime() {
+    return timeLost;
+  }
+
+  public void timeMayBeLost() {
+    timeLost = true;
+  }
+
+  /** Whether the nodes may take the clocks' return to the truth for a jump. */
+  public boolean mayNeedClockAccept() {
+    return timeLost || lieTakenForDrift;
+  }
+
+  void lieMayPassForDrift() {
+    lieTakenForDrift = true;
+  }
+
+  public Liars liars() {
+    return liars;
+  }
+
+  public void clocksLie(Liars many) {
+    if (many.compareTo(liars) > 0) {
+      liars = many;
+    }
+  }
+
+  /** Whether an operator has asked for a change to the members. */
+  public boolean membersMayChange() {
+    return membersMayChange;
+  }
+
+  public void changeAskedFor() {
+    membersMayChange = true;
+  }
+}

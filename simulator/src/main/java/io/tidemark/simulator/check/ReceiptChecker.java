@@ -1,0 +1,201 @@
+package io.tidemark.simulator.check;
+
+import io.tidemark.clock.ClockWitnesses;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
+import io.tidemark.event.Refusal;
+import io.tidemark.testkit.oracle.Oracle;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Every copy that reached a node, and what the node said of it. */
+public final class ReceiptChecker {
+  private record Copy(int lane, Event event) {
+    /** All that a log keeps of a copy, apart from its stamp. */
+    Copy unstamped() {
+      return new Copy(lane, asSaved(event, null));
+    }
+  }
+
+  /** A reading counts for 5 s, may have been on its way, and may have moved a frontier ahead. */
+  private static final long READING_COUNTS_MICROS = 7 * Micros.SECOND;
+
+  private final World world;
+  private final Settings settings;
+  private final ReplicationChecker replication;
+  private final FaultAllowances allowances;
+  private final Map<Integer, Set<Integer>> witnesses = new HashMap<>();
+  private final List<Copy> saved = new ArrayList<>();
+  private final Map<Copy, Integer> undecided = new HashMap<>();
+  private final Set<Oracle.Identity> withSent = new LinkedHashSet<>();
+
+  public ReceiptChecker(World world, ReplicationChecker replication, FaultAllowances allowances) {
+    this.world = world;
+    this.settings = world.layout().settings();
+    this.replication = replication;
+    this.allowances = allowances;
+  }
+
+  /** Notes that a batch reaches a node now. Returns what takes its receipts, as they are given. */
+  public Consumer<Receipts> arrived(int node, List<Event> batch) {
+    long arrival = world.nowMicros();
+    Stamp own = world.machine(node).clock().read();
+    boolean mayBeWrong = mayStampWrongly(node);
+    batch.forEach(event -> undecided.merge(new Copy(node, event).unstamped(), 1, Integer::sum));
+    return receipts -> {
+      for (int i = 0; i < batch.size(); i++) {
+        Copy copy = new Copy(node, batch.get(i));
+        if (receipts.get(i) instanceof Receipt.Saved receipt) {
+          saved(copy, receipt.stamp());
+          if (copy.event.stamp() == null) {
+            requireTrue(node, receipt.stamp(), mayBeWrong ? null : arrival, own);
+          }
+        } else if (receipts.get(i) instanceof Receipt.Refused receipt) {
+          refused(copy, receipt, arrival);
+        }
+      }
+    };
+  }
+
+  public int savedCopies() {
+    return saved.size();
+  }
+
+  /** For the end of a run, when every lane has committed all that it ever will. */
+  public void compareWithLogs(Oracle oracle) {
+    Map<Copy, Integer> logged = new LinkedHashMap<>();
+    for (int lane = 0; lane < world.machines().size(); lane++) {
+      for (Event event : replication.events(lane)) {
+        logged.merge(new Copy(lane, event), 1, Integer::sum);
+      }
+    }
+    for (Copy copy : saved) {
+      Promise.RECEIPTS_MATCH_LOGS.require(
+          logged.merge(copy, -1, Integer::sum) >= 0, "%s was saved, and is lost", copy);
+    }
+    logged.forEach(
+        (copy, extra) ->
+            Promise.RECEIPTS_MATCH_LOGS.require(
+                undecided.merge(copy.unstamped(), -extra, Integer::sum) >= 0,
+                "%s is logged, but was refused or never sent",
+                copy));
+    for (Oracle.Identity identity : withSent) {
+      List<Event> counted = oracle.counted(identity);
+      Promise.COUNTED_ONCE.require(counted.size() == 1, "%s counts as %s", identity, counted);
+    }
+  }
+
+  private void saved(Copy copy, Stamp stamp) {
+    Event event = copy.event;
+    undecided.merge(copy.unstamped(), -1, Integer::sum);
+    saved.add(new Copy(copy.lane, asSaved(event, stamp)));
+    replication.requireSynced(copy.lane, body(event), asSaved(event, stamp));
+    Promise.FAIR_JUDGEMENT.require(
+        isWellFormed(event)
+            && stamp.uncertainty() <= settings.maxUncertaintyMicros()
+            && (event.stamp() == null || event.stamp().equals(stamp))
+            && (event.sent() == null
+                || Math.abs(stamp.earliest() - event.sent()) <= settings.horizonMicros()),
+        "%s was saved with %s",
+        event,
+        stamp);
+    if (event.sent() != null) {
+      withSent.add(Oracle.Identity.of(event));
+    }
+  }
+
+  /** However many clocks lie, a stamp stays inside its node's own interval. */
+  private static void requireTrue(int node, Stamp stamp, Long arrivalMicros, Stamp own) {
+    Promise.TRUE_STAMPS.require(
+        stamp.earliest() >= own.earliest() && stamp.latest() <= own.latest(),
+        "node %d stamped with %s while its clock read %s",
+        node,
+        stamp,
+        own);
+    Promise.TRUE_STAMPS.require(
+        arrivalMicros == null
+            || stamp.earliest() <= arrivalMicros && arrivalMicros <= stamp.latest(),
+        "node %d stamped an arrival at %d with %s",
+        node,
+        arrivalMicros,
+        stamp);
+  }
+
+  /** Its own lie lives on in the frontier that it has moved. A witness's is soon forgotten. */
+  private boolean mayStampWrongly(int node) {
+    ClockWitnesses now = ClockWitnesses.of(world.machine(node).host().layout(), node);
+    Set<Integer> ever = witnesses.computeIfAbsent(node, unused -> new HashSet<>());
+    ever.addAll(now.nodes());
+    long since = world.nowMicros() - READING_COUNTS_MICROS;
+    return allowances.hasLied(node)
+        || ever.stream().filter(one -> allowances.hasLiedSince(one, since)).count() > now.faults();
+  }
+
+  private void refused(Copy copy, Receipt.Refused receipt, long arrivalMicros) {
+    undecided.merge(copy.unstamped(), -1, Integer::sum);
+    Promise.FAIR_JUDGEMENT.require(
+        !receipt.detail().isBlank() && mayRefuse(copy, receipt.refusal(), arrivalMicros),
+        "%s arrived at %d and got %s",
+        copy,
+        arrivalMicros,
+        receipt);
+  }
+
+  /** A node judges by its own clock, so the time rules hold only to within its uncertainty. */
+  private boolean mayRefuse(Copy copy, Refusal refusal, long arrivalMicros) {
+    Event event = copy.event;
+    long doubt = allowances.hasLied(copy.lane) ? Micros.NEVER : settings.maxUncertaintyMicros();
+    long earliest = event.stamp() == null ? arrivalMicros : event.stamp().earliest();
+    long sent = event.sent() == null ? earliest : event.sent();
+    long horizon = settings.horizonMicros() - doubt;
+    return switch (refusal) {
+      case MALFORMED -> !isWellFormed(event);
+      case TOO_UNCERTAIN ->
+          event.stamp() != null && event.stamp().uncertainty() > settings.maxUncertaintyMicros();
+      case PAST_HORIZON -> world.nowMicros() - Math.min(earliest, sent) > horizon;
+      case FRONTIER_PASSED ->
+          event.stamp() != null
+              && (earliest < world.nowMicros() || allowances.liars() != FaultAllowances.Liars.NONE);
+      case IN_THE_FUTURE ->
+          earliest > arrivalMicros || sent - Math.min(earliest, arrivalMicros) > horizon;
+      case CLOCK_UNTRUSTED, OVERLOADED, DISK_FULL, UNAVAILABLE -> true;
+    };
+  }
+
+  private static boolean isWellFormed(Event event) {
+    return isName(event.id())
+        && isName(event.key())
+        && (event.device() == null || isName(event.device()))
+        && Math.abs(event.amount()) < 100_000_000_000L;
+  }
+
+  private static boolean isName(String text) {
+    return !text.isEmpty() && text.length() <= 64 && text.chars().allMatch(c -> c >= 32 && c < 127);
+  }
+
+  private static Event asSaved(Event event, Stamp stamp) {
+    return new Event(
+        event.id(), event.key(), event.kind(), event.amount(), event.device(), null, stamp);
+  }
+
+  /** The bytes of an event that reach the disk unchanged. */
+  private static byte[] body(Event event) {
+    EventWriter writer = new EventWriter(64);
+    writer.add(asSaved(event, null));
+    return Arrays.copyOfRange(writer.array(), 1, writer.size());
+  }
+}

@@ -1,0 +1,366 @@
+package io.tidemark.simulator.check;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.event.Event;
+import io.tidemark.host.Host;
+import io.tidemark.lane.Lane;
+import io.tidemark.lane.LaneEntry;
+import io.tidemark.lane.Lanes;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Watches every holder of every lane, and keeps the one history that they must all agree on. */
+public final class ReplicationChecker {
+  private static final int READ_BYTES = 1 << 16;
+  private static final long READ_AGAIN_MICROS = 200 * Micros.MILLI;
+
+  /** Peers can't see a lie that is smaller than the delay of their messages. */
+  private static final long UNSEEN_LIE_MICROS = 10 * Micros.SECOND;
+
+  private final World world;
+  private final FaultAllowances allowances;
+  private final List<LaneHistory> histories = new ArrayList<>();
+  private final Map<Long, Long> closedAt = new HashMap<>();
+  private final Map<SimulatedDisk, SyncedJournal> journals = new HashMap<>();
+
+  public ReplicationChecker(World world, FaultAllowances allowances) {
+    this.world = world;
+    this.allowances = allowances;
+    addLanes(world.layout());
+    world.onNewLayout(this::addLanes);
+  }
+
+  private void addLanes(Layout layout) {
+    while (histories.size() < layout.cluster().size()) {
+      histories.add(new LaneHistory(histories.size()));
+    }
+  }
+
+  /** Follows what a node that has just started commits from now on. */
+  public void watch(Host host, Lanes lanes) {
+    lanes.onOpen(
+        lane -> {
+          HolderReader follower =
+              new HolderReader(
+                  host, lane, Math.min(lane.committed(), histories.get(lane.id()).size()));
+          histories.get(lane.id()).watch(host.self(), lane);
+          lane.onCommit(follower::follow);
+          follower.follow();
+          host.loop().every(READ_AGAIN_MICROS, follower::noteHolders);
+        });
+  }
+
+  /** The holders that the lane's latest leader has named. */
+  public int[] holders(int lane) {
+    int[] named = histories.get(lane).holders();
+    return named.length > 0 ? named : world.layout().holders(lane);
+  }
+
+  /** The nodes that the layout names for a lane, and all others that have ever held it. */
+  public int[] everHolders(int lane) {
+    return IntStream.concat(
+            IntStream.of(world.layout().holders(lane)), histories.get(lane).everHolders())
+        .distinct()
+        .toArray();
+  }
+
+  /** Reads a node's copies from end to end, and calls back if it lives to show all of them. */
+  public void inspect(Host host, Lanes lanes, Runnable whole) {
+    // A stand-in need not have a lane's old entries, and may be relieved at any time.
+    List<Lane> held =
+        IntStream.of(world.layout().lanesHeldBy(host.self())).mapToObj(lanes::get).toList();
+    int[] left = {held.size()};
+    if (held.isEmpty()) {
+      whole.run();
+    }
+    for (Lane lane : held) {
+      Runnable done =
+          () -> {
+            if (--left[0] == 0) {
+              whole.run();
+            }
+          };
+      inspect(host, lane, 0, histories.get(lane.id()).size(), done);
+    }
+  }
+
+  private void inspect(Host host, Lane lane, long checked, long goal, Runnable done) {
+    long after = Math.max(checked, removed(lane));
+    if (after >= goal) {
+      done.run();
+      return;
+    }
+    read(
+        host,
+        lane,
+        after,
+        reached ->
+            host.loop()
+                .schedule(
+                    reached == after ? READ_AGAIN_MICROS : 0,
+                    () -> inspect(host, lane, reached, goal, done)));
+  }
+
+  /**
+   * Requires a receipt's bytes to be synced on enough nodes. It may be given after the holders have
+   * changed, so former holders count here. Its entry is held to the voters that committed it.
+   */
+  void requireSynced(int lane, byte[] bytes, Event copy) {
+    if (!wasRemovedAfterCommit(lane, copy)) {
+      requireSynced(
+          lane,
+          everHolders(lane),
+          List.of(disk -> disk.hasSyncedLately(bytes), disk -> disk.hasSynced(bytes)),
+          copy);
+    }
+  }
+
+  /**
+   * A paused leader may give a receipt after {@code keep} has removed the entry from other disks.
+   * An entry of the history was found synced when it was first committed, and that has to do.
+   */
+  private boolean wasRemovedAfterCommit(int lane, Event copy) {
+    LaneHistory history = histories.get(lane);
+    int number = history.entryNumber(copy);
+    return number > 0
+        && history.copies().values().stream().anyMatch(held -> number <= removed(held));
+  }
+
+  /** Whether every committed entry of every lane is also on some other disk than these. */
+  public boolean survivesWithout(IntPredicate lost) {
+    return histories.stream()
+        .allMatch(
+            history ->
+                history.isReadToItsEnd()
+                    && IntStream.rangeClosed(1, history.size())
+                        .allMatch(number -> survivesWithout(lost, history, number)));
+  }
+
+  /** An entry that no survivor knows to be committed lasts only on the disk of a voter. */
+  private boolean survivesWithout(IntPredicate lost, LaneHistory history, int number) {
+    for (Map.Entry<Integer, Lane> held : history.copies().entrySet()) {
+      Lane copy = held.getValue();
+      if (!lost.test(held.getKey())
+          && world.machine(held.getKey()).isUp()
+          && number <= copy.committed()
+          && copy.has(number)) {
+        return true;
+      }
+    }
+    return IntStream.of(history.holders())
+        .filter(lost.negate())
+        .anyMatch(voter -> world.machine(voter).disk().hasSynced(history.entry(number).bytes()));
+  }
+
+  /**
+   * An entry without events may have been packed by now, and is then read back from a copy of the
+   * synced files.
+   */
+  private void requireSynced(int lane, long number, LaneEntry entry) {
+    requireSynced(
+        lane,
+        histories.get(lane).votersOf(number),
+        List.of(
+            disk -> disk.hasSyncedLately(entry.bytes()),
+            disk -> journal(disk).hasPackedLately(lane, number, entry),
+            disk -> journal(disk).hasPacked(lane, number, entry),
+            disk -> disk.hasSynced(entry.bytes())),
+        "entry " + number);
+  }
+
+  private SyncedJournal journal(SimulatedDisk disk) {
+    return journals.computeIfAbsent(disk, SyncedJournal::new);
+  }
+
+  /**
+   * A disk counts if any of the searches finds it there. One holder usually has not synced it yet,
+   * so each search is tried on all holders before the next, which costs more.
+   */
+  private void requireSynced(
+      int lane, int[] holders, List<Predicate<SimulatedDisk>> searches, Object what) {
+    int copies = world.layout().founding().replicas() / 2 + 1;
+    boolean[] counted = new boolean[holders.length];
+    int missing = copies;
+    for (Predicate<SimulatedDisk> finds : searches) {
+      for (int i = 0; i < holders.length && missing > 0; i++) {
+        if (!counted[i]
+            && (allowances.isDamaged(holders[i]) || finds.test(world.machine(holders[i]).disk()))) {
+          counted[i] = true;
+          missing--;
+        }
+      }
+    }
+    Promise.SAVED_IS_SYNCED.require(
+        missing == 0,
+        "%s of lane %d is not synced on %d of %s",
+        what,
+        lane,
+        copies,
+        IntList.of(holders));
+  }
+
+  public List<Event> events(int lane) {
+    return histories.get(lane).events();
+  }
+
+  public List<Event> events() {
+    return histories.stream().flatMap(history -> history.events().stream()).toList();
+  }
+
+  FaultAllowances allowances() {
+    return allowances;
+  }
+
+  /** Whether every committed entry has been read, which takes a while if it comes from a disk. */
+  boolean isUpToDate() {
+    return histories.stream().allMatch(LaneHistory::isReadToItsEnd);
+  }
+
+  /** The highest committed frontier of any lane. */
+  public long highestFrontier() {
+    return histories.stream()
+        .mapToLong(LaneHistory::frontier)
+        .filter(time -> time < Micros.NEVER)
+        .max()
+        .orElseThrow();
+  }
+
+  /**
+   * When the last lane that is counted by then committed a frontier of at least {@code timeMicros}.
+   * For the end of a run.
+   */
+  long closedAt(long timeMicros) {
+    return closedAt.computeIfAbsent(
+        timeMicros,
+        unused ->
+            IntStream.range(0, histories.size())
+                .filter(lane -> world.layout().countedFrom(lane) < timeMicros)
+                .mapToLong(lane -> histories.get(lane).passedAt(timeMicros))
+                .max()
+                .orElse(Micros.BEGINNING));
+  }
+
+  /**
+   * For a report: when each lane committed a frontier of at least {@code timeMicros}, from the
+   * start.
+   */
+  public List<Long> passedAt(long timeMicros) {
+    return histories.stream()
+        .map(history -> history.passedAt(timeMicros) - World.EPOCH_MICROS)
+        .toList();
+  }
+
+  /** When a copy was first committed in any lane. For the end of a run. */
+  long savedAt(Event copy) {
+    return histories.stream().mapToLong(history -> history.savedAt(copy)).min().orElseThrow();
+  }
+
+  /** How far the clocks that have lied may have moved a frontier or a reading from true time. */
+  long clockErrorMicros() {
+    // Nor can peers tell a lie from what their monotonic clocks may have drifted in a long silence.
+    // That is 500 ppm by which a clock really drifts, and as much again that its node allows for.
+    long unseen = UNSEEN_LIE_MICROS + world.skippedMicros() / 1_000;
+    return switch (allowances.liars()) {
+      case NONE -> 0;
+      case MINORITY -> unseen;
+      case MAJORITY ->
+          allowances.mayHaveLostTime()
+              ? Micros.NEVER
+              : unseen + world.layout().settings().horizonMicros();
+    };
+  }
+
+  private long removed(Lane lane) {
+    return world.layout().settings().keepMicros() == 0 ? 0 : lane.seek(Micros.BEGINNING).after();
+  }
+
+  private void read(Host host, Lane lane, long after, LongConsumer reached) {
+    if (after >= lane.committed()) {
+      reached.accept(after);
+      return;
+    }
+    lane.read(
+        after,
+        READ_BYTES,
+        entries -> {
+          LaneHistory history = histories.get(lane.id());
+          history.committed(lane, world.nowMicros());
+          long number = after;
+          for (LaneEntry entry : entries) {
+            if (history.read(host.self(), ++number, entry)) {
+              requireSynced(lane.id(), number, entry);
+              requireTimely(lane, entry);
+            }
+          }
+          reached.accept(number);
+        });
+  }
+
+  private void requireTimely(Lane lane, LaneEntry entry) {
+    if (entry.frontier() == Micros.NEVER
+        && world.layout().state(lane.id()).compareTo(MemberState.LEAVING) >= 0) {
+      return;
+    }
+    long ahead = entry.frontier() - world.nowMicros();
+    Promise.NOT_EARLY.require(
+        ahead <= clockErrorMicros(),
+        "the frontier of lane %d is %d us ahead of true time",
+        lane.id(),
+        ahead);
+  }
+
+  /** Reads one holder's entries as it commits them. */
+  private final class HolderReader {
+    private final Host host;
+    private final Lane lane;
+    private final LaneHistory history;
+    private long after;
+    private boolean reading;
+
+    HolderReader(Host host, Lane lane, long after) {
+      this.host = host;
+      this.lane = lane;
+      this.after = after;
+      history = histories.get(lane.id());
+    }
+
+    void noteHolders() {
+      if (lane.leads()) {
+        history.heldBy(lane.holders());
+      }
+    }
+
+    void follow() {
+      Promise.FORCED_ONLY_ON_REQUEST.require(
+          lane.loss().count() == 0 || allowances.isLossAccepted(), "lane %d was forced", lane.id());
+      noteHolders();
+      history.committed(lane, world.nowMicros());
+      if (!reading && after < lane.committed()) {
+        reading = true;
+        read(host, lane, after, this::reached);
+      }
+    }
+
+    private void reached(long number) {
+      reading = false;
+      if (number > after) {
+        after = number;
+        follow();
+      } else {
+        // Damaged or removed here. Another holder has shown it, or will.
+        after = Math.max(after, Math.min(lane.committed(), history.size()));
+      }
+    }
+  }
+}

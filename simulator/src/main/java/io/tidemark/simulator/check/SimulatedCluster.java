@@ -1,0 +1,496 @@
+package io.tidemark.simulator.check;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Proposal;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipts;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Counters;
+import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.Host;
+import io.tidemark.lane.Lane;
+import io.tidemark.lane.Lanes;
+import io.tidemark.lane.store.BeyondRepairException;
+import io.tidemark.lane.store.UnusableFolderException;
+import io.tidemark.node.Node;
+import io.tidemark.node.NodeService;
+import io.tidemark.node.NodeStatus;
+import io.tidemark.query.Answer;
+import io.tidemark.query.HedgedReads;
+import io.tidemark.query.QuerySender;
+import io.tidemark.testkit.oracle.Oracle;
+import io.tidemark.testkit.world.NodeProgram;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The production nodes on a world's machines, each watched from the moment that it starts. */
+public final class SimulatedCluster {
+  private static final Logger LOG = LoggerFactory.getLogger(SimulatedCluster.class);
+  private static final long CLIENT_DELAY_MICROS = Micros.MILLI;
+  private static final long FEW_RECORDS_BYTES = 512;
+
+  /** How often a node that has lost data is asked whether it has got it back. */
+  public static final long LOOK_AGAIN_MICROS = 250 * Micros.MILLI;
+
+  private final World world;
+  private final Set<Node> saidGoodbye = new HashSet<>();
+
+  /** By node: where the answers go to the asks that are open on clients' own connections to it. */
+  private final Map<Integer, Set<Consumer<Answer>>> directAsks = new HashMap<>();
+
+  private final FaultAllowances allowances = new FaultAllowances();
+  private final ReplicationChecker replication;
+  private final ReceiptChecker receipts;
+  private final AnswerChecker answers;
+  private final Map<Integer, Node> nodes = new HashMap<>();
+
+  private final List<Host> processes = new ArrayList<>();
+  private boolean opening;
+  private final ClockTrustMonitor clockWatch;
+
+  public SimulatedCluster(World world) {
+    this.world = world;
+    replication = new ReplicationChecker(world, allowances);
+    receipts = new ReceiptChecker(world, replication, allowances);
+    answers = new AnswerChecker(world, replication);
+
+    clockWatch = new ClockTrustMonitor(world, allowances);
+    world.onHalt(this::requireCause);
+    world.onAdoption(this::requireOneHistory);
+  }
+
+  /** Short segments and absences let a short run come to what would take a long one. */
+  public void boot(long segmentBytes) {
+    world.boot(host -> open(host, segmentBytes));
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public int size() {
+    return world.machines().size();
+  }
+
+  /** How many processes have started so far. */
+  public int starts() {
+    return processes.size();
+  }
+
+  /** What all processes so far have counted. */
+  public long count(ToLongFunction<Counters> counter) {
+    return processes.stream().map(Host::counters).mapToLong(counter).sum();
+  }
+
+  public FaultAllowances allowances() {
+    return allowances;
+  }
+
+  public ReplicationChecker replication() {
+    return replication;
+  }
+
+  public ReceiptChecker receipts() {
+    return receipts;
+  }
+
+  public AnswerChecker answers() {
+    return answers;
+  }
+
+  /** A client's call. It waits while the node is paused, and is lost if the process ends first. */
+  public void call(int node, Consumer<NodeService> call) {
+    SimulatedMachine machine = world.machine(node);
+    if (machine.isUp()) {
+      Node process = nodes.get(node);
+      machine.host().loop().schedule(CLIENT_DELAY_MICROS, () -> call.accept(process));
+    }
+  }
+
+  /** Has one node remove all the finals that a {@code keep} of its own could let go. */
+  public void removeOldFinals(int node) {
+    Node process = nodes.get(node);
+    call(
+        node,
+        service -> {
+          long time = service.status().frontier() - world.layout().settings().recomputeMicros();
+          allowances.keepsOnlyFrom(node, time);
+          process.owner().removeBefore(time);
+        });
+  }
+
+  /** Sends a batch. The receipts are checked as the node gives them, and then passed on. */
+  public void submit(int node, List<Event> batch, Consumer<Receipts> done) {
+    EventWriter events = new EventWriter(256);
+    batch.forEach(events::add);
+    call(
+        node,
+        service ->
+            service.submit(
+                events.array(),
+                0,
+                events.size(),
+                receipts.arrived(node, batch).andThen(toClient(done))));
+  }
+
+  /** A client that asks through this node, or else straight from this node's region. */
+  public HedgedReads reads(int node, boolean direct) {
+    int region = world.layout().cluster().region(node);
+    return new HedgedReads(
+        world::layout, region, direct ? askerIn(region) : querySender(node), world.loop());
+  }
+
+  /**
+   * Asks each owner over a connection of its own, from far away, as the Java client does. Like that
+   * client, it asks through the nearest other node once the owner has said goodbye.
+   */
+  private QuerySender askerIn(int region) {
+    Loop loop = world.loop();
+    return (owner, query, wait, reply) -> {
+      int via = hasSaidGoodbye(owner) ? nearestWithoutGoodbye(region).orElse(owner) : owner;
+      Cluster cluster = world.layout().cluster();
+      long oneWay = cluster.regions().roundTripMicros(region, cluster.region(via)) / 2;
+      Set<Consumer<Answer>> open = directAsks.computeIfAbsent(via, node -> new LinkedHashSet<>());
+      Cancellable[] step = new Cancellable[1];
+      Consumer<Answer> back =
+          new Consumer<>() {
+            @Override
+            public void accept(Answer answer) {
+              if (open.remove(this)) {
+                step[0].cancel();
+                step[0] = loop.schedule(oneWay, () -> reply.accept(answer));
+              }
+            }
+          };
+      open.add(back);
+      step[0] =
+          loop.schedule(oneWay, () -> step[0] = querySender(via).ask(owner, query, wait, back));
+      return () -> {
+        open.remove(back);
+        step[0].cancel();
+      };
+    };
+  }
+
+  private boolean hasSaidGoodbye(int node) {
+    return saidGoodbye.contains(nodes.get(node));
+  }
+
+  private OptionalInt nearestWithoutGoodbye(int region) {
+    return IntStream.of(world.layout().cluster().regions().byDistanceFrom(region))
+        .flatMap(near -> IntStream.of(world.layout().nodesIn(near)))
+        .filter(node -> world.machine(node).isUp() && !hasSaidGoodbye(node))
+        .findFirst();
+  }
+
+  /** Asks owners through one node. Every answer is checked, even one that nobody waits for. */
+  public QuerySender querySender(int via) {
+    return (owner, query, wait, reply) -> {
+      Cancellable[] asked = {Cancellable.NOTHING};
+      boolean[] withdrawn = {false};
+      Consumer<Answer> relay =
+          toClient(
+              answer -> {
+                if (!withdrawn[0]) {
+                  reply.accept(answer);
+                }
+              });
+      long askedAt = world.nowMicros();
+      Consumer<Answer> record = answer -> answers.heard(owner, query, askedAt, answer);
+      Host host = world.machine(via).host();
+      call(
+          via,
+          service ->
+              asked[0] = service.querySender().ask(owner, query, wait, record.andThen(relay)));
+      return () -> {
+        withdrawn[0] = true;
+        if (host != null) {
+          host.loop().execute(() -> asked[0].cancel());
+        }
+      };
+    };
+  }
+
+  /**
+   * Has the machine's process hand its work over and end. Returns what ends that process at once.
+   */
+  public Runnable shutDown(SimulatedMachine machine) {
+    Node process = nodes.get(machine.node());
+    Runnable kill =
+        () -> {
+          if (machine.isUp() && nodes.get(machine.node()) == process) {
+            machine.kill();
+          }
+        };
+    saidGoodbye.add(process);
+    List.copyOf(directAsks.getOrDefault(machine.node(), Set.of()))
+        .forEach(reply -> reply.accept(new Answer.Unavailable("This node is shutting down.")));
+    call(machine.node(), running -> process.shutDown(() -> world.loop().execute(kill)));
+    return kill;
+  }
+
+  /** Of the node's latest process. */
+  public NodeStatus status(int node) {
+    return nodes.get(node).status();
+  }
+
+  /** Whether every member runs, and says that it is whole. */
+  public boolean isWhole() {
+    return IntStream.of(world.layout().members()).allMatch(this::saysWhole);
+  }
+
+  private boolean saysWhole(int node) {
+    SimulatedMachine machine = world.machine(node);
+    return machine.isUp() && !machine.isPaused() && status(node).whole();
+  }
+
+  /**
+   * The guarantees let the next disk be lost once every node is whole. The simulation also takes
+   * this node's word alone, if it has shown all its logs.
+   */
+  private void noteWhetherWhole(Host host) {
+    int node = host.self();
+    if (world.machine(node).host() == host
+        && allowances.countsAsLost(node)
+        && (allowances.isDamaged(node) ? isWhole() : saysWhole(node))) {
+      allowances.saidWhole(node);
+    }
+  }
+
+  /** Why the node is not ready; nothing if it is. */
+  public List<String> notReady(int node) {
+    return world.machine(node).isUp() ? nodes.get(node).status().notReady() : List.of("it is down");
+  }
+
+  /** The running nodes that compute a partition, be they its owners or not. */
+  public int[] computing(int partition) {
+    return IntStream.range(0, size())
+        .filter(
+            node ->
+                world.machine(node).isUp()
+                    && nodes.containsKey(node)
+                    && nodes.get(node).owner().partitions().contains(partition))
+        .toArray();
+  }
+
+  /** What the node's archives lack, and the partitions that it computes or stores needlessly. */
+  public List<String> archiveFaults(int node) {
+    SimulatedMachine machine = world.machine(node);
+    if (!machine.isUp()) {
+      return List.of("it is down");
+    }
+    List<String> faults = new ArrayList<>(nodes.get(node).owner().missingHistory());
+    for (int partition = 0; partition < world.layout().partitions(); partition++) {
+      int[] owners = world.layout().owners(partition);
+      String folder = "finals/" + partition + "/";
+      // A node keeps a partition until each owner has told it that it is no longer needed.
+      boolean isLeftOver =
+          IntStream.of(owners)
+              .noneMatch(owner -> owner == node || allowances.isBroken(node, owner));
+      if (isLeftOver
+          && (nodes.get(node).owner().partitions().contains(partition)
+              || machine.disk().paths().stream().anyMatch(path -> path.startsWith(folder)))) {
+        faults.add("It still has partition " + partition + ".");
+      }
+    }
+    return faults;
+  }
+
+  /** What the node says that its lanes lack, and the copied files that it keeps needlessly. */
+  public List<String> historyFaults(int node) {
+    SimulatedMachine machine = world.machine(node);
+    if (!machine.isUp()) {
+      return List.of("it is down");
+    }
+    List<String> faults = new ArrayList<>(nodes.get(node).lanes().missingHistory());
+    for (String path : machine.disk().paths()) {
+      if (path.endsWith(".entries")
+          && IntStream.of(world.layout().holders(Integer.parseInt(path.split("/")[1])))
+              .noneMatch(holder -> holder == node)) {
+        faults.add("It still has " + path + ".");
+      }
+    }
+    return faults;
+  }
+
+  /** Calls back once the node's present process has caught up and shown all its log copies. */
+  public void whenWhole(int node, Runnable whole) {
+    Host host = world.machine(node).host();
+    Lanes lanes = nodes.get(node).lanes();
+    host.loop()
+        .schedule(
+            LOOK_AGAIN_MICROS,
+            () -> {
+              if (lanes.all().stream().allMatch(Lane::caughtUp)
+                  && votesWhereItShould(node, lanes)) {
+                replication.inspect(host, lanes, whole);
+              } else {
+                whenWhole(node, whole);
+              }
+            });
+  }
+
+  /**
+   * A stand-in whose disk was emptied does not itself know which lanes count on it. The lane of a
+   * node that was removed while it was joining has saved nothing, and counts on nobody.
+   */
+  private boolean votesWhereItShould(int node, Lanes lanes) {
+    return IntStream.range(0, world.layout().cluster().size())
+        .filter(
+            lane -> world.layout().holders(lane).length > 0 || !replication.events(lane).isEmpty())
+        .filter(
+            lane ->
+                IntStream.concat(
+                        IntStream.of(replication.holders(lane)),
+                        IntStream.of(world.layout().holders(lane)))
+                    .anyMatch(holder -> holder == node))
+        .allMatch(lane -> lanes.get(lane) != null && lanes.get(lane).caughtUp());
+  }
+
+  /** To be called when clocks have begun to lie. */
+  public void clocksChanged() {
+    clockWatch.look();
+  }
+
+  /** Holds all the receipts and answers against the logs. */
+  public void checkResults() {
+    world.runUntil(replication::isUpToDate, Micros.SECOND);
+    Oracle oracle = new Oracle(world.layout().settings(), replication.events());
+    receipts.compareWithLogs(oracle);
+    answers.compareWith(oracle);
+    for (Host process : processes) {
+      Promise.DAMAGE_IS_REAL.require(
+          process.counters().get(Counter.ARCHIVE_REBUILDS) == 0
+              || allowances.mayHaveDamagedFinals(process.self()),
+          "node %d threw away stored finals that nothing had harmed",
+          process.self());
+    }
+    for (Counter alarm : List.of(Counter.DIGEST_MISMATCHES, Counter.MALFORMED_MESSAGES)) {
+      Map<Integer, Long> raised = new HashMap<>();
+      processes.forEach(
+          process -> raised.merge(process.self(), process.counters().get(alarm), Long::sum));
+      raised.forEach(
+          (node, times) ->
+              Promise.NO_ALARMS.require(
+                  times <= allowances.allowed(alarm, node),
+                  "node %d counted %d %s",
+                  node,
+                  times,
+                  alarm));
+    }
+  }
+
+  private NodeProgram.Receiver open(Host host, long segmentBytes) throws IOException {
+    int self = host.self();
+
+    processes.add(host);
+    opening = true;
+    nodes.remove(self);
+    clockWatch.starting(self);
+    allowances.starts(self, world.nowMicros());
+    nodes.put(self, Node.open(host, segmentBytes));
+    opening = false;
+    replication.watch(host, nodes.get(self).lanes());
+    if (allowances.isDamaged(self)) {
+      whenWhole(self, allowances.repairing(self));
+    }
+    if (allowances.countsAsLost(self)) {
+      host.loop().every(LOOK_AGAIN_MICROS, () -> noteWhetherWhole(host));
+    }
+    Node node = nodes.get(self);
+    return new NodeProgram.Receiver() {
+      @Override
+      public void receive(int from, byte[] message) {
+        node.receive(from, message);
+      }
+
+      @Override
+      public void connectionLost(int peer) {
+        node.connectionLost(peer);
+      }
+    };
+  }
+
+  private void requireOneHistory(int node, Layout adopted) {
+    List<Proposal> newest = world.layout().history();
+    int shared = Math.min(newest.size(), adopted.version());
+    Promise.MEMBERS_AGREE.require(
+        newest.subList(0, shared).equals(adopted.history().subList(0, shared)),
+        "node %d accepted %s, and another %s",
+        node,
+        adopted.history(),
+        newest);
+  }
+
+  private <T> Consumer<T> toClient(Consumer<T> client) {
+    return value -> world.loop().schedule(CLIENT_DELAY_MICROS, () -> client.accept(value));
+  }
+
+  /**
+   * A failed sync is a cause, and so are flipped bytes that only a restart can get past. A start
+   * may also be refused if the disk can't be read, or is both full and not yet whole.
+   */
+  private void requireCause(int node, String reason, Throwable cause) {
+    LOG.info("Node {} halts: {}", node, reason);
+    boolean starting = opening;
+    opening = false;
+    if (cause instanceof DiskUnavailableException error) {
+      boolean needsRoom =
+          allowances.wasCorrupted(node)
+              || !world.machine(node).disk().paths().contains("lanes/cluster");
+      Promise.NO_HALTS.require(
+          starting && (needsRoom || !(error.getCause() instanceof SimulatedDisk.NoSpace)),
+          "node %d halted: %s %s",
+          node,
+          reason,
+          error.getMessage());
+      return;
+    }
+    if (starting && saysThatNothingIsReadable(cause) && mayHaveNothingReadable(node)) {
+      LOG.info("An operator moves the folder of node {} away", node);
+      world.machine(node).disk().wipe();
+      return;
+    }
+    for (Throwable link = cause; link != null; link = link.getCause()) {
+      if (link instanceof SimulatedDisk.Failure
+          || link instanceof BeyondRepairException && allowances.isCorrupt(node)) {
+        return;
+      }
+    }
+    throw new Violation(Promise.NO_HALTS, "node " + node + " halted: " + reason, cause);
+  }
+
+  /** Flipped bytes excuse no other refusal, such as one for another format or other settings. */
+  private static boolean saysThatNothingIsReadable(Throwable cause) {
+    return cause instanceof UnusableFolderException
+        && cause.getMessage().startsWith("Neither lanes/cluster nor any record");
+  }
+
+  /** A few flipped bytes can hit every record only of logs that have hardly begun. */
+  private boolean mayHaveNothingReadable(int node) {
+    SimulatedDisk disk = world.machine(node).disk();
+    long logBytes =
+        disk.paths().stream().filter(path -> path.endsWith(".log")).mapToLong(disk::size).sum();
+    return allowances.isCorrupt(node) && logBytes <= FEW_RECORDS_BYTES;
+  }
+}

@@ -1,0 +1,136 @@
+package io.tidemark.simulator.client;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.simulator.fault.RandomDraws;
+import io.tidemark.testkit.world.CostModel;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Invents events: mostly plain, and often on or just beside one of the contract's boundaries. */
+public final class EventGenerator {
+  private static final List<String> DEVICES = Arrays.asList(null, "d1", "d2");
+
+  private final World world;
+  private final Settings settings;
+  private final RandomDraws draws;
+  private final List<String> keys;
+  private final List<Event> invented = new ArrayList<>();
+  private int heavyEvents;
+  private Stamp lastStamp = new Stamp(0, 0);
+
+  public EventGenerator(World world, int count, RandomDraws draws) {
+    this.world = world;
+    this.settings = world.layout().settings();
+    this.draws = draws;
+    keys = IntStream.range(0, count).mapToObj(i -> "m" + i).toList();
+  }
+
+  /** The first keys are the busiest. */
+  public String key() {
+    return keys.get(draws.below(1 + draws.below(keys.size())));
+  }
+
+  /** A valid event for the node to stamp. */
+  public Event plain() {
+    String id = "e" + invented.size();
+    Event event =
+        draws.oneIn(2) ? Event.signal(id, key()) : Event.authorization(id, key(), amount());
+    invented.add(event.withDevice(draws.pick(DEVICES)).withSent(world.nowMicros()));
+    return invented.get(invented.size() - 1);
+  }
+
+  /** An event that stands for many. No signal has its key, so that it is cheap to check. */
+  public Event heavy(int keyCount) {
+    String id = "h" + heavyEvents++ + CostModel.FILLER;
+    return Event.authorization(id, "h" + draws.below(keyCount), amount())
+        .withSent(world.nowMicros());
+  }
+
+  /** An event whose own stamp starts at or after {@code fromMicros}. */
+  Event stamped(long fromMicros) {
+    long window = settings.windowOf(fromMicros) + settings.windowMicros();
+    long width =
+        draws.pick(
+            List.of(
+                0L,
+                1L,
+                settings.withinMicros(),
+                settings.maxUncertaintyMicros(),
+                draws.between(0, settings.maxUncertaintyMicros())));
+    long edge =
+        draws.pick(
+            List.of(
+                window,
+                window - width,
+                window - width / 2,
+                lastStamp.latest() + settings.withinMicros(),
+                lastStamp.earliest() - settings.withinMicros() - width,
+                lastStamp.midpoint() + settings.withinMicros() - width / 2,
+                lastStamp.earliest() + settings.withinMicros() - width));
+    long earliest = edge + draws.between(-1, 1);
+    if (earliest < fromMicros || earliest > world.nowMicros() + 50 * Micros.MILLI) {
+      earliest = draws.between(fromMicros, Math.max(fromMicros, world.nowMicros()));
+    }
+    lastStamp = new Stamp(earliest, earliest + width);
+    return plain().withStamp(lastStamp);
+  }
+
+  /** Another copy of an event, perhaps of one long past, and perhaps with other content. */
+  Event copy() {
+    Event first = earlier();
+    boolean differs = draws.oneIn(2);
+    long amount = differs && first.kind() == Kind.AUTHORIZATION ? amount() : first.amount();
+    String device = differs ? draws.pick(DEVICES) : first.device();
+    return new Event(first.id(), first.key(), first.kind(), amount, device, first.sent(), null);
+  }
+
+  /** One of a few ids that come without {@code sent}, and so count again after a long silence. */
+  Event careless() {
+    return Event.authorization("c" + draws.below(30), keys.get(0), amount());
+  }
+
+  /** An event that must be refused. */
+  Event invalid() {
+    long now = world.nowMicros();
+    long far = settings.horizonMicros() + Micros.SECOND;
+    Event event = Event.authorization("bad" + now, key(), 1);
+    return switch (draws.below(8)) {
+      case 0 -> Event.signal("", key());
+      case 1 -> Event.signal("long", "k".repeat(Event.MAX_NAME_LENGTH + 1));
+      case 2 -> event.withDevice("line\nbreak");
+      case 3 -> Event.authorization("huge", key(), draws.pick(1, -1) * Event.AMOUNT_LIMIT);
+      case 4 -> event.withStamp(new Stamp(now, now + settings.maxUncertaintyMicros() + 1));
+      case 5 -> event.withStamp(new Stamp(now - far, now - far));
+      case 6 -> event.withStamp(new Stamp(now + 1000 * far, now + 1000 * far));
+      default -> event.withSent(now + draws.pick(1000, -1) * far);
+    };
+  }
+
+  /** Most often a recent one. */
+  Event earlier() {
+    return invented.isEmpty()
+        ? plain()
+        : invented.get(invented.size() - (int) draws.roughly(1, invented.size()));
+  }
+
+  KeyFilter filter() {
+    return switch (draws.below(3)) {
+      case 0 -> KeyFilter.ALL;
+      case 1 -> KeyFilter.only(Stream.of(key(), key()).distinct().toList());
+      default -> new KeyFilter(draws.below(3), 3, List.of(key()));
+    };
+  }
+
+  private long amount() {
+    return draws.oneIn(20) ? Event.AMOUNT_LIMIT - 1 : draws.between(-5_000, 20_000);
+  }
+}

@@ -1,0 +1,152 @@
+package io.tidemark.simulator.client;
+
+import io.tidemark.event.Event;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Interest;
+import io.tidemark.query.Query;
+import io.tidemark.result.Grade;
+import io.tidemark.result.Pair;
+import io.tidemark.result.Stage;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.simulator.fault.RandomDraws;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Puts every kind of query to any owner, through any node, about windows open and closed. */
+public final class QueryClient {
+  private final SimulatedCluster nodes;
+
+  private final EventGenerator generator;
+  private final RandomDraws draws;
+
+  public QueryClient(SimulatedCluster nodes, EventGenerator generator, RandomDraws draws) {
+    this.nodes = nodes;
+
+    this.generator = generator;
+    this.draws = draws;
+  }
+
+  public Interest interest() {
+    Stage stage = draws.oneIn(2) ? Stage.FINAL : Stage.TOTALS_FINAL;
+    return new Interest(stage, generator.filter(), draws.oneIn(4));
+  }
+
+  public void askAnything() {
+    Event event = generator.earlier();
+    String key = event.key();
+    int partition = nodes.world().layout().partitionOf(key);
+    long window = nodes.world().layout().settings().windowOf(event.sent());
+    Query query =
+        switch (draws.below(9)) {
+          case 0 -> new Query.Finals(partition, window, interest().stage(), generator.filter());
+          case 1 -> new Query.Changes(partition, 0, generator.filter(), draws.oneIn(2));
+          case 2 -> new Query.Window(partition, window);
+          case 3 -> new Query.KeyResult(partition, key, window);
+          case 4 -> new Query.Events(partition, key, window, 1 + draws.below(50));
+          case 5 -> new Query.Busiest(partition, 1 + draws.below(5));
+          case 6 -> find(event, draws.oneIn(2) ? event.sent() : null);
+          default -> firstPage(event, window);
+        };
+    if (query instanceof Query.Pairs first) {
+      turnPage(first, null, new ArrayList<>());
+    } else {
+      ask(query, answer -> {});
+    }
+  }
+
+  /** Looks for a saved event whose neighbourhood is final on every owner. It must be found. */
+  public void findSettled(Event event, Runnable done) {
+    Query.FindEvent query = find(event, event.stamp().earliest());
+    search(nodes.world().layout().owners(query.partition()), query, done);
+  }
+
+  /** An owner that has had a shorter {@code keep} may have removed it. Another is then asked. */
+  private void search(int[] owners, Query.FindEvent query, Runnable done) {
+    if (owners.length == 0) {
+      done.run();
+      return;
+    }
+    int owner = draws.pick(owners);
+    int[] others = IntStream.of(owners).filter(other -> other != owner).toArray();
+    search(owner, query, done, () -> search(others, query, done));
+  }
+
+  /** An owner may decline only while it replaces corrupt finals, and must then answer. */
+  private void search(int owner, Query.FindEvent query, Runnable done, Runnable removed) {
+    long askedAt = nodes.world().nowMicros();
+    ask(
+        owner,
+        query,
+        answer -> {
+          if (nodes.allowances().removedByOwnKeep(owner, askedAt, answer)) {
+            removed.run();
+          } else if (!(answer instanceof Answer.Unavailable || answer instanceof Answer.Missing)) {
+            nodes.answers().searched(query, answer);
+            done.run();
+          } else if (nodes.allowances().wasCorrupted(owner)) {
+            nodes.world().loop().schedule(Micros.SECOND, () -> search(owner, query, done, removed));
+          }
+        });
+  }
+
+  private Query.FindEvent find(Event event, Long sent) {
+    return new Query.FindEvent(
+        nodes.world().layout().partitionOf(event.key()),
+        event.key(),
+        event.kind(),
+        event.id(),
+        sent);
+  }
+
+  private Query.Pairs firstPage(Event event, long window) {
+    return new Query.Pairs(
+        nodes.world().layout().partitionOf(event.key()),
+        event.key(),
+        window,
+        draws.pick(List.of(Grade.values())),
+        draws.oneIn(4) ? event.id() : null,
+        null,
+        (int) draws.roughly(2, 500));
+  }
+
+  /** Each page may come from another owner. A listing that is not yet final is given up. */
+  private void turnPage(Query.Pairs first, String cursor, List<Pair> pairs) {
+    ask(
+        new Query.Pairs(
+            first.partition(),
+            first.key(),
+            first.window(),
+            first.grade(),
+            first.authorization(),
+            cursor,
+            first.limit()),
+        answer -> {
+          if (answer instanceof Answer.PairPage page && page.isFinal()) {
+            pairs.addAll(page.pairs());
+            if (page.next() == null) {
+              nodes.answers().listed(first, pairs);
+            } else {
+              turnPage(first, page.next(), pairs);
+            }
+          }
+        });
+  }
+
+  private void ask(Query query, Consumer<Answer> reply) {
+    int[] computing = nodes.computing(query.partition());
+    boolean usual = computing.length == 0 || draws.oneIn(2);
+    ask(
+        draws.pick(usual ? nodes.world().layout().owners(query.partition()) : computing),
+        query,
+        reply);
+  }
+
+  private void ask(int owner, Query query, Consumer<Answer> reply) {
+    int any = draws.pick(nodes.world().layout().members());
+    int via = draws.oneIn(2) || nodes.allowances().isBroken(any, owner) ? owner : any;
+    nodes.querySender(via).ask(owner, query, draws.pick(0, 2) * Micros.SECOND, reply);
+  }
+}

@@ -1,2 +1,0 @@
-/** The nodes' logs in simulated time. */
-package io.tidemark.simulator.log;

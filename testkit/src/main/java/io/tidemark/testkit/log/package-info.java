@@ -1,0 +1,2 @@
+/** The nodes' logs in simulated time. */
+package io.tidemark.testkit.log;

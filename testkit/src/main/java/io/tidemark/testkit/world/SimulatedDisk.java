@@ -1,0 +1,354 @@
+package io.tidemark.testkit.world;
+
+import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.time.Micros;
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+
+/** A data folder in memory, with the ways in which a disk goes wrong. */
+public final class SimulatedDisk implements Disk {
+  /** Unwinds the job during which the power failed. Nothing in the node may catch it. */
+  static final class PowerCut extends Error {}
+
+  /** A failure that was asked for. */
+  public static class Failure extends IOException {
+    Failure(String message) {
+      super(message);
+    }
+  }
+
+  public static final class NoSpace extends Failure {
+    NoSpace() {
+      super("No space left on device");
+    }
+  }
+
+  /** How a disk that has stopped answering treats a worker's jobs. */
+  public enum Hang {
+    /** No job starts, as when every thread is stuck in the kernel. */
+    BEFORE_JOBS,
+    /** A job that calls the disk has its effect, and does not return. */
+    INSIDE_JOBS
+  }
+
+  /** Two are equal only if they are of one file, whose synced bytes did not change in between. */
+  public record FileVersion(String path, Object identity, long version) {}
+
+  public static final long USUAL_DELAY_MICROS = Micros.MILLI;
+
+  private static final int RECENT_LOGS = 5;
+  private static final int RECENT_BYTES = 8 << 10;
+
+  private final SplittableRandom random;
+  private final LongConsumer trace;
+  private final NavigableMap<String, SimulatedFile> files = new TreeMap<>();
+  private long capacity = Long.MAX_VALUE;
+  private long delayMicros = USUAL_DELAY_MICROS;
+  private int changesUntilPowerCut;
+  private boolean failNextSync;
+  private double readErrorRate;
+  private long calls;
+  private long namesListed;
+  private Hang hang;
+  private long hangs;
+  private SimulatedCpu user;
+  private final List<Runnable> hungJobs = new ArrayList<>();
+
+  /** An empty disk that belongs to no machine. */
+  public SimulatedDisk(long seed) {
+    this(new SplittableRandom(seed), fact -> {});
+  }
+
+  SimulatedDisk(SplittableRandom random, LongConsumer trace) {
+    this.random = random;
+    this.trace = trace;
+  }
+
+  @Override
+  public File open(String path) {
+    beforeRead();
+    return files.computeIfAbsent(path, unused -> new SimulatedFile(this, new FileImage()));
+  }
+
+  @Override
+  public List<String> list(String folder) {
+    beforeRead();
+    String prefix = folder.isEmpty() || folder.equals(".") ? "" : folder + "/";
+    List<String> names =
+        files.subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream()
+            .map(path -> path.substring(prefix.length()).split("/")[0])
+            .distinct()
+            .sorted()
+            .toList();
+    namesListed += names.size();
+    return names;
+  }
+
+  /** How many names all listings so far have given. */
+  public long namesListed() {
+    return namesListed;
+  }
+
+  @Override
+  public boolean exists(String path) {
+    beforeRead();
+    return files.containsKey(path);
+  }
+
+  @Override
+  public void delete(String path) {
+    beforeChange();
+    files.remove(path);
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    beforeChange();
+    if (!files.containsKey(from)) {
+      throw new NoSuchFileException(from);
+    }
+    files.put(to, files.remove(from));
+  }
+
+  @Override
+  public long freeBytes() {
+    calls++;
+    return capacity == Long.MAX_VALUE ? 1L << 40 : Math.max(0, capacity - usedBytes());
+  }
+
+  @Override
+  public ByteBuffer spill(int bytes) {
+    return ByteBuffer.allocate(bytes);
+  }
+
+  /** Every file's path, sorted. */
+  public List<String> paths() {
+    return List.copyOf(files.keySet());
+  }
+
+  /** Whether these bytes lie together somewhere that no crash can take them from. */
+  public boolean hasSynced(byte[] bytes) {
+    for (SimulatedFile file : files.descendingMap().values()) {
+      if (file.durable().contains(bytes, Integer.MAX_VALUE)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A quick form of {@link #hasSynced} that looks only at the ends of the newest logs. */
+  public boolean hasSyncedLately(byte[] bytes) {
+    int left = RECENT_LOGS;
+    for (Map.Entry<String, SimulatedFile> file : files.descendingMap().entrySet()) {
+      if (file.getKey().endsWith(".log")) {
+        if (file.getValue().durable().contains(bytes, RECENT_BYTES)) {
+          return true;
+        } else if (--left == 0) {
+          break;
+        }
+      }
+    }
+    return false;
+  }
+
+  public long size(String path) {
+    return files.get(path).sizeBytes();
+  }
+
+  public long usedBytes() {
+    return files.values().stream().mapToLong(SimulatedFile::sizeBytes).sum();
+  }
+
+  /** Each of a worker's jobs takes up to this long. */
+  public void setDelay(long micros) {
+    delayMicros = micros;
+  }
+
+  /** Shrinks the disk until only this much is free. Writes that need more fail. */
+  public void fill(long freeBytes) {
+    capacity = usedBytes() + freeBytes;
+  }
+
+  /** Makes this share of all opens, listings and reads fail, as when descriptors run out. */
+  public void failReads(double rate) {
+    readErrorRate = rate;
+  }
+
+  public void hang(Hang how) {
+    hangs += isHung() ? 0 : 1;
+    hang = how;
+  }
+
+  /** How many times the disk has gone from answering to hanging. */
+  public long hangs() {
+    return hangs;
+  }
+
+  public boolean isHung() {
+    return hang != null;
+  }
+
+  /** Ends a hang. The jobs that it held go on. */
+  public void respond() {
+    hang = null;
+    List<Runnable> held = List.copyOf(hungJobs);
+    hungJobs.clear();
+    held.forEach(Runnable::run);
+  }
+
+  /** The next sync fails as on Linux: its writes stay readable, but no later sync saves them. */
+  public void failNextSync() {
+    failNextSync = true;
+  }
+
+  /** Crashes the machine in the midst of a job, at the nth write, sync or rename from now. */
+  public void cutPowerAtChange(int n) {
+    changesUntilPowerCut = n;
+  }
+
+  /** Makes room again, and calls off the failures that have not struck yet. */
+  public void repair() {
+    capacity = Long.MAX_VALUE;
+    changesUntilPowerCut = 0;
+    failNextSync = false;
+  }
+
+  /** Drops, tears or keeps each write that was not synced. */
+  public void losePower() {
+    files.values().forEach(file -> file.losePower(random));
+  }
+
+  public void wipe() {
+    files.clear();
+  }
+
+  /** Loses the files whose paths start like this, as by an operator's slip. */
+  public void lose(String prefix) {
+    files.keySet().removeIf(path -> path.startsWith(prefix));
+  }
+
+  /** A separate disk with just what has been synced: a backup, or evidence for a check. */
+  public SimulatedDisk snapshot() {
+    return snapshot(any -> true);
+  }
+
+  /** A {@link #snapshot()} of only the files with these paths. */
+  public SimulatedDisk snapshot(Predicate<String> paths) {
+    SimulatedDisk copy = new SimulatedDisk(0);
+    copy.copySynced(this, paths);
+    return copy;
+  }
+
+  /** While this list stays equal, so does a snapshot of these paths. */
+  public List<FileVersion> syncedVersions(Predicate<String> paths) {
+    List<FileVersion> versions = new ArrayList<>();
+    files.forEach(
+        (path, file) -> {
+          if (paths.test(path)) {
+            versions.add(new FileVersion(path, file, file.durable().version()));
+          }
+        });
+    return versions;
+  }
+
+  public void rollBackTo(SimulatedDisk snapshot) {
+    files.clear();
+    copySynced(snapshot, any -> true);
+  }
+
+  private void copySynced(SimulatedDisk from, Predicate<String> paths) {
+    from.files.forEach(
+        (path, file) -> {
+          if (paths.test(path)) {
+            files.put(path, new SimulatedFile(this, file.durable().copy()));
+          }
+        });
+  }
+
+  /** Flips some bits of one byte. */
+  public void corrupt(String path, long position) {
+    files.get(path).flip(Math.toIntExact(position), random.nextInt(1, 256));
+  }
+
+  /** The calls that follow are that process's work. */
+  void billTo(SimulatedCpu process) {
+    user = process;
+  }
+
+  void bill(MachineUsage usage, byte[] bytes, int offset, int length) {
+    if (user != null) {
+      user.billDisk(usage, bytes, offset, length);
+    }
+  }
+
+  /** Half of a job's time. */
+  long drawDelay() {
+    return random.nextLong(delayMicros / 2 + 1);
+  }
+
+  /** How many calls have been made so far. */
+  long calls() {
+    return calls;
+  }
+
+  void beforeJob(Runnable start) {
+    if (hang == Hang.BEFORE_JOBS) {
+      hungJobs.add(start);
+    } else {
+      start.run();
+    }
+  }
+
+  void onceResponsive(Runnable step) {
+    if (hang != null) {
+      hungJobs.add(step);
+    } else {
+      step.run();
+    }
+  }
+
+  void beforeRead() {
+    calls++;
+    if (readErrorRate > 0 && random.nextDouble() < readErrorRate) {
+      throw new DiskUnavailableException(new Failure("Too many open files"));
+    }
+  }
+
+  void beforeChange() {
+    calls++;
+    if (changesUntilPowerCut > 0 && --changesUntilPowerCut == 0) {
+      throw new PowerCut();
+    }
+  }
+
+  void beforeWrite(long growth, long hash) {
+    beforeChange();
+    if (growth > freeBytes()) {
+      throw new DiskUnavailableException(new NoSpace());
+    }
+    trace.accept(hash);
+  }
+
+  void beforeSync(SimulatedFile file) throws Failure {
+    beforeChange();
+    if (user != null) {
+      user.bill(CostModel.SYNC_NANOS);
+    }
+    if (failNextSync) {
+      failNextSync = false;
+      file.abandonUnsynced(random);
+      throw new Failure("Input/output error");
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package io.tidemark.testkit.world;
+
+import io.tidemark.cluster.KeyHash;
+import io.tidemark.host.Disk;
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** A file as the process sees it, as the durable copy has it, and the changes that lie between. */
+final class SimulatedFile implements Disk.File {
+  /** A real hole is free, but one here takes heap. */
+  private static final int LARGEST_HOLE = 2 << 20;
+
+  private static final int SECTOR = 512;
+
+  /** A write, or with no bytes a truncation. */
+  private record Change(int position, byte[] bytes) {}
+
+  private final SimulatedDisk disk;
+  private final FileImage durable;
+  private final List<Change> unsynced = new ArrayList<>();
+  private FileImage cache;
+
+  SimulatedFile(SimulatedDisk disk, FileImage durable) {
+    this.disk = disk;
+    this.durable = durable;
+    cache = durable.copy();
+  }
+
+  @Override
+  public long sizeBytes() {
+    return cache.size();
+  }
+
+  @Override
+  public void read(long position, byte[] into, int offset, int length) throws EOFException {
+    disk.beforeRead();
+    if (position + length > sizeBytes()) {
+      throw new EOFException(length + " bytes at " + position + " of " + sizeBytes());
+    }
+    cache.read((int) position, into, offset, length);
+    disk.bill(MachineUsage.DISK_BYTES_READ, into, offset, length);
+  }
+
+  @Override
+  public void write(long position, byte[] from, int offset, int length) throws IOException {
+    if (position - sizeBytes() > LARGEST_HOLE) {
+      throw new IOException("A write at " + position + " lies far beyond the file's end.");
+    }
+    disk.beforeWrite(position + length - sizeBytes(), KeyHash.hash(from, offset, length));
+    disk.bill(MachineUsage.DISK_BYTES_WRITTEN, from, offset, length);
+    cache.write(Math.toIntExact(position), from, offset, length);
+    unsynced.add(new Change((int) position, Arrays.copyOfRange(from, offset, offset + length)));
+  }
+
+  @Override
+  public void truncate(long size) {
+    disk.beforeChange();
+    if (size < sizeBytes()) {
+      cache.resize((int) size);
+      unsynced.add(new Change((int) size, null));
+    }
+  }
+
+  @Override
+  public void sync() throws IOException {
+    disk.beforeSync(this);
+    for (Change change : unsynced) {
+      apply(change);
+      if (change.bytes != null) {
+        durable.share(cache, change.position, change.position + change.bytes.length);
+      }
+    }
+    unsynced.clear();
+  }
+
+  @Override
+  public void close() {}
+
+  FileImage durable() {
+    return durable;
+  }
+
+  void flip(int position, int mask) {
+    cache.flip(position, mask);
+    durable.flip(position, mask);
+  }
+
+  void losePower(RandomGenerator random) {
+    abandonUnsynced(random);
+    cache = durable.copy();
+  }
+
+  /**
+   * Loses all the unsynced changes, or none, or treats each by itself. The cache keeps them all.
+   */
+  void abandonUnsynced(RandomGenerator random) {
+    if (unsynced.isEmpty()) {
+      return;
+    }
+    int luck = random.nextInt(4);
+    for (Change change : unsynced) {
+      int fate = luck < 2 ? luck : random.nextInt(3);
+      if (fate == 1) {
+        apply(change);
+      } else if (fate == 2 && change.bytes != null) {
+        tear(change, random);
+      }
+    }
+    unsynced.clear();
+  }
+
+  private void apply(Change change) {
+    if (change.bytes == null) {
+      durable.resize(change.position);
+    } else {
+      durable.write(change.position, change.bytes, 0, change.bytes.length);
+    }
+  }
+
+  /** Keeps a write's first bytes, or some of its sectors. */
+  private void tear(Change write, RandomGenerator random) {
+    int length = write.bytes.length;
+    if (random.nextBoolean()) {
+      durable.write(write.position, write.bytes, 0, random.nextInt(length + 1));
+      return;
+    }
+    durable.resize(Math.max(durable.size(), write.position + length));
+    int done = 0;
+    while (done < length) {
+      int part = Math.min(length - done, SECTOR - (write.position + done) % SECTOR);
+      if (random.nextBoolean()) {
+        durable.write(write.position + done, write.bytes, done, part);
+      }
+      done += part;
+    }
+  }
+}

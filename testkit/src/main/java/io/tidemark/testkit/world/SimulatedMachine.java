@@ -1,0 +1,256 @@
+package io.tidemark.testkit.world;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.host.Host;
+import io.tidemark.host.SimulatedClock;
+import io.tidemark.host.Tuning;
+import io.tidemark.time.Micros;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+
+/** One node's hardware. Its disk and clock outlive the processes that run on it. */
+public final class SimulatedMachine {
+  public static final long USUAL_LATENESS_MICROS = 200;
+  private static final long CLOCK_BOUND_MICROS = 100 * Micros.MILLI;
+
+  final World world;
+  final SplittableRandom random;
+
+  /**
+   * What it knows of the cluster with an empty disk: the founders, or the members when it joined.
+   */
+  final Layout firstLayout;
+
+  final NetworkCard card = new NetworkCard(this);
+
+  private final int node;
+  private SimulatedDisk disk;
+  private final MonotonicClock monotonic;
+  private SimulatedClock clock;
+  private NodeProgram program;
+  private SimulatedProcess process;
+
+  /** The process of a machine that this one has replaced, and the nodes that reach that instead. */
+  private SimulatedProcess replaced;
+
+  private IntPredicate besideReplaced = other -> false;
+  private long memoryBudget = 64L << 20;
+  private Tuning tuning = Tuning.USUAL;
+  private long latenessMicros = USUAL_LATENESS_MICROS;
+  private final long[] used = new long[MachineUsage.values().length];
+  private long longestWaitMicros;
+  private double slowdown = 1;
+
+  SimulatedMachine(World world, int node, SplittableRandom random) {
+    this.world = world;
+    firstLayout = world.layout();
+    this.node = node;
+    this.random = random;
+    monotonic = new MonotonicClock(world);
+    disk = new SimulatedDisk(random.split(), world::record);
+    setClock(random.nextLong(-CLOCK_BOUND_MICROS, CLOCK_BOUND_MICROS + 1), CLOCK_BOUND_MICROS, 0);
+  }
+
+  SimulatedMachine equippedLike(SimulatedMachine other) {
+    program = other.program;
+    memoryBudget = other.memoryBudget;
+    tuning = other.tuning;
+    return this;
+  }
+
+  public int node() {
+    return node;
+  }
+
+  public SimulatedDisk disk() {
+    return disk;
+  }
+
+  /** At first it is honest, and within 100 ms of true time. */
+  public SimulatedClock clock() {
+    return clock;
+  }
+
+  /** At first it keeps true time exactly. */
+  public MonotonicClock monotonic() {
+    return monotonic;
+  }
+
+  /** Fits another honest clock, whose offset wanders no further than its bound. */
+  public void setClock(long offset, long bound, int driftPpm) {
+    clock = new SimulatedClock(world::nowMicros, world.nowMicros(), offset, bound, driftPpm, bound);
+  }
+
+  public void setMemoryBudget(long bytes) {
+    memoryBudget = bytes;
+  }
+
+  public void setTuning(Tuning sizes) {
+    tuning = sizes;
+  }
+
+  /** How busy the machine is: timers and tasks run up to this late. */
+  public void setLateness(long micros) {
+    latenessMicros = micros;
+  }
+
+  /** Its work takes this many times as long, as when other guests take its cores. */
+  public void setSlowdown(double times) {
+    slowdown = times;
+  }
+
+  double slowdown() {
+    return slowdown;
+  }
+
+  public void install(NodeProgram program) {
+    this.program = program;
+  }
+
+  /** Opens the program before it returns. Does nothing if the machine is up. */
+  public void start() {
+    start(false);
+  }
+
+  /** A warm process runs at full speed at once, as if it had been running for long. */
+  void start(boolean warm) {
+    if (!isUp()) {
+      world.record(node);
+      world.network().closeConnections(node);
+      process = new SimulatedProcess(this, warm);
+      process.open(program);
+    }
+  }
+
+  /**
+   * Ends the process. Unsynced writes stay in the machine's cache, and stay unsynced. Its peers see
+   * their connections reset.
+   */
+  public void kill() {
+    if (isUp()) {
+      world.network().resetConnections(node);
+    }
+    halt();
+  }
+
+  private void halt() {
+    if (isUp()) {
+      world.record(~node);
+      monotonic.setStopped(false);
+      process.die();
+    }
+  }
+
+  /** Cuts the power: each unsynced write is dropped, torn or kept. */
+  public void crash() {
+    halt();
+    disk.losePower();
+  }
+
+  /** Freezes the process. Its timers, jobs and messages wait, while time goes on. */
+  public void pause() {
+    if (isUp()) {
+      process.pause();
+    }
+  }
+
+  /** As {@link #pause}, for a whole virtual machine: its monotonic clock stands still too. */
+  public void suspend() {
+    pause();
+    monotonic.setStopped(isUp());
+  }
+
+  public void resume() {
+    monotonic.setStopped(false);
+    if (isUp()) {
+      process.resume();
+    }
+  }
+
+  /**
+   * The machine hangs, and another with an empty disk takes its name. That one is not yet started.
+   * The old process stays as it is, with its own disk, until {@link #wakeReplaced}.
+   */
+  public void replace() {
+    endReplaced();
+    pause();
+    replaced = process;
+    process = null;
+    disk = new SimulatedDisk(random.split(), world::record);
+  }
+
+  /** The replaced process goes on. For those nodes, it is the one that has this machine's name. */
+  public void wakeReplaced(IntPredicate itsSide) {
+    besideReplaced = itsSide;
+    if (replaced != null) {
+      replaced.resume();
+    }
+  }
+
+  public boolean isReplacedProcessAlive() {
+    return replaced != null && replaced.isAlive();
+  }
+
+  public void endReplaced() {
+    besideReplaced = other -> false;
+    if (replaced != null) {
+      replaced.die();
+    }
+  }
+
+  /** The process with which another node exchanges messages under this name. It may be dead. */
+  SimulatedProcess processFor(int other) {
+    return besideReplaced.test(other) ? replaced : process;
+  }
+
+  /** Whether there is a process, paused or not. */
+  public boolean isUp() {
+    return process != null && process.isAlive();
+  }
+
+  public boolean isPaused() {
+    return isUp() && process.isPaused();
+  }
+
+  /** The latest process's host. Work given to its loops dies with that process. */
+  public Host host() {
+    return process == null ? replaced : process;
+  }
+
+  /** Always 0 in a world without {@link CostModel}. */
+  public long used(MachineUsage usage) {
+    return used[usage.ordinal()];
+  }
+
+  /** The longest that a task has waited for its thread since the last call of this method. */
+  public long takeLongestWaitMicros() {
+    long longest = longestWaitMicros;
+    longestWaitMicros = 0;
+    return longest;
+  }
+
+  void use(MachineUsage usage, long amount) {
+    used[usage.ordinal()] += amount;
+  }
+
+  void waited(long micros) {
+    longestWaitMicros = Math.max(longestWaitMicros, micros);
+  }
+
+  SimulatedProcess process() {
+    return process;
+  }
+
+  Tuning tuning() {
+    return tuning;
+  }
+
+  long memoryBudget() {
+    return memoryBudget;
+  }
+
+  /** Mostly next to nothing, as on a real loop, and now and then all that is allowed. */
+  long drawLateness() {
+    return random.nextLong(1 + (latenessMicros >> 2 * random.nextInt(4)));
+  }
+}

@@ -1,0 +1,289 @@
+package io.tidemark.testkit.world;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.host.ClockSource;
+import io.tidemark.host.Counters;
+import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.Host;
+import io.tidemark.host.Milestone;
+import io.tidemark.host.Network;
+import io.tidemark.host.ReplacedException;
+import io.tidemark.host.TableHash;
+import io.tidemark.host.Tuning;
+import io.tidemark.host.Worker;
+import io.tidemark.testkit.world.SimulatedCpu.SimulatedThread;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Loop;
+import io.tidemark.time.Stamp;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** One run of a node's process. When it dies, so do its tasks, timers and jobs. */
+final class SimulatedProcess implements Host {
+  private final SimulatedMachine machine;
+  private final World world;
+  private final SimulatedDisk disk;
+  private final SplittableRandom random;
+  private final TableHash tableHash;
+  private final Counters counters = new Counters();
+  private final SimulatedCpu processor;
+  private final SimulatedThread loopThread;
+  private final List<SimulatedThread> ownerThreads;
+  private final Loop loop;
+  private final Map<Integer, Loop> ownerLoops = new HashMap<>();
+  private final Network network;
+  private final long monotonicShiftMicros;
+  private final ClockSource clock =
+      new ClockSource() {
+        @Override
+        public Stamp read() {
+          return machine.clock().read();
+        }
+
+        @Override
+        public boolean keepsDrift() {
+          return machine.monotonic().keepsDrift();
+        }
+      };
+  private final Deque<Runnable> waiting = new ArrayDeque<>();
+  private NodeProgram.Receiver receiver;
+  private Layout layout;
+  private boolean alive = true;
+  private boolean paused;
+
+  SimulatedProcess(SimulatedMachine machine, boolean warm) {
+    this.machine = machine;
+    world = machine.world;
+    disk = machine.disk();
+    layout = machine.firstLayout;
+    random = machine.random.split();
+    monotonicShiftMicros = random.nextLong(-1L << 40, 1L << 40);
+    tableHash = new TableHash(monotonicShiftMicros);
+    processor = new SimulatedCpu(this, machine, warm);
+    loopThread = processor.newLoopThread();
+    ownerThreads = Stream.generate(processor::newLoopThread).limit(CostModel.CORES).toList();
+    loop = new SimulatedLoop(this, machine, loopThread);
+    network =
+        (to, message, payloadBytes) -> {
+          if (alive) {
+            world.network().send(this, to, message, payloadBytes);
+          }
+        };
+  }
+
+  void open(NodeProgram program) {
+    perform(
+        () -> {
+          try {
+            receiver = program.open(this);
+          } catch (IOException | DiskUnavailableException e) {
+            halt("It could not open its disk.", e);
+          }
+        });
+  }
+
+  /** Runs some of the node's code: now, or after a pause, or never if the process has died. */
+  void perform(Runnable task) {
+    if (!alive) {
+      return;
+    }
+    if (paused) {
+      waiting.add(task);
+      return;
+    }
+    int outer = world.running();
+    world.running(self());
+    disk.billTo(processor);
+    try {
+      task.run();
+    } catch (SimulatedDisk.PowerCut cut) {
+      end();
+      disk.losePower();
+    } catch (RuntimeException e) {
+      halt("It threw " + e, e);
+    } finally {
+      world.running(outer);
+    }
+  }
+
+  /** As {@link #perform}, but in its turn on the node's loop. */
+  void performOnLoop(Runnable task) {
+    loopThread.submit(task);
+  }
+
+  /** The delay begins when the running task would have come this far. */
+  void after(SimulatedThread thread, long delayMicros, Runnable task) {
+    long due = world.nowMicros() + processor.elapsedMicros() + delayMicros;
+    world.eventQueue.at(due, new SimulatedTimer(this, thread, task));
+  }
+
+  /** As {@link #after}, for the last step of a task. It costs nothing, and waits for no thread. */
+  void resumeAfter(long delayMicros, Runnable step) {
+    world.loop().schedule(processor.elapsedMicros() + delayMicros, () -> perform(step));
+  }
+
+  SimulatedCpu processor() {
+    return processor;
+  }
+
+  /** As {@link #after}, but never before the monotonic clock has counted the delay. */
+  Cancellable afterMonotonic(
+      SimulatedThread thread, long delayMicros, long latenessMicros, Runnable task) {
+    SimulatedTimer timer =
+        new SimulatedTimer(this, thread, task, monotonicTimeMicros() + delayMicros);
+    wake(timer, delayMicros + latenessMicros);
+    return timer;
+  }
+
+  void wake(SimulatedTimer timer, long monotonicMicros) {
+    world.eventQueue.at(
+        world.nowMicros() + machine.monotonic().trueDurationMicros(monotonicMicros), timer);
+  }
+
+  void receive(int from, byte[] message) {
+    receiver.receive(from, message);
+  }
+
+  void connectionLost(int peer) {
+    receiver.connectionLost(peer);
+  }
+
+  long monotonicTimeMicros() {
+    return machine.monotonic().read() + monotonicShiftMicros;
+  }
+
+  boolean isAlive() {
+    return alive;
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
+  void die() {
+    alive = false;
+    waiting.clear();
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  void resume() {
+    paused = false;
+    while (!paused && !waiting.isEmpty()) {
+      perform(waiting.remove());
+    }
+  }
+
+  @Override
+  public Layout layout() {
+    return layout;
+  }
+
+  @Override
+  public void adopt(Layout newer) {
+    layout = newer;
+    world.adopted(self(), newer);
+  }
+
+  @Override
+  public int self() {
+    return machine.node();
+  }
+
+  @Override
+  public Loop loop() {
+    return loop;
+  }
+
+  @Override
+  public Loop ownerLoop(int index) {
+    return ownerLoops.computeIfAbsent(
+        index,
+        unused -> new SimulatedLoop(this, machine, ownerThreads.get(index % CostModel.CORES)));
+  }
+
+  @Override
+  public Network network() {
+    return network;
+  }
+
+  @Override
+  public String clusterId() {
+    return world.clusterId();
+  }
+
+  @Override
+  public Tuning tuning() {
+    return machine.tuning();
+  }
+
+  @Override
+  public Disk disk() {
+    return disk;
+  }
+
+  @Override
+  public Worker worker(String name, Loop replyOn) {
+    return new SimulatedWorker(name, this, disk, replyOn);
+  }
+
+  @Override
+  public ClockSource clock() {
+    return clock;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public TableHash tableHash() {
+    return tableHash;
+  }
+
+  @Override
+  public Counters counters() {
+    return counters;
+  }
+
+  @Override
+  public void reached(Milestone milestone, long windowEndMicros) {
+    Host.super.reached(milestone, windowEndMicros);
+    world.reached(self(), milestone, windowEndMicros);
+  }
+
+  @Override
+  public long memoryBudget() {
+    return machine.memoryBudget();
+  }
+
+  @Override
+  public void halt(String reason, Throwable cause) {
+    if (alive) {
+      boolean rightly = this != machine.process() && cause instanceof ReplacedException;
+      end();
+      if (!rightly) {
+        world.halted(self(), reason, cause);
+      }
+    }
+  }
+
+  private void end() {
+    if (this == machine.process()) {
+      machine.kill();
+    } else {
+      die();
+    }
+  }
+}
