@@ -1,4 +1,4 @@
-package io.tidemark.client;
+package io.tidemark.server.binary;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
