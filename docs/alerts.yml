@@ -107,7 +107,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Most clocks have jumped by {{ $value | humanizeDuration }}, so nodes refuse events."
-          description: Mend the clocks. Only if they are right now, run `tidemark clock accept`.
+          description: Repair the clocks. Only if they are right now, run `tidemark clock accept`.
 
       - alert: TidemarkDiskFull
         expr: increase(tidemark_events_refused_total{code="disk-full"}[5m]) > 0

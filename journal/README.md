@@ -68,4 +68,5 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [tests-and-luck.md](tests-and-luck.md) | Which tests could fail by chance, and what do they need of a machine? |
 | [quick-and-slow-tests.md](quick-and-slow-tests.md) | Which tests does `mvn verify` run, and how far does the search for a planted bug go? |
 | [final-check.md](final-check.md) | Were the promises kept on the final code? |
+| [names.md](names.md) | Why were most classes renamed, where do tests live, and what was each class called before? |
 | [bugs.md](bugs.md) | Which bugs were found, and by what? |

@@ -7,7 +7,7 @@ over direct links. The simulation found that with seed 2974964009 on 8 nodes: a 
 were broken never got its damaged entry back.
 
 **Choice.** A follower that is new or far behind skips to the leader's committed entry, so a copy is a set of ranges. One
-mechanism, `Backfill`, fetches whatever a copy lacks, be it a gap or a damaged entry, and `Repair` is gone.
+mechanism, `HistoryTransfer`, fetches whatever a copy lacks, be it a gap or a damaged entry, and `Repair` is gone.
 [docs/history.md](../docs/history.md) has the rules.
 
 ## Options

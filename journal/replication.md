@@ -36,7 +36,7 @@ e4a5caf removes it.
 
 This is the protocol as it was first built. [docs/lane-protocol.md](../docs/lane-protocol.md) has the present one.
 
-There are two messages. The leader streams `AppendEntries`s. Everything else is a `Report` of the sender's
+There are two messages. The leader streams `AppendEntries` messages. Everything else is a `HolderReport` of the sender's
 state, repeated every 150 ms, so no request is ever retried and any message may be lost.
 
 - **Each term belongs to one holder** (term mod holders), so votes can't be split.
@@ -50,7 +50,7 @@ state, repeated every 150 ms, so no request is ever retried and any message may 
 - **Stepping down.** A leader stops if it hears no majority for 600 ms, lags that much while the
   others don't, or commits nothing for 3 s.
 - **Time** counts only while a node's own timers run, and limits double when elections are frequent.
-- **Every start is distrusted** (`VoterRecovery`, `Peer`): a holder hears from all the others first, and
+- **Every start is distrusted** (`VoterRecovery`, `LanePeer`): a holder hears from all the others first, and
   backs no log below their best until it has caught up. [broken-links.md](broken-links.md) adds a way round
   a broken link, and a way to do without a holder that is long gone.
 - **Two disks of three.** A copy is *blank* until it has once held the whole lane. If a majority is

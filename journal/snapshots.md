@@ -11,7 +11,7 @@ It slowed to a quarter of real time while finals were late, and a hold makes the
 
 | option | verdict |
 |---|---|
-| Sealed windows, with `Backfill`'s excerpts, and the rest from the lanes | A prototype, measured from outside: the 8.5 s fell to 1.4 s. But an archive ends at the last final window, so with a hold, a stall or long windows the lanes are still replayed. It also clones the source's finals, and writes into an archive before a shard has opened it |
+| Sealed windows, with `ArchiveBackfill`'s chunks, and the rest from the lanes | A prototype, measured from outside: the 8.5 s fell to 1.4 s. But an archive ends at the last final window, so with a hold, a stall or long windows the lanes are still replayed. It also clones the source's finals, and writes into an archive before a shard has opened it |
 | Sealed windows in that way, and the open ones as events | Not built. It needs the stream of events anyway, and then has two copiers, and a seam between them that moves while the source seals |
 | Only events, which the receiver counts like those of a feed | Chosen. A result is a function of the events, so they are the whole state. No file format changes, a crash midway is an ordinary crash, and no wrong final is cloned. The price is counting two horizons again, which a replay did too |
 

@@ -126,7 +126,7 @@ wrote none of that read each change since dee1ede to an existing test, excuse, p
 |---|---|
 | `OwnerStorageTest`, for windows that may hold a repeat | With `keep = 0` they are now missing, not removed, up to the same window. They must then be computed from a whole lane, which is new |
 | The excuse for `SHORT_KEEP` | The fault is new. Only the node that had it is excused, and only up to the time that it removed |
-| `Ledger`, for a receipt after `keep` has removed its entry | Only if `keep` is set, and that very copy is in an entry that was found synced when it was first committed. All other entries now need a majority of `replicas`, however few the voters |
+| `ReplicationChecker`, for a receipt after `keep` has removed its entry | Only if `keep` is set, and that very copy is in an entry that was found synced when it was first committed. All other entries now need a majority of `replicas`, however few the voters |
 | `BrokenLinks` mends a link after removals | Only down to the number that the guarantees cover, and the link's excuse ends with it |
 | `DiskTrouble` | Two hangs with a short break between them were counted as one. The limit for one hang is the same |
 | When the next disk may be lost | As soon as the nodes say `whole`, which is all that an operator can know, and from a backup of any age. A run must now also end with every node whole |
@@ -165,7 +165,7 @@ and the nodes run for a while after it. Without the rule, the old window is then
 | The excuse for `SHORT_KEEP` | Stricter. It lasted for the whole run, and now covers only questions asked before the node's next start, which the fault now brings about |
 | `QueryClient` | Stricter. An excused answer ended a look-up, and now the other owners are asked. It ends unanswered only if every owner has that excuse |
 | The plant `gap-taken-for-removed` | As strict. Only the line that it looks for changed, and the simulation still finds it |
-| `OwnerFixture`, and one direct use of `Recovery` | As strict. They have no `Retention`, and say that every window has aged, which leaves the rule of the clock as it was. So only `RaisedKeepTest` and the seeds test running time |
+| `OwnerFixture`, and one direct use of `ShardRecovery` | As strict. They have no `Retention`, and say that every window has aged, which leaves the rule of the clock as it was. So only `RaisedKeepTest` and the seeds test running time |
 | `JournalTest`, `HistoryTransferTest` and `OwnerStorageTest` set a `keep` | As strict. They removed data under `keep = 0`, which a start now rightly takes back. What they expect is unchanged |
 | The probe of the right to call `--gone` | As strict. It is the same call with the same right, marked as repeated so that a healthy node does not refuse it |
 
@@ -202,10 +202,10 @@ can't reach, has fallen from 6.3 to 2.2, and so would still fail. That costs rea
 
 | Change | As strict? | What was done |
 |---|---|---|
-| `Recovery` waits for readiness again before its searches | **No.** It would excuse a node that falls back after it has recovered, and the next row had removed its cause | The wait is gone |
+| `RecoveryCheck` waits for readiness again before its searches | **No.** It would excuse a node that falls back after it has recovered, and the next row had removed its cause | The wait is gone |
 | The short `keep` ends with all other faults | Yes. Its restart still happens, and no fault outlasts the healing | |
 | `NO_ALARMS` allows one mismatch for each digest that `WrongDigests` falsified | **No.** A digest that was lost on its way to one node excused an alarm on any other | It excuses only its receiver. A lost digest still leaves room there, but finals are also compared with the oracle |
-| `Fleet` empties a corrupt folder with hardly any logs that a start refuses | **No.** It took any refusal, also one for another format or other settings | Only the refusal that nothing can be read |
+| `SimulatedCluster` empties a corrupt folder with hardly any logs that a start refuses | **No.** It took any refusal, also one for another format or other settings | Only the refusal that nothing can be read |
 | `StreamPositionsTest.aLaterLossDoesNotMakeUpForMissingEntries`, the plant `feed-rejoined-across-a-loss` and `ReplayPaceTest` are deleted | Yes. Their code is gone. Seeds still accept losses, and `feed-joined-beyond-the-backlog` plants a bug in the new way to rejoin | |
 | `StandInOwnersTest` has no lower limit for a catch-up, and slows a stand-in by small chunks | Yes. Pacing is gone, and the upper limit fell from 12 s to 4 s. A stand-in that had caught up would fail the second test | |
 | `BrokenLinksTest` and `LayoutTest` expect another node | Yes. Each still names exactly one, by the new placement | |

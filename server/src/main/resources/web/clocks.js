@@ -78,7 +78,7 @@ function drawClock(node, top, pitch, labelled, reach) {
 function toneOf(node) {
   if (!node.answered) return "silent";
   if (!node.clock.trusted) return "bad";
-  return node.ready ? "good" : "wary";
+  return node.ready ? "good" : "warning";
 }
 
 function describe(node) {

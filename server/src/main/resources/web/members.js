@@ -14,7 +14,7 @@ export function showMembers(cluster) {
   }
 
   const missing = cluster.missing_copies;
-  show("missing", missing.length > 0 ? "some" : "none", missing.length > 0 ? "wary" : "good", missing);
+  show("missing", missing.length > 0 ? "some" : "none", missing.length > 0 ? "warning" : "good", missing);
 
   const busy = cluster.nodes.filter((node) => node.work.length > 0);
   const work = busy.map((node) => `${node.name} (${node.state}): ${node.work[0]}`);

@@ -87,10 +87,10 @@ function showEvents({ key, window, authorization }, { totals }, events, neighbou
   const shown = new Set(events.filter((event) => "amount" in event).map((event) => event.id));
   const theirs = pairs.filter((pair) => shown.has(pair.authorization));
   const paired = new Set(theirs.map((pair) => pair.signal));
-  const guests = neighbours.filter((event) => !("amount" in event) && paired.has(event.id));
+  const partners = neighbours.filter((event) => !("amount" in event) && paired.has(event.id));
   const pick = (id) => choose(key, window, id === authorization ? null : id);
   byId("merchant-picture").replaceChildren(
-    drawWindow(window, windowMicros, [...events, ...guests.slice(-MOST_EVENTS)], theirs, pick),
+    drawWindow(window, windowMicros, [...events, ...partners.slice(-MOST_EVENTS)], theirs, pick),
   );
   const all = totals.count + totals.signals;
   const part = events.length < all ? `The first ${events.length} of ${count(all)} events. ` : "";

@@ -401,7 +401,7 @@ paths:
     post:
       operationId: breakClock
       x-right: administer
-      summary: Break or mend this node's clock. Simulated clusters only.
+      summary: Break or repair this node's clock. Simulated clusters only.
       requestBody:
         required: true
         content:

@@ -53,7 +53,7 @@ function verdict(status, nodes, down, stalled) {
     !status.ready && `this node is not ready: ${status.not_ready.join(" ")}`,
     status.ready && unready.length > 0 && `not ready: ${describe(unready, nodes)}`,
   ].filter(Boolean);
-  if (troubles.length > 0) return [troubles.join("; "), stalled ? "bad" : "wary"];
+  if (troubles.length > 0) return [troubles.join("; "), stalled ? "bad" : "warning"];
   if (nodes === null) return ["asking the other nodes", ""];
   return [nodes.length === 1 ? "ready" : `all ${nodes.length} nodes ready`, "good"];
 }
@@ -68,7 +68,7 @@ function waitingFor(names, nodes, down, stalled) {
   if (stalled) return ["no one node", "bad", "Look for a grace setting, or owners that are busy."];
   if (down.length === 0) return ["nobody", "", "No node is holding finals back."];
   const note = `Others stand in for ${describe(down, nodes)}, so finals go on.`;
-  return [`nobody, with ${down.length} down`, "wary", note];
+  return [`nobody, with ${down.length} down`, "warning", note];
 }
 
 // Names a whole region in place of its nodes.

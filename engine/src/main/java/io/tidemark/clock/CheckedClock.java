@@ -169,7 +169,7 @@ public final class CheckedClock implements Clock {
     }
     List<Integer> silent =
         IntStream.range(0, voters.count())
-            .mapToObj(seat -> IntStream.of(voters.nodes(seat)).boxed().toList())
+            .mapToObj(group -> IntStream.of(voters.nodes(group)).boxed().toList())
             .filter(nodes -> nodes.stream().noneMatch(this::isHeard))
             .flatMap(List::stream)
             .toList();
@@ -269,7 +269,7 @@ public final class CheckedClock implements Clock {
     long heard =
         Stream.concat(Stream.of(host.self()), samples.keySet().stream())
             .map(voters::of)
-            .filter(seat -> seat != ClockVoters.NONE)
+            .filter(group -> group != ClockVoters.NONE)
             .distinct()
             .count();
     return heard == voters.count() || nowMicros - firstMajorityAtMicros >= STARTING_WAIT_MICROS;
@@ -315,14 +315,14 @@ public final class CheckedClock implements Clock {
    * its readings, so a wrong time still needs a wrong clock in most voting groups.
    */
   private OffsetBounds majority(Map<Integer, OffsetBounds> byNode, long nowMicros) {
-    Map<Integer, List<OffsetBounds>> bySeat = new TreeMap<>();
+    Map<Integer, List<OffsetBounds>> byGroup = new TreeMap<>();
     byNode.forEach(
         (node, bounds) ->
-            bySeat.computeIfAbsent(voters.of(node), seat -> new ArrayList<>()).add(bounds));
-    bySeat.remove(ClockVoters.NONE);
+            byGroup.computeIfAbsent(voters.of(node), group -> new ArrayList<>()).add(bounds));
+    byGroup.remove(ClockVoters.NONE);
     List<OffsetBounds> votes = new ArrayList<>();
     List<List<OffsetBounds>> withTies = new ArrayList<>();
-    for (List<OffsetBounds> allBounds : bySeat.values()) {
+    for (List<OffsetBounds> allBounds : byGroup.values()) {
       OffsetBounds vote = vote(allBounds, nowMicros);
       if (vote != null) {
         votes.add(vote);
@@ -339,11 +339,11 @@ public final class CheckedClock implements Clock {
    * both. The time with more voting groups wins. Null if they have equally many.
    */
   private static OffsetBounds bestBacked(
-      List<List<OffsetBounds>> bySeat, int quorum, long nowMicros) {
-    OffsetBounds backed = OffsetBounds.backed(bySeat, quorum, nowMicros);
+      List<List<OffsetBounds>> byGroup, int quorum, long nowMicros) {
+    OffsetBounds backed = OffsetBounds.backed(byGroup, quorum, nowMicros);
     return backed == null
-            || bySeat.stream().flatMap(List::stream).anyMatch(one -> one.covers(backed))
+            || byGroup.stream().flatMap(List::stream).anyMatch(one -> one.covers(backed))
         ? backed
-        : bestBacked(bySeat, quorum + 1, nowMicros);
+        : bestBacked(byGroup, quorum + 1, nowMicros);
   }
 }

@@ -57,9 +57,9 @@ public final class ClockVoters {
     return nodesByGroup.length;
   }
 
-  public int[] nodes(int seat) {
+  public int[] nodes(int group) {
     followLayout();
-    return nodesByGroup[seat];
+    return nodesByGroup[group];
   }
 
   int of(int node) {
@@ -83,16 +83,16 @@ public final class ClockVoters {
         IntStream.of(voters).map(layout.cluster()::region).distinct().sorted().toArray();
     boolean byRegion = regions.length >= 3;
     int count = byRegion ? regions.length : Math.min(voters.length, MAX_ASSIGNED_GROUPS);
-    IntUnaryOperator seatOf =
+    IntUnaryOperator groupOf =
         byRegion
             ? node -> Arrays.binarySearch(regions, layout.cluster().region(node))
             : node -> Arrays.binarySearch(voters, node) % count;
     groupByNode = new int[layout.cluster().size()];
     Arrays.fill(groupByNode, NONE);
-    IntStream.of(voters).forEach(node -> groupByNode[node] = seatOf.applyAsInt(node));
+    IntStream.of(voters).forEach(node -> groupByNode[node] = groupOf.applyAsInt(node));
     nodesByGroup = new int[count][];
     Arrays.setAll(
         nodesByGroup,
-        seat -> IntStream.of(voters).filter(node -> groupByNode[node] == seat).toArray());
+        group -> IntStream.of(voters).filter(node -> groupByNode[node] == group).toArray());
   }
 }

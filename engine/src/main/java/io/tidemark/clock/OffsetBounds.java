@@ -7,7 +7,7 @@ import java.util.stream.LongStream;
 
 /**
  * Bounds on true time less monotonic time, as found at {@code takenAtMicros}. That difference is
- * nearly constant, so a band can be carried forward whatever the clocks do meanwhile.
+ * nearly constant, so the bounds can be carried forward whatever the clocks do meanwhile.
  */
 record OffsetBounds(long lowMicros, long highMicros, long takenAtMicros) {
   /** Monotonic time is assumed to drift by at most one part in this many: 500 ppm. */
@@ -28,7 +28,7 @@ record OffsetBounds(long lowMicros, long highMicros, long takenAtMicros) {
     return elapsedMicros / DRIFT;
   }
 
-  /** The interval that this band gives for the true time at a monotonic time. */
+  /** The interval that these bounds give for the true time at a monotonic time. */
   Stamp at(long nowMicros) {
     OffsetBounds carried = carriedTo(nowMicros);
     return new Stamp(nowMicros + carried.lowMicros, nowMicros + carried.highMicros);
@@ -78,14 +78,14 @@ record OffsetBounds(long lowMicros, long highMicros, long takenAtMicros) {
   }
 
   /**
-   * The span of every point that {@code quorum} of the bands hold, or null. It holds the truth if
+   * The span of every point that {@code quorum} of the bounds hold, or null. It holds the truth if
    * that many are honest; their narrowest overlap might not.
    */
   static OffsetBounds agreed(List<OffsetBounds> allBounds, int quorum, long nowMicros) {
     return backed(allBounds.stream().map(List::of).toList(), quorum, nowMicros);
   }
 
-  /** As {@link #agreed}, for voters that each back every point in any of several bands. */
+  /** As {@link #agreed}, for voters that each back every point in any of several bounds. */
   static OffsetBounds backed(List<List<OffsetBounds>> voters, int quorum, long nowMicros) {
     long[] points =
         voters.stream()

@@ -380,11 +380,11 @@ public final class FailureDetector implements Availability {
     BitSet all = new BitSet();
     BitSet heard = new BitSet();
     for (int node : members) {
-      int seat = byRegion ? layout.cluster().region(node) : node;
-      all.set(seat);
+      int group = byRegion ? layout.cluster().region(node) : node;
+      all.set(group);
       if (node == host.self()
           || host.loop().nowMicros() - peer(node).workingAtMicros < withinMicros) {
-        heard.set(seat);
+        heard.set(group);
       }
     }
     return 2 * heard.cardinality() > all.cardinality();

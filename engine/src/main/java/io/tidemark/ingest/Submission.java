@@ -46,17 +46,17 @@ final class Submission {
   }
 
   /** Gives all accepted events the same outcome. */
-  void finish(Receipt fate) {
-    if (fate instanceof Receipt.Saved) {
+  void finish(Receipt outcome) {
+    if (outcome instanceof Receipt.Saved) {
       counters.add(Counter.EVENTS_SAVED, accepted);
     } else {
       exceptions.values().removeIf(receipt -> receipt instanceof Receipt.Saved);
-      if (fate instanceof Receipt.Refused refused) {
+      if (outcome instanceof Receipt.Refused refused) {
         counters.add(refused.refusal(), accepted);
       } else {
         counters.add(Counter.EVENTS_UNKNOWN, accepted);
       }
     }
-    done.accept(new Receipts(fate, exceptions, ownClock));
+    done.accept(new Receipts(outcome, exceptions, ownClock));
   }
 }

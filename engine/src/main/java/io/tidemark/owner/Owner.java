@@ -83,7 +83,7 @@ public final class Owner {
   private PartitionSet placed = PartitionSet.NONE;
 
   private int layoutVersion = -1;
-  private int livenessVersion = -1;
+  private int detectorVersion = -1;
 
   private Owner(
       Host host,
@@ -294,11 +294,11 @@ public final class Owner {
 
   private void startPlacedPartitions(boolean atStart) {
     Layout layout = host.layout();
-    if (layout.version() == layoutVersion && failureDetector.version() == livenessVersion) {
+    if (layout.version() == layoutVersion && failureDetector.version() == detectorVersion) {
       return;
     }
     layoutVersion = layout.version();
-    livenessVersion = failureDetector.version();
+    detectorVersion = failureDetector.version();
     placed =
         PartitionSet.of(
             IntStream.range(0, layout.partitions())

@@ -24,7 +24,7 @@ public final class WindowTotals {
   private static final int LOW = 0;
 
   private static final int HIGH = 1;
-  private static final int GUESTS = 2;
+  private static final int OVERLAPPING = 2;
   private static final int KEY_HASH = 3;
   private static final int WIDTH = 4;
 
@@ -97,7 +97,7 @@ public final class WindowTotals {
     if (earliest < startMicros || latest >= endMicros) {
       edges[at + LOW] += weight * Math.min(amount, 0) - filed * amount;
       edges[at + HIGH] += weight * Math.max(amount, 0) - filed * amount;
-      edges[at + GUESTS] += weight - filed;
+      edges[at + OVERLAPPING] += weight - filed;
     }
   }
 
@@ -154,7 +154,7 @@ public final class WindowTotals {
 
   private boolean isTouched(int row) {
     int at = row * WIDTH;
-    return cells[at + COUNT] + cells[at + SIGNALS] + edges[at + GUESTS] > 0;
+    return cells[at + COUNT] + cells[at + SIGNALS] + edges[at + OVERLAPPING] > 0;
   }
 
   private byte[] encode(IntPredicate due, boolean mostAre, KeyFilter filter, PairWriter pairs) {

@@ -39,13 +39,13 @@ public final class AtomicFiles {
 
   /** After a crash the file has its old content or its new. */
   public static void replace(Disk disk, String path, WireWriter content) throws IOException {
-    String draft = path + ".new";
-    try (Disk.File file = disk.open(draft)) {
+    String temporary = path + ".new";
+    try (Disk.File file = disk.open(temporary)) {
       file.truncate(0);
       file.write(0, content.array(), 0, content.size());
       file.sync();
     }
-    disk.rename(draft, path);
+    disk.rename(temporary, path);
   }
 
   /**

@@ -228,7 +228,7 @@ public final class Layout {
 
   /**
    * Which of a lane's holders should lead it: the home, or while that is none of them, the one from
-   * which the first {@linkplain #orderFeeders speaker} learns soonest that an entry is saved. Of
+   * which the first {@linkplain #orderFeeders feeder} learns soonest that an entry is saved. Of
    * three holders, that feeder needs a round trip as the leader, but only half of one as a
    * follower.
    */

@@ -66,7 +66,7 @@ final class HedgedRead implements Cancellable {
     addAttempts();
   }
 
-  /** Adds the owners that have no leg yet, to be asked next. Returns whether there were any. */
+  /** Adds the owners that have no attempt yet, to be asked next. Returns whether there were any. */
   private boolean addAttempts() {
     List<OwnerAttempt> fresh =
         reads.owners(query, races ? backoff::isResting : backoff::contains).stream()

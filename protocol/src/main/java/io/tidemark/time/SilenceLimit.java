@@ -34,8 +34,10 @@ public final class SilenceLimit {
     usualGapMicros = Math.min(longestGapMicros, Math.max(gap, usualGapMicros - gap / DECAY));
   }
 
-  /** The limit as of now, which is {@code waryMicros} for a sender that has lately been late. */
-  public long micros(long nowMicros, long waryMicros) {
-    return nowMicros < extendedUntilMicros ? waryMicros : usualGapMicros + SLACK_MICROS;
+  /**
+   * The limit as of now, which is {@code extendedMicros} for a sender that has lately been late.
+   */
+  public long micros(long nowMicros, long extendedMicros) {
+    return nowMicros < extendedUntilMicros ? extendedMicros : usualGapMicros + SLACK_MICROS;
   }
 }

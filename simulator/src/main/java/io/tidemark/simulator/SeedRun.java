@@ -49,7 +49,7 @@ final class SeedRun {
   /** The load controls, by their names in the report. Back-pressure is counted by its messages. */
   private static final Map<String, Counter> LOAD_CONTROLS =
       Map.of(
-          "strain", Counter.OWNER_OVERLOADS,
+          "owner_overload", Counter.OWNER_OVERLOADS,
           "throttle", Counter.EVENTS_THROTTLED,
           "credit", Counter.FEED_CREDIT_WAITS,
           "copy_throttle", Counter.COPY_THROTTLE_WAITS);
@@ -206,7 +206,8 @@ final class SeedRun {
         "snapshots_per_seed", (double) nodes.count(all -> all.get(Counter.SNAPSHOTS_INSTALLED)));
     figures.put("overload_pct", percent(overload.isPresent()));
     figures.put(
-        "relief_pct", percent(sent(traffic -> traffic.messages(MessageTopic.BACKPRESSURE)) > 0));
+        "backpressure_pct",
+        percent(sent(traffic -> traffic.messages(MessageTopic.BACKPRESSURE)) > 0));
     LOAD_CONTROLS.forEach(
         (name, counter) ->
             figures.put(name + "_pct", percent(nodes.count(all -> all.get(counter)) > 0)));

@@ -68,7 +68,7 @@ class ChangingMembersTest {
           .as("the window ending at %d", end - start)
           .isLessThan(SECOND);
     }
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -97,7 +97,7 @@ class ChangingMembersTest {
     cuts.forEach(Cancellable::cancel);
     await(1, MemberState.REMOVED);
     await(4, MemberState.REMOVED);
-    reckon();
+    checkResults();
   }
 
   private boolean stays(int node) {
@@ -115,7 +115,7 @@ class ChangingMembersTest {
 
     assertThat(world.layout().version()).isZero();
     assertThat(simulatedCluster.status(0).ready()).isTrue();
-    reckon();
+    checkResults();
   }
 
   @ParameterizedTest
@@ -142,7 +142,7 @@ class ChangingMembersTest {
     world.runFor(5 * SECOND);
     cut.cancel();
     world.runFor(5 * SECOND);
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -158,7 +158,7 @@ class ChangingMembersTest {
     assertThat(outcomes.stream().map(outcome -> outcome.getClass().getSimpleName()))
         .containsExactlyInAnyOrder("Accepted", "Rejected");
     assertThat(world.layout().nodes(MemberState.ACTIVE)).hasSize(3);
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -175,7 +175,7 @@ class ChangingMembersTest {
     assertThat(world.runUntil(() -> world.layout().version() == 1, 10 * SECOND)).isTrue();
     world.machine(3).start();
     await(3, MemberState.ACTIVE);
-    reckon();
+    checkResults();
   }
 
   /**
@@ -193,7 +193,7 @@ class ChangingMembersTest {
     world.machine(joiner).disk().delete("members/layout");
     world.machines().forEach(SimulatedMachine::start);
     world.runFor(5 * SECOND);
-    reckon();
+    checkResults();
   }
 
   /** No lane waits for an unknown holder here, so the owners' feeds run from the first moment. */
@@ -220,7 +220,7 @@ class ChangingMembersTest {
     }
     world.machines().forEach(SimulatedMachine::start);
     world.runFor(5 * SECOND);
-    reckon();
+    checkResults();
   }
 
   /** While they are alone, each fences its earlier process in the other's lane. */
@@ -237,7 +237,7 @@ class ChangingMembersTest {
     world.machines().forEach(SimulatedMachine::start);
 
     leaving.forEach(node -> await(node, MemberState.REMOVED));
-    reckon();
+    checkResults();
   }
 
   /**
@@ -260,7 +260,7 @@ class ChangingMembersTest {
         .isTrue();
 
     assertThat(computedBytes()).isLessThan(allHistory / 4);
-    reckon();
+    checkResults();
   }
 
   /** What the running processes have computed since they started. */
@@ -305,7 +305,7 @@ class ChangingMembersTest {
     addAndAwait(0);
     simulatedCluster.call(0, node -> node.hold("slow", node.promisedMicros(), "token"));
     world.runFor(3 * SECOND);
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -316,7 +316,7 @@ class ChangingMembersTest {
     addAndAwait(0);
     world.runFor(8 * SECOND);
     cut.cancel();
-    reckon();
+    checkResults();
   }
 
   private void boot(int nodes) {
@@ -363,7 +363,7 @@ class ChangingMembersTest {
     assertThat(world.layout().state(node)).isEqualTo(state);
   }
 
-  private void reckon() {
+  private void checkResults() {
     producer.stop();
     QueryClient queryClient =
         new QueryClient(simulatedCluster, generator, new RandomDraws(world.random()));

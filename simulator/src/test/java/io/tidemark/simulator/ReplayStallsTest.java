@@ -64,7 +64,7 @@ class ReplayStallsTest {
 
     assertFinalsPass(lostAt, 30 * SECOND);
     assertThat(statuses()).allMatch(status -> status.unavailableEntries().isEmpty());
-    reckonWith(crashed);
+    checkResultsWith(crashed);
   }
 
   @Test
@@ -76,7 +76,7 @@ class ReplayStallsTest {
     long lostAt = loseAllArchives();
 
     assertFinalsPass(lostAt, 60 * SECOND);
-    reckonWith(crashed);
+    checkResultsWith(crashed);
   }
 
   @Test
@@ -104,7 +104,7 @@ class ReplayStallsTest {
     world.machines().forEach(machine -> machine.setTuning(SizeLimit::usual));
     IntStream.of(crashed).forEach(node -> world.machine(node).start());
     assertFinalsPass(lostAt, 30 * SECOND);
-    reckonWith();
+    checkResultsWith();
   }
 
   /** Each entry then takes a read from the disk, as a large one does with the usual sizes. */
@@ -116,7 +116,7 @@ class ReplayStallsTest {
     world.runFor(65 * SECOND);
 
     assertFinalsPass(loseAllArchives(), 30 * SECOND);
-    reckonWith();
+    checkResultsWith();
   }
 
   private static boolean holdsTheLane(NodeStatus status) {
@@ -199,7 +199,7 @@ class ReplayStallsTest {
         .toList();
   }
 
-  private void reckonWith(int... crashed) {
+  private void checkResultsWith(int... crashed) {
     IntStream.of(crashed).forEach(node -> world.machine(node).start());
     producer.stop();
     new RecoveryCheck(nodes).awaitReady();

@@ -28,7 +28,7 @@ class SimulationTest {
     assertThat(report.get("seeds").asInt()).isEqualTo(200);
     assertThat(report.get("saved_per_seed").asDouble()).isGreaterThan(100);
     assertThat(report.get("faults_per_seed").asDouble()).isGreaterThan(3);
-    for (String control : List.of("strain", "throttle", "credit", "copy_throttle")) {
+    for (String control : List.of("owner_overload", "throttle", "credit", "copy_throttle")) {
       assertThat(report.get(control + "_pct").asDouble()).as(control).isPositive();
     }
   }

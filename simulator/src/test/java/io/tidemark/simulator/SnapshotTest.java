@@ -67,7 +67,7 @@ class SnapshotTest {
     assertThat(microsToRestart(owners[0])).isLessThan(3 * SECOND);
     assertThat(count(owners[0], Counter.SNAPSHOTS_INSTALLED)).isEqualTo(partitionsOf(owners[0]));
     assertThat(count(Counter.FEED_REREADS)).isEqualTo(rereads);
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -84,7 +84,7 @@ class SnapshotTest {
     assertThat(withArchive)
         .isPositive()
         .isLessThan(count(owners[0], Counter.SNAPSHOT_BYTES_COPIED) / 5);
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -93,7 +93,7 @@ class SnapshotTest {
     world.runFor(10 * SECOND);
     assertThat(snapshotsAfterPause(8 * SECOND)).isZero();
     assertThat(snapshotsAfterPause(22 * SECOND)).isEqualTo(partitionsOf(owners[0]));
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -109,7 +109,7 @@ class SnapshotTest {
     assertThat(count(owners[0], Counter.SNAPSHOTS_INSTALLED) - before)
         .isEqualTo(partitionsOf(owners[0]));
     assertThat(count(Counter.FEED_REREADS)).isEqualTo(rereads);
-    reckon();
+    checkResults();
   }
 
   /** Whole nodes decide for themselves when to drop their feeds, so the test need not. */
@@ -126,7 +126,7 @@ class SnapshotTest {
     assertThat(laneBytesReadIn(4 * SECOND)).isLessThan(2 * calm);
     assertThat(simulatedCluster.status(node).frontier())
         .isGreaterThan(world.nowMicros() - 800 * Micros.MILLI);
-    reckon();
+    checkResults();
   }
 
   private long laneBytesReadIn(long micros) {
@@ -147,7 +147,7 @@ class SnapshotTest {
     world.machine(node).crash();
     assertThat(microsToRestart(node)).isLessThan(4 * SECOND);
     assertThat(count(Counter.FEED_REREADS)).isEqualTo(rereads);
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -173,7 +173,7 @@ class SnapshotTest {
     assertThat(count(Counter.FEED_REREADS)).isEqualTo(rereads);
     renewing.cancel();
     simulatedCluster.call(holder, service -> service.liftHold("kafka", "token"));
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -212,7 +212,7 @@ class SnapshotTest {
 
     assertThat(count(Counter.DIGEST_MISMATCHES)).isPositive();
     assertThat(count(owners[0], Counter.SNAPSHOTS_INSTALLED)).isZero();
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -230,7 +230,7 @@ class SnapshotTest {
                 20 * SECOND))
         .isTrue();
     world.network().heal();
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -253,7 +253,7 @@ class SnapshotTest {
     world.runFor(100 * Micros.MILLI);
     assertThat(count(owners[0], Counter.SNAPSHOT_BYTES_COPIED)).isPositive();
     world.network().heal();
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -268,7 +268,7 @@ class SnapshotTest {
     assertThat(mismatches).isPositive();
     world.machine(owners[0]).host().counters().add(Counter.DIGEST_MISMATCHES, -mismatches);
     assertThat(count(owners[0], Counter.SNAPSHOTS_INSTALLED)).isZero();
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -293,7 +293,7 @@ class SnapshotTest {
     assertThat(senders.get(senders.size() - 1)).isNotEqualTo(first);
     assertThat(count(owners[0], Counter.SNAPSHOTS_INSTALLED)).isEqualTo(partitionsOf(owners[0]));
     world.network().heal();
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -320,7 +320,7 @@ class SnapshotTest {
 
     awaitLevel(owners[0], 8 * SECOND);
     world.network().heal();
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -331,7 +331,7 @@ class SnapshotTest {
     IntStream.of(owners).forEach(owner -> world.machine(owner).start());
     awaitLevel(owners[0], 8 * SECOND);
     assertThat(count(Counter.FEED_REREADS)).isPositive();
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -477,7 +477,7 @@ class SnapshotTest {
     return simulatedCluster.count(counters -> counters.get(counter));
   }
 
-  private void reckon() {
+  private void checkResults() {
     producer.stop();
     new RecoveryCheck(simulatedCluster)
         .require(generator, new QueryClient(simulatedCluster, generator, draws.split()), List.of());

@@ -71,7 +71,7 @@ class StandInOwnersTest {
           .as("lag at %d", end - start)
           .isLessThan(2 * SECOND);
     }
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -94,7 +94,7 @@ class StandInOwnersTest {
         .isTrue();
     assertThat(count(Counter.ARCHIVE_BYTES_COPIED)).isPositive();
     assertThat(ask(0, old)).isInstanceOf(Answer.Blocks.class);
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -120,7 +120,7 @@ class StandInOwnersTest {
         .isInstanceOf(Answer.Missing.class);
     assertThat(simulatedCluster.archiveFaults(0))
         .anyMatch(fault -> fault.contains("lacks the windows"));
-    reckon();
+    checkResults();
     assertThat(count(Counter.ARCHIVE_BYTES_COPIED)).isPositive();
     assertThat(count(Counter.ARCHIVE_RECOMPUTATIONS)).isZero();
   }
@@ -146,7 +146,7 @@ class StandInOwnersTest {
             world.runUntil(() -> simulatedCluster.archiveFaults(owners[0]).isEmpty(), 30 * SECOND))
         .isTrue();
     assertThat(count(Counter.ARCHIVE_RECOMPUTATIONS)).isZero();
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -213,7 +213,7 @@ class StandInOwnersTest {
         .hasSize(3)
         .hasOnlyElementsOfType(Answer.Blocks.class);
     world.machine(owners[1]).resume();
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -247,7 +247,7 @@ class StandInOwnersTest {
     IntStream.of(region).forEach(node -> world.machine(node).start());
     assertComputeOnlyTheirOwnPartitions(region, 14 * SECOND);
     assertThat(simulatedCluster.computing(PARTITION)).containsExactlyInAnyOrder(owners);
-    reckon();
+    checkResults();
   }
 
   @Test
@@ -270,7 +270,7 @@ class StandInOwnersTest {
     world.machine(owners[0]).start();
     world.runFor(1_500 * Micros.MILLI);
     assertThat(standIns(PARTITION)).isEmpty();
-    reckon();
+    checkResults();
   }
 
   /** Runs for that long, and looks every 10 ms. A node decides what to compute every 250 ms. */
@@ -363,7 +363,7 @@ class StandInOwnersTest {
     return world.layout().settings();
   }
 
-  private void reckon() {
+  private void checkResults() {
     producer.stop();
     new RecoveryCheck(simulatedCluster).require(generator, queryClient, subscribers);
     subscribers.forEach(SimulatedSubscriber::close);

@@ -19,7 +19,7 @@ final class SpillFile implements Closeable {
   private long unread;
 
   SpillFile(Path scratch) throws IOException {
-    path = Files.createTempFile(scratch, "tape", "");
+    path = Files.createTempFile(scratch, "spill", "");
     out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(path), BUFFER_BYTES));
   }
 

@@ -14,7 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
-/** Made-up card traffic, sent to every node in turn, and a ledger of its receipts. */
+/** Made-up card traffic, sent to every node in turn, and a record of its receipts. */
 final class DemoLoad {
   /** Authorizations and their cents. A doubtful one may or may not have been saved. */
   record ReceiptTotals(

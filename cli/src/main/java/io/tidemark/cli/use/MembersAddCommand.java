@@ -89,9 +89,9 @@ final class MembersAddCommand implements Callable<Integer> {
     // Fails at once if no node answers.
     client.list();
     var addition = new AddMembers(client, options.err());
-    ObjectNode rehearsed = addition.dryRun(nodes);
+    ObjectNode wouldMove = addition.dryRun(nodes);
     if (dryRun) {
-      return rehearsed;
+      return wouldMove;
     }
     Optional<SecurityConfig> security =
         folder.isPresent()

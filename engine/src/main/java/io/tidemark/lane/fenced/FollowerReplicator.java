@@ -79,7 +79,8 @@ final class FollowerReplicator {
 
   /**
    * How much the follower has on its disk. It is 0 again when the follower restarts. A report from
-   * before this pipe does not count: a former holder's is old, and its disk may since have gone.
+   * before this replicator does not count: a former holder's is old, and its disk may since have
+   * gone.
    */
   long synced() {
     HolderReport report = peer.current();

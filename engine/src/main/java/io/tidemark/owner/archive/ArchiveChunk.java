@@ -142,7 +142,7 @@ public record ArchiveChunk(List<Part> parts) {
         || from > window
         || window >= Micros.NEVER - settings.windowMicros()
         || settings.windowOf(window) != window) {
-      throw new MalformedException("An excerpt's windows are out of range.");
+      throw new MalformedException("A chunk's windows are out of range.");
     }
     List<StoredPage> pages =
         in.list(
@@ -155,7 +155,7 @@ public record ArchiveChunk(List<Part> parts) {
 
   private static byte[] checked(int checksum, byte[] bytes) {
     if (Checksums.of(bytes, 0, bytes.length) != checksum) {
-      throw new MalformedException("An excerpt of an archive fails its checksum.");
+      throw new MalformedException("A chunk of an archive fails its checksum.");
     }
     return bytes;
   }

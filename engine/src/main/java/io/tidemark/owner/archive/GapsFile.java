@@ -38,10 +38,10 @@ final class GapsFile {
       return;
     }
     byte[] bytes = Checksums.prefixed(gaps.writeTo(new WireWriter()).toBytes()).toBytes();
-    Disk.File draft = segments.file(TEMPORARY_FILE);
-    draft.truncate(0);
-    draft.write(0, bytes, 0, bytes.length);
-    draft.sync();
+    Disk.File temporary = segments.file(TEMPORARY_FILE);
+    temporary.truncate(0);
+    temporary.write(0, bytes, 0, bytes.length);
+    temporary.sync();
     segments.rename(TEMPORARY_FILE, NAME);
   }
 }

@@ -74,14 +74,14 @@ class HashFloodTest {
   }
 
   private static int copiesUnderOneHash(TableHash hash, List<Event> events) {
-    return ledgerOf(hash, events)
+    return stateOf(hash, events)
         .ids
         .find(EventPage.tableIdentity(SavedCopy.cursorAt(events.get(0)), hash))
         .size();
   }
 
   private static byte[] block(TableHash hash, List<Event> events) throws IOException {
-    PartitionState state = ledgerOf(hash, events);
+    PartitionState state = stateOf(hash, events);
     WindowTotals totals = state.windows.get(0L).totals;
     try (Archive none = new Archive(null, state.settings, ArchiveFolder.finals(0), hash)) {
       return totals.encode(
@@ -90,7 +90,7 @@ class HashFloodTest {
     }
   }
 
-  private static PartitionState ledgerOf(TableHash hash, List<Event> events) {
+  private static PartitionState stateOf(TableHash hash, List<Event> events) {
     PartitionState state = new PartitionState(Settings.of(Map.of("match_device", "true")), 0, hash);
     EventWriter run = new EventWriter(1 << 16);
     events.forEach(run::add);

@@ -150,7 +150,7 @@ final class BinarySession extends ByteToMessageDecoder {
       return;
     }
     Caller caller = node.caller(hello.optional());
-    if (caller.isStranger()) {
+    if (caller.isAnonymous()) {
       closeWithError(
           Frame.ErrorCode.FORBIDDEN, "The token is missing or unknown. Ask the operator for one.");
       return;

@@ -2,9 +2,11 @@ package io.tidemark.server.limits;
 
 import io.tidemark.server.runtime.Caller;
 
-/** What one token holds, or the strangers at one address. {@link ClientLimits} guards it. */
+/**
+ * What one token holds, or the anonymous clients at one address. {@link ClientLimits} guards it.
+ */
 final class ClientAccount {
-  /** The caller, or for strangers their address. */
+  /** The caller, or for anonymous clients their address. */
   final Object key;
 
   final Caller caller;

@@ -33,13 +33,14 @@ public record ClientCapacity(Map<Resource, Long> amounts) {
   }
 
   public static ClientCapacity of(long heapBytes, long files) {
-    long strangers = Math.min(files / 8, between(256, heapBytes / 32 / CONNECTION_BYTES, 4_096));
+    long unauthenticated =
+        Math.min(files / 8, between(256, heapBytes / 32 / CONNECTION_BYTES, 4_096));
     long connections = Math.min(files / 4, Math.max(256, heapBytes / 16 / CONNECTION_BYTES));
     long bytes = Math.max(MIN_BYTES, heapBytes / 8);
     return new ClientCapacity(
         Map.of(
-            Resource.UNAUTHENTICATED_CONNECTIONS, strangers,
-            Resource.PEER_HANDSHAKES, strangers,
+            Resource.UNAUTHENTICATED_CONNECTIONS, unauthenticated,
+            Resource.PEER_HANDSHAKES, unauthenticated,
             Resource.CONNECTIONS, connections,
             Resource.REQUEST_BYTES, bytes,
             Resource.REPLY_BYTES, bytes,

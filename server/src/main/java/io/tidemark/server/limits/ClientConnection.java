@@ -49,7 +49,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * From now on the connection counts against this caller, unless that is a stranger.
+   * From now on the connection counts against this caller, unless that is an anonymous client.
    *
    * @throws LimitException if the caller may have no more connections
    */

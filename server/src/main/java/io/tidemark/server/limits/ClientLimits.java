@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>When a resource runs out, room is made by closing connections that hold some of it, in the
  * order of {@link EvictionRank}; if there is none to close, the request is refused. A token that
- * has reached its share can displace only its own connections, and a stranger only strangers. So a
- * flood competes with itself.
+ * has reached its share can displace only its own connections, and an anonymous client only
+ * anonymous clients. So a flood competes with itself.
  */
 public final class ClientLimits {
   private static final Logger LOG = LoggerFactory.getLogger(ClientLimits.class);
@@ -47,7 +47,7 @@ public final class ClientLimits {
 
   /** Who gives way first. */
   private enum EvictionRank {
-    STRANGER,
+    ANONYMOUS,
     /** Idle, or slow to send or to read, for a second or more. */
     STALLED,
     /** At work, but for a token that holds more than the one that asks would. */
@@ -55,7 +55,7 @@ public final class ClientLimits {
     SAFE
   }
 
-  /** What a metric is kept by. All strangers have one name. */
+  /** What a metric is kept by. All anonymous clients have one name. */
   public record Label(Resource resource, String token) {}
 
   /** A copy of all figures, for metrics. */
@@ -80,8 +80,8 @@ public final class ClientLimits {
     this.capacity = capacity;
     for (Resource resource : RESOURCES) {
       holders.put(resource, new LinkedHashSet<>());
-      refusals.put(new Label(resource, Caller.STRANGER.name()), 0L);
-      evictions.put(new Label(resource, Caller.STRANGER.name()), 0L);
+      refusals.put(new Label(resource, Caller.ANONYMOUS.name()), 0L);
+      evictions.put(new Label(resource, Caller.ANONYMOUS.name()), 0L);
     }
     Arrays.stream(ClientDeadline.values())
         .filter(ClientDeadline::hasDeadline)
@@ -123,7 +123,7 @@ public final class ClientLimits {
   }
 
   private synchronized void enter(ClientConnection connection, Object network, Resource socket) {
-    ClientAccount account = accountOf(network, Caller.STRANGER);
+    ClientAccount account = accountOf(network, Caller.ANONYMOUS);
     if (open.size() >= capacity.sockets() + CLOSING_SOCKETS) {
       throw refuse(account, socket, Kind.NODE_FULL);
     }
@@ -147,7 +147,7 @@ public final class ClientLimits {
     if (connection.evicted || !open.contains(connection)) {
       throw OVER;
     }
-    if (caller.isStranger() || caller.equals(connection.account.caller)) {
+    if (caller.isAnonymous() || caller.equals(connection.account.caller)) {
       return;
     }
     ClientAccount account = accountOf(caller, caller);
@@ -259,9 +259,9 @@ public final class ClientLimits {
 
   private EvictionRank standingOf(
       ClientConnection holder, ClientAccount asking, Resource resource, long amount) {
-    if (holder.account.caller.isStranger()) {
-      return EvictionRank.STRANGER;
-    } else if (asking.caller.isStranger()) {
+    if (holder.account.caller.isAnonymous()) {
+      return EvictionRank.ANONYMOUS;
+    } else if (asking.caller.isAnonymous()) {
       return EvictionRank.SAFE;
     } else if (holder.isWaitingForClient()
         && ticks - holder.waitingSinceTick > STALLED_AFTER_TICKS) {
@@ -312,14 +312,17 @@ public final class ClientLimits {
   /** There are few tokens, and their accounts stay. There is no end of addresses. */
   private void leave(ClientConnection connection) {
     ClientAccount account = connection.account;
-    if (--account.connections == 0 && account.caller.isStranger()) {
+    if (--account.connections == 0 && account.caller.isAnonymous()) {
       accounts.remove(account.key);
     }
   }
 
-  /** Without tokens all callers are one, which may have everything. Strangers give way anyway. */
+  /**
+   * Without tokens all callers are one, which may have everything. Anonymous clients give way
+   * anyway.
+   */
   private static boolean hasShare(ClientAccount account) {
-    return !account.caller.isStranger() && !account.caller.equals(Caller.ANYONE);
+    return !account.caller.isAnonymous() && !account.caller.equals(Caller.ANYONE);
   }
 
   private long shareOf(ClientAccount account, Resource resource) {
@@ -356,7 +359,7 @@ public final class ClientLimits {
   public synchronized Usage usage() {
     Map<Label, Long> byToken = new HashMap<>();
     for (Resource resource : RESOURCES) {
-      byToken.put(new Label(resource, Caller.STRANGER.name()), 0L);
+      byToken.put(new Label(resource, Caller.ANONYMOUS.name()), 0L);
       for (ClientConnection holder : holders.get(resource)) {
         Label label = new Label(resource, holder.account.caller.name());
         byToken.merge(label, holder.held(resource), Long::sum);

@@ -12,11 +12,11 @@ public final class AtomicFile {
   private AtomicFile() {}
 
   public static void write(Path path, String text) throws IOException {
-    Path draft =
+    Path temporary =
         path.resolveSibling("." + path.getFileName() + "." + ProcessHandle.current().pid());
-    Files.writeString(draft, text);
-    sync(draft);
-    Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+    Files.writeString(temporary, text);
+    sync(temporary);
+    Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
     sync(path.toAbsolutePath().getParent());
   }
 

@@ -9,7 +9,7 @@ import java.util.Set;
  */
 public record Caller(String name, Set<Permission> permissions) {
   /** Has shown no token, or an unknown one, to a cluster that has tokens. */
-  public static final Caller STRANGER = new Caller("(stranger)", Set.of());
+  public static final Caller ANONYMOUS = new Caller("(anonymous)", Set.of());
 
   /** Every caller of a cluster that runs without credentials. */
   public static final Caller ANYONE = new Caller("(no token)", Set.of(Permission.values()));
@@ -18,7 +18,7 @@ public record Caller(String name, Set<Permission> permissions) {
     return permissions.contains(permission);
   }
 
-  public boolean isStranger() {
+  public boolean isAnonymous() {
     return permissions.isEmpty();
   }
 }

@@ -25,7 +25,7 @@ public final class SharedThreads implements AutoCloseable {
   private final EventLoopGroup http;
   private final ExecutorService blocking = Executors.newCachedThreadPool(named("worker"));
   private final ScheduledExecutorService background =
-      Executors.newSingleThreadScheduledExecutor(named("chores"));
+      Executors.newSingleThreadScheduledExecutor(named("background"));
 
   public SharedThreads(int nodes) {
     int processes = Integer.getInteger("tidemark.processes", 1);

@@ -8,9 +8,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLEngine;
 
 /**
- * TLS for an accepted connection, whose handshake is signed on other threads. Any stranger can ask
- * for a signature, so the node's loop must never wait for one. The JDK's engine is locked while it
- * signs, so a connection that closes meanwhile leaves the engine alone.
+ * TLS for an accepted connection, whose handshake is signed on other threads. Any anonymous client
+ * can ask for a signature, so the node's loop must never wait for one. The JDK's engine is locked
+ * while it signs, so a connection that closes meanwhile leaves the engine alone.
  */
 final class OffLoopSslHandler extends SslHandler {
   /** Added to the number of running steps once the connection closes. No step starts after that. */

@@ -34,7 +34,7 @@ public final class Tokens {
                         HexFormat.of().parseHex(token.sha256()),
                         new Caller(token.name(), token.permissions())))
             .toList(),
-        Caller.STRANGER);
+        Caller.ANONYMOUS);
   }
 
   public Caller caller(String token) {

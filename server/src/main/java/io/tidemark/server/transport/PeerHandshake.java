@@ -73,14 +73,14 @@ final class PeerHandshake {
         hasDuplicateProcess(theirs));
   }
 
-  private PeerHello hello(String to, HostPort theirAddress, boolean rivalRuns) {
+  private PeerHello hello(String to, HostPort theirAddress, boolean duplicateRuns) {
     return new PeerHello(
         setup.file().id(),
         setup.name(),
         to,
         terms,
         settled,
-        rivalRuns,
+        duplicateRuns,
         setup.layout().get().version(),
         setup.addresses().peer(setup.self()),
         setup.addresses().client(setup.self()),

@@ -42,7 +42,7 @@ class ClientLimitsTest {
   }
 
   @Test
-  void aFloodOfStrangersDisplacesOnlyItsOwnOldest() {
+  void aFloodOfAnonymousClientsDisplacesOnlyItsOwnOldest() {
     EmbeddedChannel known = connectAs(MODEST);
     EmbeddedChannel shakingHands = connectFrom("10.0.0.1");
 
@@ -51,7 +51,7 @@ class ClientLimitsTest {
     assertThat(open(flood)).isEqualTo(flood.subList(17, 20));
     assertThat(open(List.of(known, shakingHands))).hasSize(2);
     assertThat(limits.usage().evictions())
-        .containsEntry(label(Resource.UNAUTHENTICATED_CONNECTIONS, Caller.STRANGER), 17L);
+        .containsEntry(label(Resource.UNAUTHENTICATED_CONNECTIONS, Caller.ANONYMOUS), 17L);
   }
 
   @Test

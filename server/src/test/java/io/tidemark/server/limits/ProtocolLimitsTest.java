@@ -366,7 +366,7 @@ class ProtocolLimitsTest {
             "caller",
                 args ->
                     args[0] == null
-                        ? Caller.STRANGER
+                        ? Caller.ANONYMOUS
                         : new Caller((String) args[0], Set.of(Permission.values()))));
   }
 

@@ -101,7 +101,7 @@ class UnauthenticatedPeerTest {
       }
       PeerFixture.connect(fixture.start(file, 2), 0, target);
 
-      var label = new ClientLimits.Label(Resource.PEER_HANDSHAKES, Caller.STRANGER.name());
+      var label = new ClientLimits.Label(Resource.PEER_HANDSHAKES, Caller.ANONYMOUS.name());
       assertThat(target.limits.usage().evictions().get(label)).isPositive();
       assertThat(target.limits.usage().held().get(label))
           .isLessThanOrEqualTo(PeerFixture.FILES / 8);

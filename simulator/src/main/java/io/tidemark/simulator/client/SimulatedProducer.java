@@ -78,8 +78,8 @@ public final class SimulatedProducer {
       nodes.submit(node, batch, receipts -> {});
       return;
     }
-    long patience = draws.oneIn(8) ? draws.between(0, 100 * Micros.MILLI) : 500 * Micros.MILLI;
-    Cancellable timeout = later(patience, () -> send(anyNode(), batch, attempt + 1));
+    long timeoutMicros = draws.oneIn(8) ? draws.between(0, 100 * Micros.MILLI) : 500 * Micros.MILLI;
+    Cancellable timeout = later(timeoutMicros, () -> send(anyNode(), batch, attempt + 1));
     nodes.submit(
         node,
         batch,

@@ -103,10 +103,10 @@ final class SimulatedFile implements Disk.File {
     }
     int luck = random.nextInt(4);
     for (Change change : unsynced) {
-      int fate = luck < 2 ? luck : random.nextInt(3);
-      if (fate == 1) {
+      int outcome = luck < 2 ? luck : random.nextInt(3);
+      if (outcome == 1) {
         apply(change);
-      } else if (fate == 2 && change.bytes != null) {
+      } else if (outcome == 2 && change.bytes != null) {
         tear(change, random);
       }
     }

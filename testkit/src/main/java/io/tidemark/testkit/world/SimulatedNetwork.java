@@ -129,7 +129,7 @@ public final class SimulatedNetwork {
     packetLoss = share;
   }
 
-  /** Ends all cuts, slowness and loss of packets. The weather stays. */
+  /** Ends all cuts, slowness and loss of packets. The conditions stay. */
   public void heal() {
     cuts.clear();
     Arrays.fill(slowness, 0);

@@ -38,7 +38,7 @@ public final class AccessControl {
     }
     String needed =
         "This call needs a token that may " + permission.name().toLowerCase(Locale.ROOT);
-    if (caller.isStranger()) {
+    if (caller.isAnonymous()) {
       throw new Problem(401, "unauthorized", needed + ". Send 'Authorization: Bearer TOKEN'.")
           .header("WWW-Authenticate", "Bearer");
     }
@@ -60,7 +60,7 @@ public final class AccessControl {
     if (foreign && !linkToPage) {
       throw new Problem(403, "cross-site", "Pages of other sites may not call this node.");
     }
-    if (loopbackOnly && mayBeRebound(host) && !node.caller(null).isStranger()) {
+    if (loopbackOnly && mayBeRebound(host) && !node.caller(null).isAnonymous()) {
       throw new Problem(
           403,
           "cross-site",

@@ -13,7 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** Decides from a request's head alone who serves it, so that a stranger's body is never kept. */
+/**
+ * Decides from a request's head alone who serves it, so that an anonymous client's body is never
+ * kept.
+ */
 public final class HttpRouter {
   record Admitted(HttpRoute.Endpoint endpoint, HttpCall call) {}
 
