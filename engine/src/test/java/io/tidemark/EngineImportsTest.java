@@ -19,7 +19,13 @@ class EngineImportsTest {
           .importPackages("io.tidemark");
   private static final List<String> ENGINE_LAYERS =
       List.of(
-          "host", "clock lane membership window join", "ingest gossip", "route", "owner", "node");
+          "host",
+          "history",
+          "clock lane membership window join",
+          "ingest gossip",
+          "route",
+          "owner",
+          "node");
 
   @Test
   void noPackagesImportEachOther() {

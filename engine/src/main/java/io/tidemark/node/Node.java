@@ -19,6 +19,8 @@ import io.tidemark.gossip.Gossip;
 import io.tidemark.gossip.RegionFailureDetector;
 import io.tidemark.gossip.SavedClusterProgress;
 import io.tidemark.gossip.SlowStart;
+import io.tidemark.history.History;
+import io.tidemark.history.NodeConditions;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
@@ -73,6 +75,7 @@ public final class Node implements NodeService {
   private final LostHistory lostHistory;
   private final Gossip gossip;
   private final ClusterProgress progress;
+  private final History history;
   private final LaneStore store;
   private final Lanes lanes;
   private final Ingest ingest;
@@ -86,16 +89,17 @@ public final class Node implements NodeService {
 
   /** Reads the disk, and starts. Call it on the node's loop. */
   public static Node open(Host host) throws IOException {
-    return new Node(host, Journal.open(host));
+    return new Node(host, History.open(host), Journal.open(host));
   }
 
   /** With small segments, a short run rolls and removes them. */
   public static Node open(Host host, long segmentBytes) throws IOException {
-    return new Node(host, Journal.open(host, segmentBytes));
+    return new Node(host, History.open(host), Journal.open(host, segmentBytes));
   }
 
-  private Node(Host host, LaneStore store) throws IOException {
+  private Node(Host host, History history, LaneStore store) throws IOException {
     this.host = host;
+    this.history = history;
     this.store = store;
     changes = new ChangeLog(host);
     lostHistory = changes.lostHistory();
@@ -134,6 +138,7 @@ public final class Node implements NodeService {
     regionSilence = new RegionFailureDetector(host, activity, this::connectionLost);
     ingest = new Ingest(host, clock, lanes, activity, routing::ownersOverloaded);
     retention = new Retention(host, clock, progress, this::removeBefore);
+    history.restoreRemoved(retention.mayHaveAgedBeforeMicros());
     owner =
         Owner.open(
             host,
@@ -159,6 +164,9 @@ public final class Node implements NodeService {
             () -> notWhole().isEmpty(),
             this::propose);
     survey = new ClusterSurvey(host, this::peerStatus);
+    history.start(
+        new NodeConditions(
+            gossip.failureDetector()::isAway, gossip.failureDetector()::isGone, store::diskFull));
   }
 
   /** Takes a message from another node, or from this one. */
@@ -185,6 +193,7 @@ public final class Node implements NodeService {
         case ARCHIVE -> owner.receive(from, in);
         case SURVEY -> survey.receive(from, in);
         case CLOCK -> clock.receive(from, in);
+        case HISTORY -> history.receive(from, in);
         case RETENTION -> retention.receive(from, in);
       }
     } catch (MalformedException e) {

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A node's data folder. Every call may block, so it belongs in a {@link Worker}'s job.
@@ -18,6 +19,9 @@ public interface Disk {
    * Opens a file, such as {@code lanes/000001.log}, creating it and its folder durably if need be.
    */
   File open(String path) throws IOException;
+
+  /** Opens a file for reading, and never creates one. Empty if there is no such file. */
+  Optional<File> openExisting(String path) throws IOException;
 
   /** The names in a folder, sorted; none if there is no such folder. */
   List<String> list(String folder) throws IOException;

@@ -15,7 +15,8 @@ public enum MessageTopic {
   ARCHIVE,
   BACKPRESSURE,
   RETENTION,
-  CLOCK;
+  CLOCK,
+  HISTORY;
 
   public WireWriter message() {
     return message(64);

@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -67,6 +68,12 @@ public final class FolderDisk implements Disk {
   public File open(String path) throws IOException {
     Path file = root.resolve(path);
     return calls.get(() -> readOnly ? openToRead(file) : openToWrite(file));
+  }
+
+  @Override
+  public Optional<File> openExisting(String path) throws IOException {
+    File file = calls.get(() -> openToRead(root.resolve(path)));
+    return file instanceof DeletedFile ? Optional.empty() : Optional.of(file);
   }
 
   private File openToWrite(Path file) throws IOException {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -19,7 +20,7 @@ import java.util.function.Predicate;
 /** A data folder in memory, with the ways in which a disk goes wrong. */
 public final class SimulatedDisk implements Disk {
   /** Unwinds the job during which the power failed. Nothing in the node may catch it. */
-  static final class PowerCut extends Error {}
+  public static final class PowerCut extends Error {}
 
   /** A failure that was asked for. */
   public static class Failure extends IOException {
@@ -56,6 +57,7 @@ public final class SimulatedDisk implements Disk {
   private long capacity = Long.MAX_VALUE;
   private long delayMicros = USUAL_DELAY_MICROS;
   private int changesUntilPowerCut;
+  private int callsUntilRefusal;
   private boolean failNextSync;
   private double readErrorRate;
   private long calls;
@@ -79,6 +81,12 @@ public final class SimulatedDisk implements Disk {
   public File open(String path) {
     beforeRead();
     return files.computeIfAbsent(path, unused -> new SimulatedFile(this, new FileImage()));
+  }
+
+  @Override
+  public Optional<File> openExisting(String path) {
+    beforeRead();
+    return Optional.ofNullable(files.get(path));
   }
 
   @Override
@@ -217,6 +225,11 @@ public final class SimulatedDisk implements Disk {
     changesUntilPowerCut = n;
   }
 
+  /** Makes the nth call from now fail in a way that allows another try. */
+  public void refuseCall(int n) {
+    callsUntilRefusal = n;
+  }
+
   /** Makes room again, and calls off the failures that have not struck yet. */
   public void repair() {
     capacity = Long.MAX_VALUE;
@@ -318,15 +331,22 @@ public final class SimulatedDisk implements Disk {
     }
   }
 
-  void beforeRead() {
+  private void countCall() {
     calls++;
+    if (callsUntilRefusal > 0 && --callsUntilRefusal == 0) {
+      throw new DiskUnavailableException(new Failure("Input/output error"));
+    }
+  }
+
+  void beforeRead() {
+    countCall();
     if (readErrorRate > 0 && random.nextDouble() < readErrorRate) {
       throw new DiskUnavailableException(new Failure("Too many open files"));
     }
   }
 
   void beforeChange() {
-    calls++;
+    countCall();
     if (changesUntilPowerCut > 0 && --changesUntilPowerCut == 0) {
       throw new PowerCut();
     }

@@ -1,0 +1,138 @@
+package io.tidemark.history;
+
+import io.tidemark.history.HistoryFile.Outline;
+import io.tidemark.host.Disk;
+import java.io.IOException;
+import java.util.Optional;
+
+/**
+ * A series' open file, which takes its appends, and the {@link SyncMark} that goes with it. Any
+ * thread may call {@link #published}. The other calls are made under the catalog's lock.
+ */
+final class ActiveFile {
+  private static final String SUFFIX = ".open";
+
+  /** The open file as readers see it. */
+  record Published(Span span, Outline outline) {}
+
+  private final Disk disk;
+  private final SeriesId series;
+  private final Leftovers leftovers;
+  private Optional<HistoryWriter> writer = Optional.empty();
+  private long markSequence;
+  private volatile Optional<Published> published = Optional.empty();
+
+  ActiveFile(Disk disk, SeriesId series, Leftovers leftovers) {
+    this.disk = disk;
+    this.series = series;
+    this.leftovers = leftovers;
+  }
+
+  static boolean isOpen(String path) {
+    return path.endsWith(SUFFIX);
+  }
+
+  /** Empty unless the open file covers some position. */
+  Optional<Published> published() {
+    return published;
+  }
+
+  /** If no file is open, this begins one at the series' end. */
+  HistoryWriter writer(Boundary end) throws IOException {
+    if (writer.isEmpty()) {
+      if (leftovers.contains(pathOf(end))) {
+        leftovers.deleteAll();
+      }
+      writer = Optional.of(new HistoryWriter(disk, series, pathOf(end), end));
+    }
+    return writer.get();
+  }
+
+  /** Lets readers see what has been appended, and returns its span. */
+  Span publish() {
+    HistoryWriter open = writer.orElseThrow();
+    Range range = open.span().range();
+    if (!range.isEmpty()) {
+      Outline outline = new Outline(series, open.path(), range, open.index(), open.emptyTail());
+      published = Optional.of(new Published(open.span(), outline));
+    }
+    return open.span();
+  }
+
+  void sync(Boundary end) throws IOException {
+    writer(end).sync(markSequence + 1).save(disk, series);
+    markSequence++;
+  }
+
+  /** Closes the file, and moves it to that path. False if the file has vanished. */
+  boolean closeAs(String path) throws IOException {
+    HistoryWriter open = writer.orElseThrow();
+    boolean exists = open.bytes() == 0 || disk.exists(open.path());
+    if (exists) {
+      open.finish();
+      disk.rename(open.path(), path);
+    }
+    drop();
+    return exists;
+  }
+
+  /** Gives the file up, with all that it has. */
+  void drop() throws IOException {
+    Optional<HistoryWriter> dropped = writer;
+    writer = Optional.empty();
+    published = Optional.empty();
+    if (dropped.isPresent()) {
+      leftovers.add(dropped.get().path());
+      dropped.get().close();
+    }
+  }
+
+  /**
+   * Finds the file that the last process left open, and returns its span. The mark names that file
+   * even if it is lost, but not one that was begun after the last sync.
+   */
+  Optional<Span> recover() throws IOException {
+    Optional<SyncMark> mark = SyncMark.load(disk, series);
+    markSequence = mark.map(SyncMark::sequence).orElse(0L);
+    writer = mark.map(one -> new HistoryWriter(disk, series, pathOf(one), FileIndex.EMPTY, one));
+    for (String name : disk.list(series.folder())) {
+      if (isOpen(name)) {
+        String path = series.folder() + "/" + name;
+        leftovers.add(path);
+        scan(path, mark.filter(one -> pathOf(one).equals(path)))
+            .filter(found -> writer.isEmpty() || startOf(found) >= startOf(writer.get()))
+            .ifPresent(found -> writer = Optional.of(found));
+      }
+    }
+    writer.ifPresent(open -> leftovers.keep(open.path()));
+    return writer.map(HistoryWriter::span);
+  }
+
+  private Optional<HistoryWriter> scan(String path, Optional<SyncMark> mark) throws IOException {
+    Optional<Disk.File> found = disk.openExisting(path);
+    if (found.isEmpty()) {
+      return Optional.empty();
+    }
+    try (Disk.File file = found.get()) {
+      FileIndex index = FileFormat.scan(file, series, mark.map(SyncMark::bytes).orElse(0L));
+      return mark.or(() -> index.entries().stream().findFirst().map(ActiveFile::nothingSynced))
+          .map(synced -> new HistoryWriter(disk, series, path, index, synced));
+    }
+  }
+
+  private static SyncMark nothingSynced(FileIndex.Entry first) {
+    return SyncMark.at(first.span().start());
+  }
+
+  private static long startOf(HistoryWriter file) {
+    return file.span().start().position();
+  }
+
+  private String pathOf(SyncMark mark) {
+    return pathOf(mark.written().start());
+  }
+
+  private String pathOf(Boundary start) {
+    return series.folder() + "/" + start.position() + SUFFIX;
+  }
+}

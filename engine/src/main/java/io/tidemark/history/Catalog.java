@@ -1,0 +1,411 @@
+package io.tidemark.history;
+
+import io.tidemark.history.ActiveFile.Published;
+import io.tidemark.history.FileTree.ClosedFile;
+import io.tidemark.history.HistoryFile.Outline;
+import io.tidemark.host.AtomicFiles;
+import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * The files of one series on one disk, and what they cover.
+ *
+ * <p>Any thread may use it. A method that declares {@link IOException} blocks, and may be repeated
+ * if the disk was unavailable; the others return at once. Changes take turns, but readers wait for
+ * none of them.
+ *
+ * <p>The files are the truth. The {@link Coverage} is saved only so that a start need not list them
+ * all, and may lag behind: a start looks for files wherever the saved coverage has none.
+ */
+public final class Catalog {
+  /** Appends wait while files are deleted, so each call deletes no more than these. */
+  private static final int FILES_PER_DELETION = 64;
+
+  private final Disk disk;
+  private final SeriesId id;
+  private final FileTree tree;
+  private final Leftovers leftovers;
+  private final ActiveFile active;
+  private final ClosedFiles closed;
+  private final AtomicReference<Ranges> damaged = new AtomicReference<>(Ranges.NONE);
+
+  private volatile Coverage coverage;
+  private volatile boolean isCoverageSaved = true;
+  private volatile boolean mayHaveRemovedFiles;
+
+  /** {@link #expire} has found that it has nothing to do for this time or an earlier one. */
+  private volatile long expiresAfterMicros = Micros.BEGINNING;
+
+  /** For a series of which the disk has nothing. */
+  Catalog(Disk disk, SeriesId id) {
+    this.disk = disk;
+    this.id = id;
+    tree = new FileTree(disk, id);
+    leftovers = new Leftovers(disk);
+    active = new ActiveFile(disk, id, leftovers);
+    closed = new ClosedFiles(disk, id, tree, leftovers);
+    coverage = Coverage.empty(id.kind());
+  }
+
+  /** The series of which a disk has anything. */
+  public static List<SeriesId> list(Disk disk) throws IOException {
+    return disk.list(SeriesId.ROOT).stream()
+        .flatMap(name -> SeriesId.parse(name).stream())
+        .sorted()
+        .toList();
+  }
+
+  /** Writes nothing, so it works on a full disk, and for a reader beside a running node. */
+  public static Catalog open(Disk disk, SeriesId id) throws IOException {
+    Catalog catalog = new Catalog(disk, id);
+    catalog.load();
+    return catalog;
+  }
+
+  public SeriesId id() {
+    return id;
+  }
+
+  /** It includes what has been appended but not yet synced. */
+  public Coverage coverage() {
+    return coverage;
+  }
+
+  /** Positions at which damage has been found, and that the coverage does not show as gaps yet. */
+  public Ranges damaged() {
+    return damaged.get();
+  }
+
+  /** What the open file covers, if anything. */
+  public Optional<Span> openSpan() {
+    return active.published().map(Published::span);
+  }
+
+  public long openBytes() {
+    return active.published().map(open -> open.outline().index().bytes()).orElse(0L);
+  }
+
+  // Reading.
+
+  public HistoryReader reader() {
+    return new HistoryReader(this);
+  }
+
+  /** As {@link ClosedFiles#revision}. */
+  long revision() {
+    return closed.revision();
+  }
+
+  HistoryFile fileAt(long position) throws IOException {
+    // A file may be renamed or replaced between being found and being opened, hence a second try.
+    for (int tries = 0; tries < 2 && coverage.has(position); tries++) {
+      Optional<Outline> open =
+          active.published().map(Published::outline).filter(one -> one.range().contains(position));
+      Optional<HistoryFile> file =
+          open.isPresent() ? HistoryFile.open(disk, open.get()) : Optional.empty();
+      file = file.isPresent() ? file : closed.openAt(position);
+      if (file.isPresent()) {
+        return file.get();
+      }
+    }
+    Range range = new Range(position, position + 1);
+    if (coverage.has(position)) {
+      throw damage(range, "Its file is missing.");
+    }
+    range = coverage.gapAt(position).map(Span::range).orElse(range);
+    throw new MissingHistoryException(range, "%s has nothing %s.".formatted(id.folder(), range));
+  }
+
+  /** Notes damage that a reader has met, and returns what that reader throws. */
+  MissingHistoryException damage(Range range, String what) {
+    damaged.updateAndGet(known -> known.with(range));
+    return new MissingHistoryException(
+        range, "%s is damaged %s. %s".formatted(id.folder(), range, what));
+  }
+
+  // Appending.
+
+  /** Appends to the open file, as {@link HistoryWriter#append(List, long)} does. */
+  public synchronized void append(List<HistoryRecord> records, long until) throws IOException {
+    active.writer(coverage.end()).append(records, until);
+    coverage = coverage.with(active.publish());
+  }
+
+  /** Appends to the open file, as {@link HistoryWriter#attach} does. */
+  public synchronized boolean attach(long position, int firstIndex, List<ByteBuffer> contents)
+      throws IOException {
+    return active.writer(coverage.end()).attach(position, firstIndex, contents);
+  }
+
+  /** Appends to the open file, as {@link HistoryWriter#append(HistoryRecord, int, long)} does. */
+  public synchronized boolean append(HistoryRecord record, int attachmentCount, long until)
+      throws IOException {
+    boolean appended = active.writer(coverage.end()).append(record, attachmentCount, until);
+    coverage = coverage.with(active.publish());
+    return appended;
+  }
+
+  /** Makes all up to the end durable. What a start has found is not, until this is called. */
+  public synchronized void sync() throws IOException {
+    active.sync(coverage.end());
+  }
+
+  /** Closes the open file for good, durably. The next append begins another. */
+  public synchronized void closeFile() throws IOException {
+    Optional<Span> span = openSpan();
+    if (span.isPresent() && !active.closeAs(tree.pathOf(span.get()))) {
+      damaged.updateAndGet(known -> known.with(span.get().range()));
+    }
+    active.drop();
+    change(coverage);
+  }
+
+  /** Goes on from a later boundary, durably. All between the present end and that is a gap. */
+  public synchronized void skipTo(Boundary next) throws IOException {
+    if (next.position() > coverage.end().position()) {
+      closeFile();
+      change(coverage.with(Span.at(next)));
+    }
+    sync();
+  }
+
+  /** Drops all from a boundary on, durably, so that those positions can be used again. */
+  public synchronized void truncate(Boundary newEnd) throws IOException {
+    closeFile();
+    change(coverage.truncatedAt(newEnd));
+    saveCoverage();
+    // Twice, so that neither of the mark's slots remembers what is dropped.
+    sync();
+    sync();
+    for (ClosedFile file : tree.overlapping(new Range(coverage.end().position(), Micros.NEVER))) {
+      closed.salvage(file, coverage.range());
+    }
+  }
+
+  // Filling gaps.
+
+  /** Begins a file that is to fill some of a gap. It ends in {@link #adopt} or {@link #discard}. */
+  public HistoryWriter draft(Boundary start) {
+    return closed.draft(start);
+  }
+
+  /**
+   * Makes a draft part of the series, durably.
+   *
+   * @return false if it does not fit into one gap, or no longer does. It is then discarded
+   */
+  public boolean adopt(HistoryWriter draft) throws IOException {
+    if (coverage.admits(draft.span())) {
+      draft.finish();
+      synchronized (this) {
+        if (coverage.admits(draft.span())) {
+          closed.add(draft);
+          change(coverage.with(draft.span()));
+          return true;
+        }
+      }
+    }
+    discard(draft);
+    return false;
+  }
+
+  /** Its file is deleted a little later. */
+  public void discard(HistoryWriter draft) throws IOException {
+    closed.discard(draft);
+  }
+
+  /**
+   * Deals with the oldest damage that has been found. The sound blocks of its file go to new files,
+   * and the rest becomes a gap.
+   *
+   * @return the range of that file, unless it has been removed in the meantime
+   */
+  synchronized Optional<Range> mend() throws IOException {
+    Ranges absent = Ranges.of(Range.ALL).without(coverage.present());
+    long position = damaged.updateAndGet(all -> all.without(absent)).firstFrom(Micros.BEGINNING);
+    if (position == Micros.NEVER) {
+      return Optional.empty();
+    }
+    if (openSpan().filter(open -> open.range().contains(position)).isPresent()) {
+      closeFile();
+    }
+    Optional<ClosedFile> file = tree.at(position);
+    Range range = file.isPresent() ? file.get().range() : tree.holeAround(position);
+    if (file.isPresent()) {
+      closed.salvage(file.get(), coverage.range());
+    }
+    Ranges lost = coverage.present().within(range).without(tree.covered(range));
+    for (Range gap : openSpan().map(open -> lost.without(open.range())).orElse(lost).list()) {
+      Boundary start = edgeAt(gap.from(), coverage.removed());
+      change(coverage.withGap(new Span(start, edgeAt(gap.until(), coverage.end()))));
+    }
+    damaged.updateAndGet(all -> all.without(range));
+    return Optional.of(range.within(coverage.range()));
+  }
+
+  /**
+   * The boundary at which a file or a gap begins or ends. If damage has taken it, it is given the
+   * times of another, and no hash.
+   */
+  private Boundary edgeAt(long position, Boundary estimate) throws IOException {
+    Optional<Boundary> known =
+        openSpan()
+            .map(Span::start)
+            .filter(start -> start.position() == position)
+            .or(() -> coverage.edgeAt(position));
+    return (known.isPresent() ? known : closed.edgeAt(position))
+        .orElse(
+            new Boundary(position, estimate.frontierMicros(), estimate.reachMicros(), Hash.NONE));
+  }
+
+  // Removing.
+
+  /**
+   * Gives up all before a boundary. That needs no room on the disk. The files go a little later.
+   */
+  public synchronized void removeBefore(Boundary first) throws IOException {
+    if (first.position() > coverage.removed().position()) {
+      change(coverage.removedBefore(first));
+      mayHaveRemovedFiles = true;
+      if (coverage.range().isEmpty()) {
+        active.drop();
+      }
+    }
+  }
+
+  boolean mayExpire(long micros) {
+    return micros > expiresAfterMicros;
+  }
+
+  /** Removes some of the files and gaps that lie wholly before a time. */
+  synchronized void expire(long micros) throws IOException {
+    List<Boundary> ends = new ArrayList<>(List.of(coverage.end()));
+    coverage.gapSpans().forEach(gap -> ends.add(gap.end()));
+    for (ClosedFile file : firstFilesFrom(coverage.removed().position())) {
+      Optional<Boundary> end = closed.edgeAt(file.range().until());
+      end.ifPresent(ends::add);
+      if (end.isPresent() && !end.get().isBefore(micros)) {
+        break;
+      }
+    }
+    ends.removeIf(end -> end.position() <= coverage.removed().position());
+    expiresAfterMicros = ends.stream().mapToLong(Boundary::latestMicros).min().orElse(micros);
+    for (Boundary end : ends) {
+      if (end.isBefore(micros)) {
+        removeBefore(end);
+      }
+    }
+  }
+
+  /** Makes a gap of what was removed, as far as its files are gone. */
+  synchronized void restoreRemoved() throws IOException {
+    change(coverage.restoredFrom(id.kind().origin()));
+    findFiles();
+  }
+
+  /**
+   * Deletes the oldest files that are left. They become a gap, so the series keeps its end. It does
+   * nothing if the series has gained anything since the caller found what is safe elsewhere.
+   */
+  synchronized void release(Ranges safeElsewhere) throws IOException {
+    if (!coverage.present().without(safeElsewhere).isEmpty()) {
+      return;
+    }
+    List<ClosedFile> files = firstFilesFrom(coverage.removed().position());
+    Boundary until = coverage.end();
+    if (files.isEmpty()) {
+      active.drop();
+    } else {
+      until = edgeAt(files.get(files.size() - 1).range().until(), until);
+    }
+    change(coverage.withGap(new Span(coverage.removed(), until)));
+    delete(files);
+  }
+
+  boolean needsTidying() {
+    return !isCoverageSaved || mayHaveRemovedFiles || !leftovers.isEmpty();
+  }
+
+  /** Deletes some files that are no longer needed, and saves the coverage. */
+  synchronized void tidy() throws IOException {
+    leftovers.deleteAll();
+    if (mayHaveRemovedFiles) {
+      List<ClosedFile> files = new ArrayList<>(firstFilesFrom(Micros.BEGINNING));
+      files.removeIf(file -> file.range().until() > coverage.removed().position());
+      delete(files);
+      mayHaveRemovedFiles = !files.isEmpty();
+    }
+    saveCoverage();
+  }
+
+  private List<ClosedFile> firstFilesFrom(long position) throws IOException {
+    return tree.filesFrom(position).stream().limit(FILES_PER_DELETION).toList();
+  }
+
+  /** If there is room, the coverage is saved first, so that no start or audit misses the files. */
+  private void delete(List<ClosedFile> files) throws IOException {
+    try {
+      saveCoverage();
+    } catch (DiskUnavailableException full) {
+      // A start that comes before the next try takes the missing files for a gap.
+    }
+    closed.delete(files);
+  }
+
+  // Loading and saving.
+
+  /**
+   * The open file is read before the closed ones are listed. If a running node closes it in
+   * between, it is seen twice, and not missed.
+   */
+  private synchronized void load() throws IOException {
+    Optional<Span> open = active.recover();
+    closed.findOldDrafts();
+    coverage = AtomicFiles.readChecked(disk, coveragePath(), Coverage::read).orElse(coverage);
+    findFiles();
+    if (open.isPresent() && open.get().end().position() > coverage.end().position()) {
+      coverage = coverage.with(active.publish());
+      active.published().ifPresent(file -> damaged.set(file.outline().holes()));
+    } else {
+      active.drop();
+    }
+    mayHaveRemovedFiles = !coverage.removed().equals(id.kind().origin());
+  }
+
+  /** Adds the closed files that lie where the coverage has nothing. */
+  private void findFiles() throws IOException {
+    for (Range absent : coverage.gaps().with(coverage.end().position(), Micros.NEVER).list()) {
+      for (Span span : closed.spansWithin(absent)) {
+        change(coverage.with(span));
+      }
+    }
+  }
+
+  private void change(Coverage changed) {
+    coverage = changed;
+    isCoverageSaved = false;
+    expiresAfterMicros = Micros.BEGINNING;
+  }
+
+  /** The open file is left out, since its end may not be durable yet. */
+  private void saveCoverage() throws IOException {
+    if (!isCoverageSaved) {
+      Boundary end = openSpan().map(Span::start).orElse(coverage.end());
+      Coverage saved = coverage.truncatedAt(end.orLater(coverage.removed()));
+      AtomicFiles.replaceChecked(disk, coveragePath(), saved.writeTo(new WireWriter()));
+      isCoverageSaved = true;
+    }
+  }
+
+  private String coveragePath() {
+    return id.folder() + "/coverage";
+  }
+}

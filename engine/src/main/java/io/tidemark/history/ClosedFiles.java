@@ -1,0 +1,192 @@
+package io.tidemark.history;
+
+import io.tidemark.history.FileIndex.Entry;
+import io.tidemark.history.FileIndex.Location;
+import io.tidemark.history.FileTree.ClosedFile;
+import io.tidemark.history.HistoryFile.Outline;
+import io.tidemark.host.Disk;
+import io.tidemark.wire.MalformedException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Opens, adds, salvages and deletes the closed files of one series. Any thread may open one or
+ * begin a draft. The calls that change files are made under the catalog's lock.
+ */
+final class ClosedFiles {
+  private static final String DRAFT_SUFFIX = ".draft";
+
+  private final Disk disk;
+  private final SeriesId series;
+  private final FileTree tree;
+  private final Leftovers leftovers;
+  private final AtomicLong nextDraft = new AtomicLong();
+  private final AtomicLong revision = new AtomicLong();
+
+  /** The two files that were read last. */
+  private volatile List<Outline> cached = List.of();
+
+  ClosedFiles(Disk disk, SeriesId series, FileTree tree, Leftovers leftovers) {
+    this.disk = disk;
+    this.series = series;
+    this.tree = tree;
+    this.leftovers = leftovers;
+  }
+
+  /** Changes whenever a record may have been replaced by another node's copy of it. */
+  long revision() {
+    return revision.get();
+  }
+
+  /** The file that covers a position, if there is one. */
+  Optional<HistoryFile> openAt(long position) throws IOException {
+    List<Outline> known = cached;
+    for (Outline outline : known) {
+      Optional<HistoryFile> file =
+          outline.range().contains(position) ? HistoryFile.open(disk, outline) : Optional.empty();
+      if (file.isPresent()) {
+        return file;
+      }
+    }
+    Optional<ClosedFile> name = tree.at(position);
+    Optional<HistoryFile> file =
+        name.isPresent() ? HistoryFile.open(disk, series, name.get()) : Optional.empty();
+    file.map(HistoryFile::outline)
+        .ifPresent(last -> cached = known.isEmpty() ? List.of(last) : List.of(last, known.get(0)));
+    return file;
+  }
+
+  /** The boundary at which a file begins or ends. Empty if damage has taken it. */
+  Optional<Boundary> edgeAt(long position) throws IOException {
+    if (series.kind().positionsAreTimes()) {
+      return Optional.of(Boundary.ofTime(position));
+    }
+    for (long neighbour : new long[] {position - 1, position}) {
+      Optional<HistoryFile> found = openAt(neighbour);
+      if (found.isPresent()) {
+        try (HistoryFile file = found.get()) {
+          if (file.index().edgeAt(position).isPresent()) {
+            return file.index().edgeAt(position);
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** What the files within a range cover, as far as the boundaries at both ends can be read. */
+  List<Span> spansWithin(Range range) throws IOException {
+    List<Span> spans = new ArrayList<>();
+    List<Range> files = tree.overlapping(range).stream().map(ClosedFile::range).toList();
+    for (Range run : new Ranges(files).list()) {
+      List<Range> inRun = files.stream().filter(run::contains).toList();
+      Optional<Boundary> start = Optional.empty();
+      Optional<Boundary> end = Optional.empty();
+      for (int i = 0; i < inRun.size() && (start.isEmpty() || end.isEmpty()); i++) {
+        start = start.isPresent() ? start : edgeAt(inRun.get(i).from());
+        end = end.isPresent() ? end : edgeAt(inRun.get(inRun.size() - 1 - i).until());
+      }
+      if (start.isPresent() && end.isPresent() && start.get().position() < end.get().position()) {
+        spans.add(new Span(start.get(), end.get()));
+      }
+    }
+    return spans;
+  }
+
+  void findOldDrafts() throws IOException {
+    disk.list(series.folder()).stream()
+        .filter(name -> name.endsWith(DRAFT_SUFFIX))
+        .forEach(name -> leftovers.add(series.folder() + "/" + name));
+  }
+
+  HistoryWriter draft(Boundary start) {
+    String path;
+    do {
+      path = series.folder() + "/" + nextDraft.getAndIncrement() + DRAFT_SUFFIX;
+    } while (leftovers.contains(path));
+    return new HistoryWriter(disk, series, path, start);
+  }
+
+  void discard(HistoryWriter draft) throws IOException {
+    leftovers.add(draft.path());
+    draft.close();
+  }
+
+  /** Gives a finished draft its name. */
+  void add(HistoryWriter draft) throws IOException {
+    disk.rename(draft.path(), tree.pathOf(draft.span()));
+    forget();
+  }
+
+  void delete(List<ClosedFile> files) throws IOException {
+    for (ClosedFile file : files) {
+      disk.delete(file.path());
+      forget();
+    }
+  }
+
+  /**
+   * Replaces a file by new ones, each with an unbroken run of its sound blocks within a range. The
+   * old file goes last, so a crash loses nothing.
+   */
+  void salvage(ClosedFile name, Range wanted) throws IOException {
+    List<HistoryWriter> pieces = new ArrayList<>();
+    try {
+      copySoundBlocks(name, wanted.within(name.range()), pieces);
+      boolean isReplaced = false;
+      for (HistoryWriter piece : pieces) {
+        if (!piece.index().isEmpty()) {
+          piece.finish();
+          add(piece);
+          isReplaced |= tree.pathOf(piece.span()).equals(name.path());
+        }
+      }
+      delete(isReplaced ? List.of() : List.of(name));
+    } finally {
+      for (HistoryWriter piece : pieces) {
+        discard(piece);
+      }
+    }
+  }
+
+  private void copySoundBlocks(ClosedFile name, Range wanted, List<HistoryWriter> pieces)
+      throws IOException {
+    Optional<HistoryFile> found = HistoryFile.open(disk, series, name);
+    if (found.isEmpty()) {
+      return;
+    }
+    try (HistoryFile file = found.get()) {
+      for (Entry entry : file.index().entries()) {
+        try {
+          if (entry.span().range().overlaps(wanted)) {
+            copy(file, entry, wanted, pieces);
+          }
+        } catch (MalformedException damaged) {
+          // The next sound entry does not follow the last piece, and so begins another.
+        }
+      }
+    }
+  }
+
+  private void copy(HistoryFile file, Entry entry, Range wanted, List<HistoryWriter> pieces)
+      throws IOException {
+    Boundary start = file.read(entry.block()).within(wanted).header().span().start();
+    if (pieces.isEmpty() || !pieces.get(pieces.size() - 1).span().end().equals(start)) {
+      if (!pieces.isEmpty()) {
+        pieces.get(pieces.size() - 1).close();
+      }
+      pieces.add(draft(start));
+    }
+    for (Location location : entry.locations(wanted)) {
+      pieces.get(pieces.size() - 1).copy(List.of(file.read(location).within(wanted)));
+    }
+  }
+
+  private void forget() {
+    cached = List.of();
+    revision.incrementAndGet();
+  }
+}

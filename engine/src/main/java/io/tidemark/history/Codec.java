@@ -1,0 +1,40 @@
+package io.tidemark.history;
+
+import io.tidemark.wire.MalformedException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
+
+/** How a block's content is stored. The order is part of the format. */
+enum Codec {
+  NONE,
+  DEFLATE;
+
+  ByteBuffer encode(ByteBuffer content) {
+    return this == NONE ? content : read(new DeflaterInputStream(open(content)), Integer.MAX_VALUE);
+  }
+
+  ByteBuffer decode(ByteBuffer stored, int contentBytes) {
+    ByteBuffer content =
+        this == NONE ? stored : read(new InflaterInputStream(open(stored)), contentBytes);
+    if (content.remaining() != contentBytes) {
+      throw new MalformedException("A block's content does not have the stated length.");
+    }
+    return content;
+  }
+
+  private static InputStream open(ByteBuffer bytes) {
+    return new ByteArrayInputStream(bytes.array(), bytes.arrayOffset(), bytes.remaining());
+  }
+
+  private static ByteBuffer read(InputStream stream, int maxBytes) {
+    try (stream) {
+      return ByteBuffer.wrap(stream.readNBytes(maxBytes));
+    } catch (IOException e) {
+      throw new MalformedException("A block can't be decompressed: " + e.getMessage());
+    }
+  }
+}

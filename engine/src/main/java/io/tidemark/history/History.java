@@ -1,0 +1,241 @@
+package io.tidemark.history;
+
+import io.tidemark.history.Message.Excerpt;
+import io.tidemark.history.Message.Fetch;
+import io.tidemark.history.Message.Inventory;
+import io.tidemark.history.Message.LaneStart;
+import io.tidemark.history.Message.Survey;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Host;
+import io.tidemark.host.Network;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Worker;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * All of a node's history. It keeps each series as complete as the node's duty demands, and gives
+ * other nodes what they lack. It belongs to the node's loop.
+ *
+ * <p>The node opens it, the users of each kind of series {@link #register} their rules, and the
+ * node then calls {@link #start}.
+ */
+public final class History {
+  /** Requests beyond these are dropped, and their senders ask another node. */
+  private static final int MAX_OPEN_FETCHES = 64;
+
+  private final Host host;
+  private final Context context;
+  private final Worker reader;
+  private final Map<SeriesId, Catalog> catalogs = new TreeMap<>();
+  private final Map<SeriesId, Series> series = new TreeMap<>();
+  private final Map<SeriesKind, SeriesRules> rules = new EnumMap<>(SeriesKind.class);
+
+  /** Makes this process's revisions differ from those of any other. */
+  private final long revisionBase;
+
+  private NodeConditions conditions = new NodeConditions(node -> false, node -> false, () -> false);
+  private int openFetches;
+
+  private History(Host host) {
+    this.host = host;
+    reader = host.worker("history-reads", host.loop());
+    revisionBase = host.random().nextLong();
+    long megabyte = host.tuning().get(SizeLimit.COPY_MEGABYTE_BYTES);
+    Throttle throttle =
+        new Throttle(
+            host.loop(),
+            host.layout().settings().copyBytesPerSecond() * megabyte >> 20,
+            () -> host.counters().add(Counter.COPY_THROTTLE_WAITS, 1));
+    Worker writer = host.worker("history-writes", host.loop());
+    Timing timing = Timing.of(host.layout().settings());
+    context = new Context(host, () -> conditions, timing, writer, throttle);
+  }
+
+  /** Opens every catalog on the disk. It blocks. */
+  public static History open(Host host) throws IOException {
+    History history = new History(host);
+    for (SeriesId id : Catalog.list(host.disk())) {
+      history.catalogs.put(id, Catalog.open(host.disk(), id));
+    }
+    return history;
+  }
+
+  /**
+   * Makes a gap of whatever a shorter {@code keep} has removed, and the present one has not passed
+   * both by the clock and in running time. No clock has been checked yet, so the newest history
+   * stands for the present. It blocks, and belongs before the first read.
+   *
+   * @param agedBeforeMicros later history has not been stored for {@code keep} of running time
+   */
+  public void restoreRemoved(long agedBeforeMicros) throws IOException {
+    long presentMicros =
+        catalogs.values().stream()
+            .mapToLong(catalog -> catalog.coverage().end().latestMicros())
+            .max()
+            .orElse(Micros.BEGINNING);
+    long keptFrom = Math.min(agedBeforeMicros, host.layout().settings().keptFrom(presentMicros));
+    for (Catalog catalog : catalogs.values()) {
+      Boundary removed = catalog.coverage().removed();
+      if (!removed.equals(catalog.id().kind().origin()) && !removed.isBefore(keptFrom)) {
+        catalog.restoreRemoved();
+      }
+    }
+  }
+
+  public void register(SeriesKind kind, SeriesRules rulesOfKind) {
+    rules.put(kind, rulesOfKind);
+  }
+
+  /** Begins to copy, to scrub and to delete. */
+  public void start(NodeConditions conditionsOfNode) {
+    conditions = conditionsOfNode;
+    host.loop().every(context.timing().tickMicros(), this::tick);
+    new Scrubber(host, reader, catalogs.values()).beginPass();
+  }
+
+  /** It is empty at first if the disk has nothing of the series, and the same object ever after. */
+  public Catalog catalog(SeriesId id) {
+    return catalogs.computeIfAbsent(id, unknown -> new Catalog(host.disk(), id));
+  }
+
+  /** The lanes or partitions that have a catalog. */
+  public List<Integer> numbers(SeriesKind kind) {
+    return catalogs.keySet().stream()
+        .filter(id -> id.kind() == kind)
+        .map(SeriesId::number)
+        .toList();
+  }
+
+  /** Applies {@code keep}: the files and gaps that lie wholly before that time are removed. */
+  public void removeBefore(SeriesKind kind, long micros) {
+    for (int number : numbers(kind)) {
+      series(new SeriesId(kind, number)).ifPresent(one -> one.policy().keepFrom(micros));
+    }
+  }
+
+  /** A reader was turned away. While it keeps asking, that range goes first, on a stand-in too. */
+  public void await(SeriesId id, Range range) {
+    series(id).ifPresent(one -> one.policy().await(range));
+  }
+
+  /** Whether a reader waits for any of that range. */
+  public boolean isAwaited(SeriesId id, Range range) {
+    return series(id).filter(one -> one.policy().awaited().overlaps(range)).isPresent();
+  }
+
+  /** The gaps and the known damage, less the accepted losses. A former node lacks nothing. */
+  public Ranges lacking(SeriesId id) {
+    return series(id).map(Series::lacking).orElse(Ranges.NONE);
+  }
+
+  /** Whether this is a proper node of the series, or has stood in for {@code copy_delay}. */
+  public boolean mustHaveAll(SeriesId id) {
+    return series(id).filter(one -> one.policy().mustHaveAll()).isPresent();
+  }
+
+  /** What is being done about what is {@link #lacking}, as the end of a sentence that names it. */
+  public String prospect(SeriesId id) {
+    return series(id).map(Series::prospect).orElse("and does not know yet who has them");
+  }
+
+  /** What should be copied now, but no node offers, though every member has been asked twice. */
+  public Ranges unavailable(SeriesId id) {
+    return series(id).map(Series::unavailable).orElse(Ranges.NONE);
+  }
+
+  /** The limit of {@code copy_mb_per_s}, for others who read old history. */
+  public Throttle throttle() {
+    return context.throttle();
+  }
+
+  public void receive(int from, WireReader in) {
+    SeriesId id = SeriesId.read(in);
+    Message message = Message.read(in);
+    if (message instanceof Survey survey) {
+      host.network().send(from, inventory(id, survey).toBytes(id), 0);
+    } else if (message instanceof Fetch fetch) {
+      answer(from, id, fetch);
+    } else if (message instanceof Inventory inventory) {
+      series(id).ifPresent(one -> one.onInventory(from, inventory));
+    } else if (message instanceof Excerpt excerpt) {
+      series(id).ifPresent(one -> one.onExcerpt(from, excerpt));
+    }
+  }
+
+  private Inventory inventory(SeriesId id, Survey survey) {
+    Catalog catalog = catalogs.getOrDefault(id, new Catalog(host.disk(), id));
+    Optional<SeriesRules> known = series(id).map(one -> rules.get(id.kind()));
+    known.ifPresent(one -> one.onWanted(id.number()));
+    Coverage coverage = catalog.coverage();
+    return new Inventory(
+        survey.id(),
+        host.layout().version(),
+        known.map(one -> one.epoch(id.number())).orElse(0),
+        coverage.removed().position(),
+        coverage.furthestRemoval(),
+        coverage.present().without(catalog.damaged()),
+        id.kind() == SeriesKind.ARCHIVE ? laneStarts() : List.of());
+  }
+
+  private List<LaneStart> laneStarts() {
+    return numbers(SeriesKind.LANE).stream()
+        .map(lane -> LaneStart.of(catalog(SeriesId.lane(lane))))
+        .toList();
+  }
+
+  /** A disk that can't be read just now gives an empty excerpt. */
+  private void answer(int asker, SeriesId id, Fetch fetch) {
+    if (openFetches >= MAX_OPEN_FETCHES) {
+      return;
+    }
+    openFetches++;
+    Catalog catalog = catalogs.getOrDefault(id, new Catalog(host.disk(), id));
+    int maxBytes = fetch.urgency().speed * host.tuning().get(SizeLimit.HISTORY_REPLY_BYTES);
+    Excerpt nothing = new Excerpt(fetch.id(), 0, List.of());
+    reader.attempt(
+        () -> {
+          long revision = revisionBase + catalog.revision();
+          var pieces = ExcerptReader.read(catalog, fetch, revision, maxBytes);
+          Excerpt excerpt = new Excerpt(fetch.id(), revision, pieces);
+          boolean isOfOneCopy = revision == revisionBase + catalog.revision();
+          boolean fits = excerpt.sizeHint() < Network.MAX_MESSAGE_BYTES;
+          return (isOfOneCopy && fits ? excerpt : nothing).toBytes(id);
+        },
+        message -> send(asker, message),
+        failure -> send(asker, nothing.toBytes(id)));
+  }
+
+  private void send(int asker, byte[] excerpt) {
+    openFetches--;
+    host.network().send(asker, excerpt, excerpt.length);
+  }
+
+  private void tick() {
+    for (SeriesId id : List.copyOf(catalogs.keySet())) {
+      series(id).ifPresent(Series::tick);
+    }
+  }
+
+  /**
+   * Empty for a series without a catalog or rules, and for one that the layout does not know yet.
+   */
+  private Optional<Series> series(SeriesId id) {
+    int count =
+        id.kind() == SeriesKind.LANE
+            ? host.layout().cluster().size()
+            : host.layout().settings().partitions();
+    if (id.number() >= count || !catalogs.containsKey(id) || !rules.containsKey(id.kind())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        series.computeIfAbsent(
+            id, first -> new Series(context, catalog(id), rules.get(id.kind()), this::laneStarts)));
+  }
+}

@@ -1,0 +1,205 @@
+package io.tidemark.history;
+
+import io.tidemark.host.MessageTopic;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What nodes say to each other about one series. A {@link Survey} is answered by an {@link
+ * Inventory}, and a {@link Fetch} by an {@link Excerpt}. An answer repeats its question's id.
+ */
+sealed interface Message {
+  /** The order is part of the format. */
+  enum Type {
+    SURVEY,
+    INVENTORY,
+    FETCH,
+    EXCERPT
+  }
+
+  Type type();
+
+  WireWriter writeTo(WireWriter out);
+
+  /** Reads what follows the series. */
+  static Message read(WireReader in) {
+    return switch (in.oneOf(Type.values())) {
+      case SURVEY -> new Survey(in.int64());
+      case INVENTORY ->
+          new Inventory(
+              in.int64(),
+              in.natural(),
+              in.natural(),
+              Boundary.inRange(in.int64()),
+              Boundary.read(in),
+              Ranges.read(in),
+              in.list(LaneStart::read));
+      case FETCH ->
+          new Fetch(
+              in.int64(),
+              Range.read(in),
+              in.oneOf(Urgency.values()),
+              in.bool() ? Optional.of(new Resume(in.int64(), in.natural())) : Optional.empty());
+      case EXCERPT -> new Excerpt(in.int64(), in.int64(), in.list(Piece::read));
+    };
+  }
+
+  default byte[] toBytes(SeriesId series) {
+    return writeTo(
+            series.writeTo(MessageTopic.HISTORY.message(sizeHint())).varint(type().ordinal()))
+        .toBytes();
+  }
+
+  default int sizeHint() {
+    return 64;
+  }
+
+  /** Asks what a node has. */
+  record Survey(long id) implements Message {
+    @Override
+    public Type type() {
+      return Type.SURVEY;
+    }
+
+    @Override
+    public WireWriter writeTo(WireWriter out) {
+      return out.int64(id);
+    }
+  }
+
+  /**
+   * What a node has.
+   *
+   * @param layoutVersion that of the layout by which it decides what to keep
+   * @param epoch see {@link SeriesRules#epoch}
+   * @param removedBefore it has given up all earlier positions
+   * @param present all that it can give, which leaves out what it knows to be damaged
+   * @param lanes for an archive, where the node's lanes begin. They could give the windows again
+   */
+  record Inventory(
+      long id,
+      int layoutVersion,
+      int epoch,
+      long removedBefore,
+      Boundary furthestRemoval,
+      Ranges present,
+      List<LaneStart> lanes)
+      implements Message {
+    @Override
+    public Type type() {
+      return Type.INVENTORY;
+    }
+
+    @Override
+    public WireWriter writeTo(WireWriter out) {
+      out.int64(id).varint(layoutVersion).varint(epoch).int64(removedBefore);
+      return present
+          .writeTo(furthestRemoval.writeTo(out))
+          .list(lanes, (to, one) -> one.writeTo(to));
+    }
+  }
+
+  /**
+   * Where one disk's copy of a lane begins.
+   *
+   * @param lacksUpToMicros the reach of the entries before its first; {@code NEVER} if it has none
+   * @param removedUpToMicros the reach of the entries that {@code keep} has ever removed from it
+   */
+  record LaneStart(int lane, long lacksUpToMicros, long removedUpToMicros) {
+    static LaneStart of(Catalog lane) {
+      Coverage coverage = lane.coverage();
+      long lacksUpToMicros =
+          coverage
+              .edgeAt(coverage.present().firstFrom(Micros.BEGINNING))
+              .map(Boundary::reachMicros)
+              .orElse(Micros.NEVER);
+      return new LaneStart(
+          lane.id().number(), lacksUpToMicros, coverage.furthestRemoval().reachMicros());
+    }
+
+    static LaneStart read(WireReader in) {
+      return new LaneStart(in.natural(), Micros.read(in), Micros.read(in));
+    }
+
+    void writeTo(WireWriter out) {
+      out.varint(lane).int64(lacksUpToMicros).int64(removedUpToMicros);
+    }
+
+    /** The start of this copy and another of the same lane, taken together. */
+    LaneStart and(LaneStart other) {
+      return new LaneStart(
+          lane,
+          Math.min(lacksUpToMicros, other.lacksUpToMicros),
+          Math.max(removedUpToMicros, other.removedUpToMicros));
+    }
+  }
+
+  /**
+   * Asks for the newest pieces of a range. With {@code resume}, it asks for the oldest blocks of
+   * the range instead, to go on with a piece that did not fit into one answer.
+   */
+  record Fetch(long id, Range range, Urgency urgency, Optional<Resume> resume) implements Message {
+    @Override
+    public Type type() {
+      return Type.FETCH;
+    }
+
+    @Override
+    public WireWriter writeTo(WireWriter out) {
+      range.writeTo(out.int64(id)).varint(urgency.ordinal()).bool(resume.isPresent());
+      resume.ifPresent(at -> out.int64(at.revision()).varint(at.attachments()));
+      return out;
+    }
+  }
+
+  /**
+   * The asker has so many attachments of the next record, from an excerpt with that revision.
+   * Copies of a record differ between nodes, so under any other revision the record is sent from
+   * its start.
+   */
+  record Resume(long revision, int attachments) {}
+
+  /** Some of what was asked for, newest piece first. Only the last piece may be incomplete. */
+  record Excerpt(long id, long revision, List<Piece> pieces) implements Message {
+    @Override
+    public Type type() {
+      return Type.EXCERPT;
+    }
+
+    @Override
+    public WireWriter writeTo(WireWriter out) {
+      return out.int64(id).int64(revision).list(pieces, (to, piece) -> piece.writeTo(to));
+    }
+
+    @Override
+    public int sizeHint() {
+      return pieces.stream().mapToInt(piece -> 256 + piece.maxBytes()).sum() + 64;
+    }
+
+    long storedBytes() {
+      return pieces.stream().mapToLong(Piece::storedBytes).sum();
+    }
+  }
+
+  /** The part of one of the sender's files that lies in the range, with its first blocks or all. */
+  record Piece(Span span, List<StoredBlock> blocks) {
+    static Piece read(WireReader in) {
+      return new Piece(Span.read(in), in.list(StoredBlock::read));
+    }
+
+    void writeTo(WireWriter out) {
+      span.writeTo(out).list(blocks, (to, block) -> block.writeTo(to));
+    }
+
+    int maxBytes() {
+      return blocks.stream().mapToInt(StoredBlock::maxBytesInFile).sum();
+    }
+
+    long storedBytes() {
+      return blocks.stream().mapToLong(block -> block.header().storedBytes()).sum();
+    }
+  }
+}

@@ -1,0 +1,204 @@
+package io.tidemark.history;
+
+import io.tidemark.history.Message.Inventory;
+import io.tidemark.history.Message.LaneStart;
+import io.tidemark.history.SeriesPolicy.Want;
+import io.tidemark.host.Worker;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out the {@link SeriesPolicy} of one series: it asks what others have, keeps the {@link
+ * Copier} going, and has the catalog mend and delete files. It belongs to the node's loop.
+ */
+final class Series {
+  private static final Logger LOG = LoggerFactory.getLogger(Series.class);
+
+  private interface Chore {
+    void run() throws IOException;
+  }
+
+  private final Context context;
+  private final Catalog catalog;
+  private final SeriesRules rules;
+  private final Supplier<List<LaneStart>> ownLanes;
+  private final SeriesPolicy policy;
+  private final Sources sources;
+  private final Copier copier;
+
+  /** The coverage when the rules were last told of a change. */
+  private Coverage told;
+
+  /** {@code NEVER} while a chore runs. */
+  private long nextChoreAtMicros = Micros.BEGINNING;
+
+  Series(Context context, Catalog catalog, SeriesRules rules, Supplier<List<LaneStart>> ownLanes) {
+    this.context = context;
+    this.catalog = catalog;
+    this.rules = rules;
+    this.ownLanes = ownLanes;
+    policy = new SeriesPolicy(context, catalog, rules);
+    sources = new Sources(context.host(), catalog.id());
+    copier = new Copier(context, catalog, rules, policy, sources, this::advance);
+    told = Coverage.empty(catalog.id().kind());
+  }
+
+  SeriesPolicy policy() {
+    return policy;
+  }
+
+  void tick() {
+    policy.tick();
+    advance();
+  }
+
+  void onInventory(int from, Inventory inventory) {
+    sources.heard(from, inventory);
+    advance();
+  }
+
+  void onExcerpt(int from, Message.Excerpt excerpt) {
+    copier.onExcerpt(from, excerpt);
+  }
+
+  /** As {@link History#lacking}. */
+  Ranges lacking() {
+    Ranges lacking =
+        catalog.coverage().gaps().with(catalog.damaged()).within(catalog.coverage().range());
+    return lacking.isEmpty() || policy.duty() == SeriesPolicy.Duty.FORMER
+        ? Ranges.NONE
+        : lacking.without(rules.lost(catalog.id().number()));
+  }
+
+  /** As {@link History#unavailable}. */
+  Ranges unavailable() {
+    return sources.hasSearchedEverywhere()
+        ? policy.wanted().without(sources.offered()).without(rules.lost(catalog.id().number()))
+        : Ranges.NONE;
+  }
+
+  /** As {@link History#prospect}. */
+  String prospect() {
+    Ranges wanted = policy.wanted();
+    if (context.conditions().isDiskFull().getAsBoolean()) {
+      return "and its disk is too full to copy them";
+    }
+    if (wanted.isEmpty() && catalog.damaged().isEmpty()) {
+      return policy.awaitsOperator()
+          ? "and stands in for a region that is away; 'members remove --gone' has them copied"
+          : "and copies them if the node that it stands in for is away for copy_delay";
+    }
+    return wanted.without(sources.offered()).isEmpty()
+        ? "and is copying them"
+        : "and is looking for a node that has them";
+  }
+
+  private void advance() {
+    Coverage coverage = catalog.coverage();
+    if (!coverage.gaps().equals(told.gaps()) || !coverage.removed().equals(told.removed())) {
+      told = coverage;
+      rules.onChange(catalog.id().number());
+    }
+    survey();
+    copier.advance();
+    if (context.nowMicros() >= nextChoreAtMicros) {
+      nextChore().ifPresent(this::start);
+    }
+  }
+
+  private void survey() {
+    List<Want> wants = policy.wants();
+    Timing timing = context.timing();
+    if (wants.isEmpty() && !policy.hasFilesToRelease()) {
+      sources.reset();
+    } else if (wants.isEmpty()) {
+      if (sources.microsSinceSurvey() >= timing.releaseSurveyMicros()) {
+        sources.survey(policy.likelySources());
+      }
+    } else if (sources.microsSinceSurvey() >= timing.surveyMicros()) {
+      if (!policy.wanted().without(sources.offered()).isEmpty()) {
+        sources.search(policy.likelySources());
+      } else if (wants.stream().anyMatch(Want::isRecent)) {
+        // This shows when a source has become the last one.
+        sources.survey(policy.likelySources());
+      }
+    }
+  }
+
+  /** Those that free room come before those that need some. */
+  private Optional<Chore> nextChore() {
+    long keptFromMicros = policy.keptFromMicros();
+    if (catalog.mayExpire(keptFromMicros)) {
+      return Optional.of(() -> tidyAfter(() -> catalog.expire(keptFromMicros)));
+    }
+    Ranges releasable = policy.releasable(sources);
+    if (!releasable.isEmpty()) {
+      return Optional.of(() -> tidyAfter(() -> release(releasable)));
+    }
+    Optional<Boundary> removal =
+        policy.wants().isEmpty() ? Optional.empty() : policy.removal(sources, ownLanes.get());
+    if (removal.isPresent()) {
+      return Optional.of(() -> tidyAfter(() -> giveUpBefore(removal.get())));
+    }
+    if (!catalog.damaged().isEmpty() && !context.conditions().isDiskFull().getAsBoolean()) {
+      return Optional.of(() -> tidyAfter(this::mend));
+    }
+    return catalog.needsTidying() ? Optional.of(catalog::tidy) : Optional.empty();
+  }
+
+  private void start(Chore chore) {
+    nextChoreAtMicros = Micros.NEVER;
+    Worker.Job<Chore> job =
+        () -> {
+          chore.run();
+          return chore;
+        };
+    context
+        .writer()
+        .attempt(
+            job,
+            done -> {
+              nextChoreAtMicros = context.nowMicros();
+              advance();
+            },
+            failure -> nextChoreAtMicros = context.nowMicros() + Worker.RETRY_MICROS);
+  }
+
+  // These run in jobs.
+
+  private void tidyAfter(Chore chore) throws IOException {
+    chore.run();
+    catalog.tidy();
+  }
+
+  private void release(Ranges safeElsewhere) throws IOException {
+    catalog.release(safeElsewhere);
+    if (catalog.coverage().present().isEmpty()) {
+      LOG.info("This node has deleted its files of {}, which it no longer needs.", catalog.id());
+    }
+  }
+
+  private void giveUpBefore(Boundary first) throws IOException {
+    LOG.info(
+        "No node has {} before position {}, since keep has removed it. It counts as removed here too.",
+        catalog.id(),
+        first.position());
+    catalog.removeBefore(first);
+  }
+
+  private void mend() throws IOException {
+    Optional<Range> range = catalog.mend();
+    if (range.isPresent()) {
+      LOG.warn(
+          "The file of {} {} was damaged or missing. What was not sound is fetched again.",
+          catalog.id().folder(),
+          range.get());
+      context.host().counters().add(catalog.id().kind().repairs, 1);
+    }
+  }
+}

@@ -1,0 +1,255 @@
+package io.tidemark.history;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.history.Message.Inventory;
+import io.tidemark.history.Message.LaneStart;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Decides, for one series on this node, what is copied and how urgently, what counts as removed,
+ * and when the files may be deleted. It does none of these things. It belongs to the node's loop.
+ */
+final class SeriesPolicy {
+  /** Why a node has some of a series, which decides how much of it the node must have. */
+  enum Duty {
+    /** The layout names it. It must have everything. */
+    PROPER,
+    /** It does the work of an absent node. At first it needs only what is recent or awaited. */
+    STAND_IN,
+    /** It once did the work. It keeps what it has until the proper nodes have that too. */
+    FORMER
+  }
+
+  /** Something that this node lacks and should fetch now. */
+  record Want(Range range, boolean isRecent) {}
+
+  /** A reader needs that range, and last asked for it at that time. */
+  private record Awaited(Range range, long atMicros) {}
+
+  private final Context context;
+  private final Catalog catalog;
+  private final SeriesRules rules;
+  private final int number;
+  private Awaited awaited = new Awaited(new Range(0, 0), Micros.BEGINNING);
+  private long standInSinceMicros = Micros.NEVER;
+  private long keptFromMicros = Micros.BEGINNING;
+
+  SeriesPolicy(Context context, Catalog catalog, SeriesRules rules) {
+    this.context = context;
+    this.catalog = catalog;
+    this.rules = rules;
+    number = catalog.id().number();
+  }
+
+  void tick() {
+    standInSinceMicros =
+        duty() == Duty.STAND_IN ? Math.min(standInSinceMicros, context.nowMicros()) : Micros.NEVER;
+  }
+
+  Duty duty() {
+    int[] proper = rules.properNodes(number);
+    if (contains(proper, context.host().self())) {
+      return Duty.PROPER;
+    }
+    return proper.length > 0 && contains(rules.currentNodes(number), context.host().self())
+        ? Duty.STAND_IN
+        : Duty.FORMER;
+  }
+
+  /** The nodes that are asked first. */
+  IntStream likelySources() {
+    return IntStream.concat(
+        IntStream.of(rules.currentNodes(number)), IntStream.of(rules.properNodes(number)));
+  }
+
+  // What is copied.
+
+  /** Absent nodes get time to come back. For a whole region, an operator decides. */
+  boolean mustHaveAll() {
+    long delayMicros = context.host().layout().settings().copyDelayMicros();
+    return switch (duty()) {
+      case PROPER -> true;
+      case STAND_IN -> context.nowMicros() - standInSinceMicros >= delayMicros && !awaitsOperator();
+      case FORMER -> false;
+    };
+  }
+
+  boolean awaitsOperator() {
+    int[] current = rules.currentNodes(number);
+    return IntStream.of(rules.properNodes(number))
+        .filter(node -> !contains(current, node))
+        .allMatch(this::isAwayWithItsRegion);
+  }
+
+  private boolean isAwayWithItsRegion(int node) {
+    Layout layout = context.host().layout();
+    int[] region = layout.nodesIn(layout.cluster().region(node));
+    return region.length > 1 && IntStream.of(region).allMatch(context.conditions().isAway());
+  }
+
+  /**
+   * One reader is served at a time. Another takes its place if it needs no less, or comes later.
+   */
+  void await(Range range) {
+    if (range.contains(awaited.range()) || awaitedGaps().isEmpty()) {
+      awaited = new Awaited(range, context.nowMicros());
+    }
+  }
+
+  /** The range that a reader waits for. It is empty if none does. */
+  Range awaited() {
+    boolean isFresh = context.nowMicros() - awaited.atMicros() < context.timing().awaitedMicros();
+    return isFresh ? awaited.range() : new Range(0, 0);
+  }
+
+  private Ranges awaitedGaps() {
+    return catalog.coverage().gaps().within(awaited());
+  }
+
+  /** What should be fetched now: first what a reader waits for, and then the newest. */
+  List<Want> wants() {
+    Coverage coverage = catalog.coverage();
+    if (coverage.gaps().isEmpty() || duty() == Duty.FORMER) {
+      return List.of();
+    }
+    List<Want> wants = new ArrayList<>();
+    awaitedGaps().newestFirst().forEach(range -> wants.add(want(coverage, range)));
+    boolean wantsAll = mustHaveAll();
+    for (Range gap : coverage.gaps().newestFirst()) {
+      if (wantsAll || want(coverage, gap).isRecent()) {
+        wants.add(want(coverage, gap));
+      }
+    }
+    return wants;
+  }
+
+  private Want want(Coverage coverage, Range range) {
+    long recentFromMicros = rules.recentFromMicros(number);
+    return new Want(
+        range,
+        coverage
+            .gapAt(range.from())
+            .filter(gap -> !gap.end().isBefore(recentFromMicros))
+            .isPresent());
+  }
+
+  Ranges wanted() {
+    return new Ranges(wants().stream().map(Want::range).toList());
+  }
+
+  /** Whether a piece from a node of that epoch can be believed. */
+  static boolean trusts(Coverage coverage, Span piece, int ownEpoch, int sourceEpoch) {
+    return coverage.admits(piece)
+        && (ownEpoch == sourceEpoch
+            || coverage.gapAt(piece.start().position()).orElseThrow().vouchesFor(piece));
+  }
+
+  // What counts as removed.
+
+  void keepFrom(long micros) {
+    keptFromMicros = Math.max(keptFromMicros, micros);
+  }
+
+  /** This node's own {@code keep} has passed all before this time. */
+  long keptFromMicros() {
+    return Math.min(keptFromMicros, rules.neededFromMicros(number));
+  }
+
+  /**
+   * How far the series should be given up, because of a gap that no node has any part of. A removal
+   * takes all earlier positions too.
+   */
+  Optional<Boundary> removal(Sources sources, List<LaneStart> ownLanes) {
+    Coverage coverage = catalog.coverage();
+    List<Inventory> inventories = sources.inventories();
+    Ranges elsewhere =
+        inventories.stream().map(Inventory::present).reduce(Ranges.NONE, Ranges::with);
+    for (Span gap : coverage.gapSpans()) {
+      if (!elsewhere.within(gap.range()).isEmpty()) {
+        continue;
+      }
+      Optional<Boundary> removed = leastRemovalInto(gap, inventories);
+      Optional<Boundary> accepted = removed.filter(one -> one.isBefore(keptFromMicros()));
+      // Others' word counts only for the start of the series, and only if every disk has given it.
+      if (accepted.isEmpty()
+          && gap.start().position() == coverage.removed().position()
+          && sources.haveAnswered(membersWithDisks())) {
+        accepted =
+            catalog.id().kind() == SeriesKind.ARCHIVE
+                ? uncomputable(inventories, ownLanes)
+                : removed;
+      }
+      accepted = accepted.filter(first -> first.position() > gap.start().position());
+      if (accepted.isPresent()) {
+        return accepted.map(gap.end()::orEarlier);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Of the nodes on which {@code keep} has ever gone into a gap, where it has gone least far. */
+  private Optional<Boundary> leastRemovalInto(Span gap, List<Inventory> inventories) {
+    return Stream.concat(
+            Stream.of(catalog.coverage().furthestRemoval()),
+            inventories.stream().map(Inventory::furthestRemoval))
+        .filter(removed -> removed.position() > gap.start().position())
+        .min(Comparator.comparingLong(Boundary::position));
+  }
+
+  /** The end of the windows whose events {@code keep} has removed from every copy of some lane. */
+  private Optional<Boundary> uncomputable(List<Inventory> inventories, List<LaneStart> ownLanes) {
+    return Stream.concat(
+            ownLanes.stream(), inventories.stream().flatMap(one -> one.lanes().stream()))
+        .collect(Collectors.toMap(LaneStart::lane, lane -> lane, LaneStart::and))
+        .values()
+        .stream()
+        .map(lane -> Math.min(lane.lacksUpToMicros(), lane.removedUpToMicros()))
+        .max(Comparator.naturalOrder())
+        .filter(removedUpToMicros -> removedUpToMicros > Micros.BEGINNING)
+        .map(removedUpToMicros -> Boundary.ofTime(rules.recomputableFrom(removedUpToMicros)));
+  }
+
+  /** Any of these may have history, however long it has been silent. */
+  private IntStream membersWithDisks() {
+    return IntStream.of(context.host().layout().members())
+        .filter(context.conditions().isGone().negate());
+  }
+
+  // When the files may be deleted.
+
+  boolean hasFilesToRelease() {
+    return duty() == Duty.FORMER && !catalog.coverage().present().isEmpty();
+  }
+
+  /** All that this node has, if every proper node has just said that it has that too. Else none. */
+  Ranges releasable(Sources sources) {
+    if (!hasFilesToRelease()) {
+      return Ranges.NONE;
+    }
+    Ranges own = catalog.coverage().present();
+    boolean isSafe =
+        IntStream.of(rules.properNodes(number))
+            .allMatch(node -> sources.latest(node).filter(has -> covers(has, own)).isPresent());
+    return isSafe ? own : Ranges.NONE;
+  }
+
+  /**
+   * The other node's layout must be this node's. Otherwise two nodes might each take the other for
+   * a proper one, and both delete.
+   */
+  private boolean covers(Inventory other, Ranges own) {
+    return other.layoutVersion() == context.host().layout().version()
+        && own.without(other.present()).end() <= other.removedBefore();
+  }
+
+  private static boolean contains(int[] nodes, int node) {
+    return IntStream.of(nodes).anyMatch(each -> each == node);
+  }
+}

@@ -1,0 +1,51 @@
+package io.tidemark.history;
+
+import io.tidemark.time.Micros;
+
+/**
+ * All that {@link History} needs to know about one kind of series. Each method takes the number of
+ * a lane or a partition. They are called on the node's loop, several times a second.
+ */
+public interface SeriesRules {
+  /** The nodes that the layout names for the series. If there are none, it is deleted at once. */
+  int[] properNodes(int number);
+
+  /**
+   * The nodes that do its work now, stand-ins included. This node is one while it uses the series.
+   */
+  int[] currentNodes(int number);
+
+  /** History from this time on is <em>recent</em>: it is copied at once, on stand-ins too. */
+  default long recentFromMicros(int number) {
+    return Micros.NEVER;
+  }
+
+  /** This node still reads the series from this time on, whatever {@code keep} says. */
+  default long neededFromMicros(int number) {
+    return Micros.NEVER;
+  }
+
+  /** Positions whose loss an operator has accepted. They are still copied if they turn up. */
+  default Ranges lost(int number) {
+    return Ranges.NONE;
+  }
+
+  /**
+   * How often the series has dropped some positions and used them again. A piece that no hash on
+   * this node vouches for is taken only from a node with the same count.
+   */
+  default int epoch(int number) {
+    return 0;
+  }
+
+  /** For archives: the first window that can be computed if the lanes lack all up to that time. */
+  default long recomputableFrom(long lanesRemovedUpToMicros) {
+    return Micros.NEVER;
+  }
+
+  /** Another node is looking for some of the series. What is only in memory should be appended. */
+  default void onWanted(int number) {}
+
+  /** The series' gaps have changed, or how far it is removed. */
+  default void onChange(int number) {}
+}

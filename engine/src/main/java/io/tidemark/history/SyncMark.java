@@ -1,0 +1,76 @@
+package io.tidemark.history;
+
+import io.tidemark.host.Disk;
+import io.tidemark.wire.Checksums;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * How far a series' open file had come when it was last synced. What is missing before the mark is
+ * damage, and what is broken after it is a write that a crash has torn.
+ *
+ * <p>Marks go in turn to two slots of one small file. So a torn one leaves the one before, and a
+ * series without new records can go on when the disk is full.
+ *
+ * @param written what the file's blocks cover
+ * @param emptyUntil the positions from the last block up to this one have no records
+ * @param bytes the length of those blocks
+ */
+record SyncMark(long sequence, Span written, long emptyUntil, long bytes) {
+  private static final int SLOT_BYTES = 512;
+
+  /** That of a file which begins there, and has nothing yet. */
+  static SyncMark at(Boundary start) {
+    return new SyncMark(0, Span.at(start), start.position(), 0);
+  }
+
+  /** The newest sound mark. It blocks. */
+  static Optional<SyncMark> load(Disk disk, SeriesId series) throws IOException {
+    Optional<Disk.File> found = disk.openExisting(path(series));
+    if (found.isEmpty()) {
+      return Optional.empty();
+    }
+    try (Disk.File file = found.get()) {
+      byte[] slots = new byte[2 * SLOT_BYTES];
+      file.read(0, slots, 0, (int) Math.min(slots.length, file.sizeBytes()));
+      return Stream.of(0, SLOT_BYTES)
+          .flatMap(offset -> read(new WireReader(slots, offset, SLOT_BYTES), series).stream())
+          .max(Comparator.comparingLong(SyncMark::sequence));
+    }
+  }
+
+  private static Optional<SyncMark> read(WireReader slot, SeriesId series) {
+    try {
+      WireReader in = Checksums.verified(slot.bytes());
+      return SeriesId.read(in).equals(series)
+          ? Optional.of(
+              new SyncMark(in.int64(), Span.read(in), Boundary.inRange(in.int64()), in.int64()))
+          : Optional.empty();
+    } catch (MalformedException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Makes it durable. It blocks. */
+  void save(Disk disk, SeriesId series) throws IOException {
+    WireWriter fields = written.writeTo(series.writeTo(new WireWriter()).int64(sequence));
+    WireWriter checked = Checksums.prefixed(fields.int64(emptyUntil).int64(bytes).toBytes());
+    WireWriter slot = new WireWriter(SLOT_BYTES).bytes(checked.toBytes());
+    try (Disk.File file = disk.open(path(series))) {
+      if (file.sizeBytes() < 2 * SLOT_BYTES) {
+        file.write((~sequence & 1) * SLOT_BYTES, slot.array(), 0, SLOT_BYTES);
+      }
+      file.write((sequence & 1) * SLOT_BYTES, slot.array(), 0, SLOT_BYTES);
+      file.sync();
+    }
+  }
+
+  private static String path(SeriesId series) {
+    return series.folder() + "/synced";
+  }
+}

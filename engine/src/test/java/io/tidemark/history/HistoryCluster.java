@@ -1,0 +1,143 @@
+package io.tidemark.history;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Host;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** Twelve simulated nodes in six regions that run nothing but {@link History}. */
+final class HistoryCluster {
+  static final int REPLY_BYTES = 4 << 10;
+  static final int OLD_BYTES_PER_SECOND = 8 << 10;
+  static final int RECENT_BYTES_PER_SECOND = 32 << 10;
+
+  final World world;
+  final Set<Integer> away = new HashSet<>();
+  final Set<Integer> gone = new HashSet<>();
+  int[] proper = {0, 1, 2};
+  int[] current = proper;
+  long recentFromMicros = Micros.NEVER;
+  Ranges lost = Ranges.NONE;
+
+  private final Map<Integer, TestNode> nodes = new HashMap<>();
+
+  HistoryCluster(String keep) {
+    Map<String, String> settings = Map.of("copy_delay", "30s", "copy_mb_per_s", "8", "keep", keep);
+    world = new World(1, Cluster.standard(12, Settings.of(settings)));
+    world.machines().forEach(machine -> machine.setTuning(HistoryCluster::size));
+    world.network().drop((from, to, message) -> away.contains(from) || away.contains(to));
+    world.boot(
+        host -> {
+          TestNode node = new TestNode(host);
+          nodes.put(host.self(), node);
+          return (from, message) ->
+              node.history.receive(from, new WireReader(message, 1, message.length - 1));
+        });
+  }
+
+  private static int size(SizeLimit limit) {
+    return switch (limit) {
+      case HISTORY_REPLY_BYTES -> REPLY_BYTES;
+      case COPY_MEGABYTE_BYTES -> OLD_BYTES_PER_SECOND / 8;
+      case LANE_COPY_BYTES_PER_SECOND -> RECENT_BYTES_PER_SECOND;
+      default -> limit.usual();
+    };
+  }
+
+  TestNode node(int number) {
+    return nodes.get(number);
+  }
+
+  TestNode restart(int number) {
+    world.machine(number).kill();
+    world.machine(number).start();
+    return node(number);
+  }
+
+  void runSeconds(double seconds) {
+    world.runFor((long) (seconds * Micros.SECOND));
+  }
+
+  long messagesSent() {
+    return nodes.keySet().stream()
+        .mapToLong(node -> world.network().traffic(node).messages())
+        .sum();
+  }
+
+  final class TestNode implements SeriesRules {
+    final Host host;
+    final SimulatedDisk disk;
+    final History history;
+    int epoch;
+    long neededFromMicros = Micros.NEVER;
+    int changes;
+
+    TestNode(Host host) throws IOException {
+      this.host = host;
+      disk = world.machine(host.self()).disk();
+      history = History.open(host);
+      history.restoreRemoved(Micros.NEVER);
+      history.register(SeriesKind.LANE, this);
+      history.register(SeriesKind.ARCHIVE, this);
+      history.start(
+          new NodeConditions(away::contains, gone::contains, () -> disk.freeBytes() == 0));
+    }
+
+    Catalog lane() {
+      return history.catalog(SampleSeries.LANE);
+    }
+
+    Catalog archive() {
+      return history.catalog(SampleSeries.ARCHIVE);
+    }
+
+    @Override
+    public int[] properNodes(int series) {
+      return proper;
+    }
+
+    @Override
+    public int[] currentNodes(int series) {
+      return current;
+    }
+
+    @Override
+    public long recentFromMicros(int series) {
+      return recentFromMicros;
+    }
+
+    @Override
+    public long neededFromMicros(int series) {
+      return neededFromMicros;
+    }
+
+    @Override
+    public Ranges lost(int series) {
+      return lost;
+    }
+
+    @Override
+    public int epoch(int series) {
+      return epoch;
+    }
+
+    @Override
+    public long recomputableFrom(long lanesRemovedUpToMicros) {
+      return lanesRemovedUpToMicros + 2 * Micros.SECOND;
+    }
+
+    @Override
+    public void onChange(int series) {
+      changes++;
+    }
+  }
+}

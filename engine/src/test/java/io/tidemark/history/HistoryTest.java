@@ -1,0 +1,324 @@
+package io.tidemark.history;
+
+import static io.tidemark.history.SampleSeries.ARCHIVE;
+import static io.tidemark.history.SampleSeries.LANE;
+import static io.tidemark.history.SampleSeries.appendEntries;
+import static io.tidemark.history.SampleSeries.appendWindows;
+import static io.tidemark.history.SampleSeries.assertEntriesAreRight;
+import static io.tidemark.history.SampleSeries.assertWindowsAreRight;
+import static io.tidemark.history.SampleSeries.boundary;
+import static io.tidemark.history.SampleSeries.content;
+import static io.tidemark.history.SampleSeries.paths;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Proposal;
+import io.tidemark.history.HistoryCluster.TestNode;
+import io.tidemark.host.Counter;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Nodes 0, 1 and 2 are the proper nodes of both series, unless a test says otherwise. */
+class HistoryTest {
+  /** Each page fills an answer, so a window takes several. */
+  private static final int PAGE_BYTES = HistoryCluster.REPLY_BYTES;
+
+  private final HistoryCluster cluster = new HistoryCluster("0");
+  private final TestNode node = cluster.node(0);
+
+  @Test
+  void anEmptiedNodeGetsTheSameFilesAndThenFallsSilent() throws IOException {
+    appendEntries(cluster.node(1).lane(), 107);
+    node.lane().skipTo(boundary(103));
+    cluster.runSeconds(0.15);
+    assertThat(node.history.lacking(LANE)).isEqualTo(Ranges.of(0, 103));
+
+    cluster.runSeconds(5);
+    assertThat(node.history.lacking(LANE)).isEqualTo(Ranges.NONE);
+    assertEntriesAreRight(node.lane());
+    assertThat(node.changes).isGreaterThan(1);
+    for (String path : paths(cluster.node(1).disk, ".history")) {
+      assertThat(content(node.disk, path)).isEqualTo(content(cluster.node(1).disk, path));
+    }
+    long sent = cluster.messagesSent();
+    cluster.runSeconds(60);
+    assertThat(cluster.messagesSent()).isEqualTo(sent);
+  }
+
+  @Test
+  void damageInDifferentPlacesOnEveryNodeIsFoundAndMended() throws IOException {
+    for (int number = 0; number < 3; number++) {
+      TestNode each = cluster.node(number);
+      appendEntries(each.lane(), 35);
+      each.disk.corrupt(paths(each.disk, ".history").get(0), 300 + 650 * number);
+      each.disk.corrupt(paths(each.disk, ".open").get(0), 300 + 650 * number);
+    }
+    cluster.runSeconds(25);
+
+    for (int number = 0; number < 3; number++) {
+      assertThat(cluster.node(number).host.counters().get(Counter.ENTRIES_REPAIRED)).isEqualTo(2);
+      assertThat(cluster.node(number).lane().coverage().present()).isEqualTo(Ranges.of(0, 35));
+      assertEntriesAreRight(cluster.node(number).lane());
+    }
+  }
+
+  @Test
+  void aDamagedIndexOrHeaderIsMendedWithoutAnotherNode() throws IOException {
+    appendEntries(node.lane(), 40);
+    List<String> paths = paths(node.disk, ".history");
+    SimulatedDisk sound = node.disk.snapshot();
+    node.disk.corrupt(paths.get(0), 10);
+    node.disk.corrupt(paths.get(1), content(sound, paths.get(1)).length - 10);
+    cluster.restart(0);
+    cluster.runSeconds(1);
+
+    for (String path : paths) {
+      assertThat(content(node.disk, path)).isEqualTo(content(sound, path));
+    }
+    assertThat(cluster.messagesSent()).isZero();
+  }
+
+  @Test
+  void aWindowComesWhollyFromOneOwnerThoughItsSourcesKeepFailing() throws IOException {
+    appendWindows(cluster.node(1).archive(), 1, 0, 25, PAGE_BYTES);
+    appendWindows(cluster.node(2).archive(), 2, 0, 25, PAGE_BYTES);
+    node.archive().skipTo(Boundary.ofTime(23_500_000));
+    for (int turn = 0; turn < 20; turn++) {
+      cluster.away.clear();
+      cluster.away.add(1 + turn % 2);
+      cluster.runSeconds(4.3);
+    }
+
+    assertThat(node.history.lacking(ARCHIVE)).isEqualTo(Ranges.NONE);
+    assertWindowsAreRight(node.archive(), 25, PAGE_BYTES);
+  }
+
+  @Test
+  void entriesThatDoNotLeadToTheKnownHashAreRefused() throws IOException {
+    Catalog forked = cluster.node(1).lane();
+    appendEntries(forked, 25);
+    forked.append(List.of(new HistoryRecord(25, 25 * SECOND, 25 * SECOND, new byte[1])), 26);
+    appendEntries(forked, 40);
+    node.lane().skipTo(boundary(40));
+    cluster.runSeconds(5);
+    assertThat(node.lane().coverage().present()).isEqualTo(Ranges.NONE);
+
+    appendEntries(cluster.node(2).lane(), 40);
+    cluster.runSeconds(5);
+    assertThat(node.history.lacking(LANE)).isEqualTo(Ranges.NONE);
+    assertEntriesAreRight(node.lane());
+  }
+
+  @Test
+  void anAlteredEntryIsRefusedThoughItsChecksumAndTheStatedHashAreRight() throws IOException {
+    List<HistoryRecord> altered = List.of(new HistoryRecord(0, 0, 0, new byte[1]));
+    StoredBlock forged =
+        StoredBlock.of(LANE, new Block(new Span(boundary(0), boundary(1)), altered), 0);
+    HistoryWriter draft = node.lane().draft(boundary(0));
+
+    assertThatThrownBy(() -> draft.copy(List.of(forged))).hasMessageContaining("does not follow");
+  }
+
+  @Test
+  void whatNoHashVouchesForIsTakenOnlyFromTheSameEpoch() throws IOException {
+    appendEntries(cluster.node(1).lane(), 30);
+    node.lane().skipTo(boundary(40));
+    node.epoch = 1;
+    cluster.runSeconds(5);
+    assertThat(node.lane().coverage().present()).isEqualTo(Ranges.NONE);
+
+    cluster.node(1).epoch = 1;
+    cluster.runSeconds(5);
+    assertThat(node.history.lacking(LANE)).isEqualTo(Ranges.of(30, 40));
+    assertThat(node.history.unavailable(LANE)).isEqualTo(Ranges.of(30, 40));
+    cluster.lost = Ranges.of(30, 40);
+    assertThat(node.history.lacking(LANE)).isEqualTo(Ranges.NONE);
+  }
+
+  @Test
+  void aFormerNodeIsFoundAndFreesItsDiskOnlyOnceEveryProperNodeHasAll() throws IOException {
+    TestNode former = cluster.node(7);
+    appendEntries(former.lane(), 45);
+    for (int number = 0; number < 3; number++) {
+      cluster.node(number).lane().skipTo(boundary(45));
+    }
+    cluster.node(2).disk.fill(0);
+    cluster.runSeconds(20);
+    assertThat(node.history.lacking(LANE)).isEqualTo(Ranges.NONE);
+    assertThat(cluster.node(2).history.prospect(LANE)).contains("too full");
+    assertThat(former.lane().coverage().present()).isEqualTo(Ranges.of(0, 45));
+
+    cluster.node(2).disk.repair();
+    cluster.runSeconds(10);
+    assertThat(paths(former.disk, ""))
+        .containsExactly(LANE.folder() + "/coverage", LANE.folder() + "/synced");
+    assertThat(cluster.restart(7).history.lacking(LANE)).isEqualTo(Ranges.NONE);
+    assertThat(cluster.node(7).lane().coverage().end()).isEqualTo(boundary(45));
+  }
+
+  @Test
+  void aFormerNodeKeepsItsFilesWhileItsLayoutDiffers() throws IOException {
+    for (int number : new int[] {0, 1, 2, 7}) {
+      appendEntries(cluster.node(number).lane(), 45);
+    }
+    Layout newer = withoutANode(cluster.world.layout());
+    cluster.node(2).host.adopt(newer);
+    cluster.runSeconds(10);
+    assertThat(cluster.node(7).lane().coverage().present()).isEqualTo(Ranges.of(0, 45));
+
+    IntStream.of(0, 1, 7).forEach(number -> cluster.node(number).host.adopt(newer));
+    cluster.runSeconds(3);
+    assertThat(cluster.node(7).lane().coverage().present()).isEqualTo(Ranges.NONE);
+  }
+
+  @Test
+  void aStandInCopiesWhatIsRecentOrAwaitedAtOnceAndTheRestAfterTheDelay() throws IOException {
+    TestNode standIn = standInForNode2();
+    cluster.recentFromMicros = 350 * SECOND;
+    cluster.runSeconds(5);
+    assertThat(standIn.history.lacking(LANE).end()).isBetween(300L, 350L);
+
+    standIn.history.await(LANE, new Range(40, 60));
+    cluster.runSeconds(20);
+    assertThat(standIn.lane().coverage().present().within(0, 300)).isEqualTo(Ranges.of(40, 60));
+    assertThat(standIn.history.prospect(LANE)).contains("copy_delay");
+
+    cluster.runSeconds(20);
+    assertThat(standIn.history.lacking(LANE)).isEqualTo(Ranges.NONE);
+  }
+
+  @Test
+  void aStandInForAWholeRegionWaitsForAnOperator() throws IOException {
+    TestNode standIn = standInForNode2();
+    IntStream.of(cluster.world.layout().nodesIn(cluster.world.layout().cluster().region(2)))
+        .forEach(cluster.away::add);
+    cluster.runSeconds(60);
+
+    assertThat(standIn.history.lacking(LANE)).isEqualTo(Ranges.of(0, 400));
+    assertThat(standIn.history.prospect(LANE)).contains("--gone");
+  }
+
+  @Test
+  void oldHistoryIsThrottledRecentIsFasterAndALastCopyIsFastest() throws IOException {
+    long old = bytesCopiedInFiveSeconds(Micros.NEVER, 2);
+    long recent = bytesCopiedInFiveSeconds(0, 2);
+    long lastCopy = bytesCopiedInFiveSeconds(0, 1);
+
+    assertThat(old).isBetween(20_000L, 5L * HistoryCluster.OLD_BYTES_PER_SECOND + 5_000);
+    assertThat(recent).isBetween(2 * old, 5L * HistoryCluster.RECENT_BYTES_PER_SECOND + 5_000);
+    assertThat(lastCopy).isGreaterThan(3 * recent);
+  }
+
+  @Test
+  void keepSparesWhatThisNodeStillReads() throws IOException {
+    appendEntries(node.lane(), 100);
+    node.neededFromMicros = 50 * SECOND;
+    node.history.removeBefore(SeriesKind.LANE, 90 * SECOND);
+    cluster.runSeconds(1);
+    assertThat(node.lane().coverage().removed()).isEqualTo(boundary(40));
+
+    node.neededFromMicros = Micros.NEVER;
+    cluster.runSeconds(1);
+    assertThat(paths(node.disk, ".history")).hasSize(1);
+  }
+
+  @Test
+  void whatOthersRemovedCountsAsRemovedOnlyOnceEveryDiskHasSaidSo() throws IOException {
+    leaveOnlyEntriesFrom40();
+    cluster.away.add(9);
+    cluster.runSeconds(40);
+    assertThat(node.history.lacking(LANE)).isEqualTo(Ranges.of(0, 40));
+
+    cluster.gone.add(9);
+    cluster.runSeconds(1);
+    assertThat(node.lane().coverage().removed()).isEqualTo(boundary(40));
+  }
+
+  @Test
+  void orOnceThisNodesOwnKeepHasPassedIt() throws IOException {
+    appendEntries(cluster.node(1).lane(), 100);
+    cluster.node(1).lane().removeBefore(boundary(40));
+    cluster.node(1).lane().truncate(boundary(40));
+    node.lane().skipTo(boundary(100));
+    cluster.away.add(9);
+    node.history.removeBefore(SeriesKind.LANE, 50 * SECOND);
+    cluster.runSeconds(2);
+
+    assertThat(node.history.lacking(LANE)).isEqualTo(Ranges.of(40, 100));
+  }
+
+  @Test
+  void whatNobodyRemovedIsNeverGivenUp() throws IOException {
+    node.lane().skipTo(boundary(100));
+    node.archive().skipTo(Boundary.ofTime(100 * SECOND));
+    cluster.runSeconds(40);
+
+    assertThat(node.history.unavailable(LANE)).isEqualTo(Ranges.of(0, 100));
+    assertThat(node.history.unavailable(ARCHIVE))
+        .isEqualTo(Ranges.of(Micros.BEGINNING, 100 * SECOND));
+  }
+
+  @Test
+  void windowsAreGivenUpOnlyAsFarAsNoLaneCanGiveThemAgain() throws IOException {
+    node.archive().skipTo(Boundary.ofTime(100 * SECOND));
+    cluster.node(1).archive().removeBefore(Boundary.ofTime(100 * SECOND));
+    leaveOnlyEntriesFrom40();
+    cluster.node(7).lane().skipTo(boundary(20));
+    appendEntries(cluster.node(7).lane(), 40);
+    cluster.runSeconds(10);
+
+    assertThat(node.archive().coverage().removed()).isEqualTo(Boundary.ofTime(21 * SECOND));
+  }
+
+  @Test
+  void aLongerKeepFetchesAgainWhatAShorterOneRemoved() throws IOException {
+    HistoryCluster before = new HistoryCluster("900s");
+    appendEntries(before.node(0).lane(), 1000);
+    before.node(0).history.removeBefore(SeriesKind.LANE, 50 * SECOND);
+    before.runSeconds(1);
+    assertThat(before.restart(0).history.lacking(LANE)).isEqualTo(Ranges.NONE);
+
+    appendEntries(cluster.node(1).lane(), 1000);
+    node.disk.rollBackTo(before.node(0).disk);
+    assertThat(cluster.restart(0).history.lacking(LANE)).isEqualTo(Ranges.of(0, 40));
+    cluster.runSeconds(3);
+    assertThat(cluster.node(0).lane().coverage().present()).isEqualTo(Ranges.of(0, 1000));
+  }
+
+  private void leaveOnlyEntriesFrom40() throws IOException {
+    appendEntries(cluster.node(1).lane(), 100);
+    cluster.node(1).lane().removeBefore(boundary(40));
+    node.lane().skipTo(boundary(100));
+  }
+
+  private TestNode standInForNode2() throws IOException {
+    appendEntries(node.lane(), 400);
+    cluster.current = new int[] {0, 1, 5};
+    cluster.away.add(2);
+    cluster.node(5).lane().skipTo(boundary(400));
+    return cluster.node(5);
+  }
+
+  private static long bytesCopiedInFiveSeconds(long recentFromMicros, int sources)
+      throws IOException {
+    HistoryCluster cluster = new HistoryCluster("0");
+    cluster.recentFromMicros = recentFromMicros;
+    for (int source = 1; source <= sources; source++) {
+      appendEntries(cluster.node(source).lane(), 10_000);
+    }
+    cluster.node(0).lane().skipTo(boundary(10_000));
+    cluster.runSeconds(5);
+    return cluster.node(0).host.counters().get(Counter.HISTORY_BYTES_COPIED);
+  }
+
+  private static Layout withoutANode(Layout layout) {
+    return layout.after(new Proposal(SECOND, 1, new MemberChange.Leave(List.of(11))));
+  }
+}
