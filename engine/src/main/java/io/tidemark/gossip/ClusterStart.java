@@ -15,7 +15,10 @@ import java.util.List;
  * When the cluster first started. A node that knows of no start offers the time at which its clock
  * was first checked, every gossip message carries the earliest offer, and every node saves it. So
  * all agree within moments, and a node with an empty disk learns it again from the first peer that
- * it hears. It is the name of an empty file, which can't be torn, and {@code keep} leaves it alone.
+ * it hears.
+ *
+ * <p>It is saved as the name of an empty file, and not in a {@code StateFile}, because damage must
+ * not lose it: a cluster of one node would take a later start, and deny its own windows.
  */
 public final class ClusterStart {
   private static final String FOLDER = "started";

@@ -1,14 +1,16 @@
 package io.tidemark.gossip;
 
 import io.tidemark.host.Host;
-import io.tidemark.host.Worker;
+import io.tidemark.host.StateFile;
+import io.tidemark.host.StateSaver;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,11 +19,15 @@ import org.slf4j.LoggerFactory;
  * majority of clocks is taken without them. Only an operator puts a node here, however long it has
  * been silent. A node leaves when it is removed, or as soon as there is news that it works again.
  *
- * <p>Each is saved as the name of an empty file, so that a restart needs no second declaration.
+ * <p>They are saved, so that a restart needs no second declaration.
  */
 final class GoneNodes {
   private static final Logger LOG = LoggerFactory.getLogger(GoneNodes.class);
-  private static final String FOLDER = "gone";
+  private static final StateFile<List<Integer>> FILE =
+      new StateFile<>(
+          "members/gone",
+          in -> in.list(WireReader::natural),
+          (nodes, out) -> out.list(nodes, (to, node) -> to.varint(node)));
 
   /** A node that was heard this lately has come back with an empty disk, and has a clock. */
   private static final long RUNNING_MICROS = Micros.SECOND;
@@ -37,20 +43,16 @@ final class GoneNodes {
 
   private final Host host;
   private final FailureDetector failureDetector;
-  private final Worker worker;
+  private final StateSaver<List<Integer>> saver;
   private final Map<Integer, Declaration> declarations = new TreeMap<>();
 
-  GoneNodes(Host host, FailureDetector failureDetector) {
+  /** Blocks while it reads the disk. */
+  GoneNodes(Host host, FailureDetector failureDetector) throws IOException {
     this.host = host;
     this.failureDetector = failureDetector;
-    worker = host.worker("gone-nodes", host.loop());
-    worker.submit(
-        this::listSaved,
-        saved -> {
-          var declaration =
-              new Declaration(Micros.BEGINNING, host.loop().nowMicros() + LISTENING_MICROS);
-          saved.forEach(node -> declarations.putIfAbsent(node, declaration));
-        });
+    saver = new StateSaver<>(host, FILE);
+    var saved = new Declaration(Micros.BEGINNING, host.loop().nowMicros() + LISTENING_MICROS);
+    FILE.read(host.disk()).orElse(List.of()).forEach(node -> declarations.put(node, saved));
   }
 
   void declare(Set<Integer> nodes) {
@@ -59,7 +61,7 @@ final class GoneNodes {
     for (int node : new TreeSet<>(nodes)) {
       if (holds(node, declaration) && declarations.put(node, declaration) == null) {
         LOG.warn("An operator has declared {} gone. Clocks are checked without it.", name(node));
-        worker.submit(() -> save(node), unused -> {});
+        saver.save(List.copyOf(declarations.keySet()));
       }
     }
   }
@@ -71,7 +73,7 @@ final class GoneNodes {
       Declaration declaration = declarations.get(node);
       if (!holds(node, declaration)) {
         declarations.remove(node);
-        worker.submit(() -> delete(node), unused -> {});
+        saver.save(List.copyOf(declarations.keySet()));
       } else if (host.loop().nowMicros() >= declaration.inForceFromMicros()) {
         inForce.add(node);
       }
@@ -83,23 +85,6 @@ final class GoneNodes {
     return node != host.self()
         && host.layout().isMember(node)
         && !failureDetector.hasWorkedSince(node, declaration.voidIfHeardAfterMicros());
-  }
-
-  private Set<Integer> listSaved() throws IOException {
-    return host.disk().list(FOLDER).stream()
-        .filter(name -> name.matches("\\d{1,9}"))
-        .map(Integer::valueOf)
-        .collect(Collectors.toSet());
-  }
-
-  private Void save(int node) throws IOException {
-    host.disk().open(FOLDER + "/" + node).close();
-    return null;
-  }
-
-  private Void delete(int node) throws IOException {
-    host.disk().delete(FOLDER + "/" + node);
-    return null;
   }
 
   private String name(int node) {

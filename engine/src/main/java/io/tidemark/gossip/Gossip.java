@@ -12,6 +12,7 @@ import io.tidemark.membership.ChangeLog;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.io.IOException;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -49,12 +50,14 @@ public final class Gossip {
   /** Tells answers to this run from answers to an earlier one, whose monotonic time was another. */
   private final long run;
 
+  /** Blocks while it reads the disk. */
   public Gossip(
       Host host,
       ClockVoters voters,
       CheckedClock clock,
       ClusterProgress progress,
-      ChangeLog changes) {
+      ChangeLog changes)
+      throws IOException {
     this.changes = changes;
     this.host = host;
     this.voters = voters;

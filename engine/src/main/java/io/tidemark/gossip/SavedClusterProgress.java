@@ -1,13 +1,11 @@
 package io.tidemark.gossip;
 
-import io.tidemark.host.AtomicFiles;
 import io.tidemark.host.Host;
-import io.tidemark.host.Worker;
+import io.tidemark.host.StateFile;
+import io.tidemark.host.StateSaver;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -17,57 +15,30 @@ import java.util.stream.IntStream;
  * of history. A file that is old, missing or damaged only makes such a replay longer.
  */
 public final class SavedClusterProgress {
-  private static final String PATH = "progress/stored";
+  private static final StateFile<List<Long>> FILE =
+      new StateFile<>(
+          "progress/stored",
+          in -> in.list(Micros::read),
+          (times, out) -> out.list(times, WireWriter::int64));
   private static final long PERIOD_MICROS = 10 * Micros.SECOND;
 
-  private final Host host;
-  private final ClusterProgress progress;
-  private final Worker worker;
-  private long[] saved;
-  private boolean saving;
-
-  private SavedClusterProgress(Host host, ClusterProgress progress) {
-    this.host = host;
-    this.progress = progress;
-    worker = host.worker("progress", host.loop());
-    saved = storedByColumn();
-  }
+  private SavedClusterProgress() {}
 
   /** Blocks while it adds what the disk has to {@code progress}, which it saves from then on. */
   public static void keep(Host host, ClusterProgress progress) throws IOException {
-    List<Long> times =
-        AtomicFiles.readChecked(host.disk(), PATH, in -> in.list(WireReader::int64))
-            .orElse(List.of());
+    List<Long> times = FILE.read(host.disk()).orElse(List.of());
     if (times.size() == host.layout().columns()) {
       IntStream.range(0, times.size())
           .forEach(column -> progress.columnStored(column, times.get(column)));
     }
-    host.loop().every(PERIOD_MICROS, new SavedClusterProgress(host, progress)::saveIfChanged);
-  }
-
-  private long[] storedByColumn() {
-    return IntStream.range(0, host.layout().columns())
-        .mapToLong(progress::storedBeforeMicros)
-        .toArray();
-  }
-
-  private void saveIfChanged() {
-    long[] stored = storedByColumn();
-    if (saving || Arrays.equals(stored, saved)) {
-      return;
-    }
-    saving = true;
-    WireWriter content =
-        new WireWriter().list(Arrays.stream(stored).boxed().toList(), WireWriter::int64);
-    worker.attempt(
-        () -> {
-          AtomicFiles.replaceChecked(host.disk(), PATH, content);
-          return stored;
-        },
-        written -> {
-          saving = false;
-          saved = written;
-        },
-        failure -> saving = false);
+    StateSaver<List<Long>> saver = new StateSaver<>(host, FILE);
+    host.loop()
+        .every(
+            PERIOD_MICROS,
+            () ->
+                saver.save(
+                    IntStream.range(0, host.layout().columns())
+                        .mapToObj(progress::storedBeforeMicros)
+                        .toList()));
   }
 }

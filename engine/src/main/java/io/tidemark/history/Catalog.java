@@ -3,11 +3,10 @@ package io.tidemark.history;
 import io.tidemark.history.ActiveFile.Published;
 import io.tidemark.history.FileTree.ClosedFile;
 import io.tidemark.history.HistoryFile.Outline;
-import io.tidemark.host.AtomicFiles;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.StateFile;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -369,7 +368,7 @@ public final class Catalog {
   private synchronized void load() throws IOException {
     Optional<Span> open = active.recover();
     closed.findOldDrafts();
-    coverage = AtomicFiles.readChecked(disk, coveragePath(), Coverage::read).orElse(coverage);
+    coverage = coverageFile().read(disk).orElse(coverage);
     findFiles();
     if (open.isPresent() && open.get().end().position() > coverage.end().position()) {
       coverage = coverage.with(active.publish());
@@ -400,12 +399,12 @@ public final class Catalog {
     if (!isCoverageSaved) {
       Boundary end = openSpan().map(Span::start).orElse(coverage.end());
       Coverage saved = coverage.truncatedAt(end.orLater(coverage.removed()));
-      AtomicFiles.replaceChecked(disk, coveragePath(), saved.writeTo(new WireWriter()));
+      coverageFile().write(disk, saved);
       isCoverageSaved = true;
     }
   }
 
-  private String coveragePath() {
-    return id.folder() + "/coverage";
+  private StateFile<Coverage> coverageFile() {
+    return new StateFile<>(id.folder() + "/coverage", Coverage::read, Coverage::writeTo);
   }
 }

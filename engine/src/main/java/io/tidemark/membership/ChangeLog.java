@@ -5,7 +5,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
-import io.tidemark.host.Worker;
+import io.tidemark.host.StateSaver;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
@@ -61,19 +61,18 @@ public final class ChangeLog {
   }
 
   private final Host host;
-  private final Worker saver;
+  private final StateSaver<SavedChanges> saver;
   private final LostHistory lostHistory;
   private final TreeSet<Proposal> undecided = new TreeSet<>(Proposal.ORDER);
   private final Map<Proposal, Consumer<ChangeOutcome>> awaited = new TreeMap<>(Proposal.ORDER);
   private long knownBeforeMicros = Micros.BEGINNING;
   private SavedChanges saved;
-  private boolean saving;
 
   /** Blocks while it reads the disk, and gives the host the newest layout that it finds there. */
   public ChangeLog(Host host) throws IOException {
     lostHistory = new LostHistory(host);
     this.host = host;
-    saver = host.worker("members", host.loop());
+    saver = new StateSaver<>(host, SavedChanges.FILE, written -> saved = written);
     saved =
         SavedChanges.read(host.disk())
             .orElse(new SavedChanges(new Layout(host.layout().founding()), Micros.BEGINNING));
@@ -249,17 +248,9 @@ public final class ChangeLog {
 
   private void saveIfDue() {
     long periodMicros = Math.min(MAX_UNSAVED_MICROS, host.layout().settings().horizonMicros());
-    if (!saving
-        && (host.layout().version() > saved.layout().version()
-            || knownBeforeMicros - saved.knownBeforeMicros() >= periodMicros)) {
-      saving = true;
-      SavedChanges now = new SavedChanges(host.layout(), knownBeforeMicros);
-      saver.submit(
-          () -> now.write(host.disk()),
-          written -> {
-            saving = false;
-            saved = written;
-          });
+    if (host.layout().version() > saved.layout().version()
+        || knownBeforeMicros - saved.knownBeforeMicros() >= periodMicros) {
+      saver.save(new SavedChanges(host.layout(), knownBeforeMicros));
     }
   }
 

@@ -1,9 +1,8 @@
 package io.tidemark.membership;
 
-import io.tidemark.host.AtomicFiles;
-import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
-import io.tidemark.host.Worker;
+import io.tidemark.host.StateFile;
+import io.tidemark.host.StateSaver;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -24,7 +23,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class LostHistory {
   private static final Logger LOG = LoggerFactory.getLogger(LostHistory.class);
-  private static final String PATH = "members/lost-history";
+  private static final StateFile<List<Item>> FILE =
+      new StateFile<>("members/lost-history", LostHistory::read, LostHistory::write);
 
   /**
    * @param timesForced how often the lane had been forced by then. A forced lane uses some entry
@@ -32,18 +32,13 @@ public final class LostHistory {
    */
   public record Item(int lane, int timesForced, MissingEntries entries) {}
 
-  private final Host host;
-  private final Worker saver;
+  private final StateSaver<List<Item>> saver;
   private final Set<Item> items = new LinkedHashSet<>();
-  private int savedItems;
-  private boolean saving;
 
   /** Blocks while it reads the disk. If the file is damaged, other nodes say what was in it. */
   LostHistory(Host host) throws IOException {
-    this.host = host;
-    saver = host.worker("lost-history", host.loop());
-    AtomicFiles.readChecked(host.disk(), PATH, LostHistory::read).ifPresent(items::addAll);
-    savedItems = items.size();
+    saver = new StateSaver<>(host, FILE);
+    FILE.read(host.disk()).ifPresent(items::addAll);
   }
 
   public static List<Item> read(WireReader in) {
@@ -51,8 +46,12 @@ public final class LostHistory {
   }
 
   public WireWriter writeTo(WireWriter out) {
+    return write(List.copyOf(items), out);
+  }
+
+  private static WireWriter write(List<Item> items, WireWriter out) {
     return out.list(
-        List.copyOf(items),
+        items,
         (to, item) -> item.entries().writeTo(to.varint(item.lane()).varint(item.timesForced())));
   }
 
@@ -64,9 +63,9 @@ public final class LostHistory {
     for (Item item : more) {
       if (items.add(item)) {
         LOG.warn("An operator has accepted the loss of saved events: {}.", item);
+        saver.save(List.copyOf(items));
       }
     }
-    save();
   }
 
   /** What a lane that has been forced so many times has lost. */
@@ -85,31 +84,5 @@ public final class LostHistory {
   /** Whether the events of some lost entries end at that time. */
   boolean endsAt(long micros) {
     return items.stream().anyMatch(item -> item.entries().untilMicros() == micros);
-  }
-
-  /** A write that fails is tried again when a peer next sends its copy. */
-  private void save() {
-    if (saving || savedItems == items.size()) {
-      return;
-    }
-    saving = true;
-    int count = items.size();
-    WireWriter content = writeTo(new WireWriter());
-    saver.submit(
-        () -> {
-          try {
-            AtomicFiles.replaceChecked(host.disk(), PATH, content);
-            return true;
-          } catch (IOException | DiskUnavailableException e) {
-            return false;
-          }
-        },
-        written -> {
-          saving = false;
-          if (written) {
-            savedItems = count;
-            save();
-          }
-        });
   }
 }

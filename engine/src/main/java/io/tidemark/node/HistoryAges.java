@@ -29,6 +29,13 @@ final class HistoryAges {
 
   private long runningMicros;
 
+  /** What {@link #writeTo} wrote on this node, before a restart. */
+  static HistoryAges read(WireReader in) {
+    HistoryAges ages = new HistoryAges();
+    ages.merge(in, false);
+    return ages;
+  }
+
   /** Counts some running time, at the end of which all windows before a time had been stored. */
   void advance(long elapsedMicros, long storedBeforeMicros) {
     runningMicros += elapsedMicros;

@@ -3,16 +3,14 @@ package io.tidemark.node;
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.ClusterProgress;
-import io.tidemark.host.AtomicFiles;
+import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
-import io.tidemark.host.Worker;
+import io.tidemark.host.StateFile;
+import io.tidemark.host.StateSaver;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.Checksums;
-import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
-import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -29,8 +27,8 @@ import org.slf4j.LoggerFactory;
  */
 final class Retention {
   private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
-  private static final String PATH = "retention/ages";
-  private static final int MAX_FILE_BYTES = 1 << 20;
+  private static final StateFile<HistoryAges> FILE =
+      new StateFile<>("retention/ages", HistoryAges::read, HistoryAges::writeTo);
   private static final long TICK_MICROS = Micros.SECOND;
   private static final long FIRST_SAVE_MICROS = 2 * Micros.SECOND;
   private static final long MAX_UNSAVED_MICROS = 600 * Micros.SECOND;
@@ -42,12 +40,11 @@ final class Retention {
   private final Clock clock;
   private final ClusterProgress progress;
   private final LongConsumer removeBefore;
-  private final Worker worker;
-  private final HistoryAges ages = new HistoryAges();
+  private final StateSaver<HistoryAges> saver;
+  private final HistoryAges ages;
   private long tickedAtMicros;
   private long upMicros;
   private long saveAtUpMicros = FIRST_SAVE_MICROS;
-  private boolean saving;
   private volatile long mayHaveAgedBeforeMicros;
 
   Retention(Host host, Clock clock, ClusterProgress progress, LongConsumer removeBefore) {
@@ -55,8 +52,8 @@ final class Retention {
     this.clock = clock;
     this.progress = progress;
     this.removeBefore = removeBefore;
-    worker = host.worker("retention", host.loop());
-    load();
+    saver = new StateSaver<>(host, FILE);
+    ages = load(host.disk());
     noteAges();
     tickedAtMicros = host.loop().nowMicros();
     host.loop().every(TICK_MICROS, this::tick);
@@ -98,7 +95,7 @@ final class Retention {
     if (upMicros >= saveAtUpMicros) {
       // Often at first, so that a node which keeps restarting still counts most of its time.
       saveAtUpMicros = upMicros + Math.min(upMicros, savePeriodMicros());
-      save();
+      saver.save(ages);
       askPeers();
     }
     Settings settings = host.layout().settings();
@@ -131,33 +128,16 @@ final class Retention {
     }
   }
 
-  private void load() {
+  /** Peers know the ages too, so not even a disk that can't read the file stops a start. */
+  private static HistoryAges load(Disk disk) {
     try {
-      AtomicFiles.read(host.disk(), PATH, MAX_FILE_BYTES)
-          .ifPresent(bytes -> ages.merge(Checksums.verified(bytes), false));
-    } catch (IOException | DiskUnavailableException | MalformedException e) {
-      LOG.warn("Can't read {}, so peers must tell how old the history is: {}", PATH, e.toString());
-    }
-  }
-
-  private void save() {
-    if (!saving) {
-      saving = true;
-      WireWriter content = Checksums.prefixed(ages.writeTo(new WireWriter()).toBytes());
-      // A failure stops nothing, since a full disk is when history must go on being removed.
-      worker.attempt(
-          () -> {
-            AtomicFiles.replace(host.disk(), PATH, content);
-            return null;
-          },
-          nothing -> saving = false,
-          failure -> {
-            saving = false;
-            LOG.info(
-                "Can't write {}, so history may be kept a little longer: {}",
-                PATH,
-                failure.getMessage());
-          });
+      return FILE.read(disk).orElseGet(HistoryAges::new);
+    } catch (IOException | DiskUnavailableException e) {
+      LOG.warn(
+          "Can't read {}, so peers must tell how old the history is: {}",
+          FILE.path(),
+          e.toString());
+      return new HistoryAges();
     }
   }
 }

@@ -3,10 +3,9 @@ package io.tidemark.lane.fenced;
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
-import io.tidemark.host.AtomicFiles;
-import io.tidemark.host.Disk;
 import io.tidemark.host.Host;
-import io.tidemark.host.Worker;
+import io.tidemark.host.StateFile;
+import io.tidemark.host.StateSaver;
 import io.tidemark.lane.fenced.MembershipPolls.Poll;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -32,7 +31,8 @@ import java.util.stream.IntStream;
  * off.
  */
 final class LaneDirectory {
-  private static final String PATH = "members/lanes";
+  private static final StateFile<SortedMap<Integer, LaneMembership>> FILE =
+      new StateFile<>("members/lanes", LaneDirectory::read, LaneDirectory::write);
 
   /** So many lanes are asked about in each period, until {@link #LANES_AT_FULL_PACE} are learnt. */
   private static final int LANES_PER_PERIOD = 16;
@@ -66,13 +66,12 @@ final class LaneDirectory {
   private final MembershipPolls polls;
   private final Availability available;
   private final OpenLanes openLanes;
-  private final Worker worker;
+  private final StateSaver<SortedMap<Integer, LaneMembership>> saver;
   private final Map<Integer, Poll> pollsByLane = new HashMap<>();
   private final SortedMap<Integer, LaneMembership> known;
   private final BitSet learnt = new BitSet();
   private final boolean wasDamaged;
   private boolean unsaved;
-  private boolean saving;
   private int nextLane;
 
   /** Reads the disk. A file that is missing or damaged counts as empty. */
@@ -82,9 +81,9 @@ final class LaneDirectory {
     this.polls = polls;
     this.available = available;
     this.openLanes = openLanes;
-    worker = host.worker("lane-directory", host.loop());
-    var saved = AtomicFiles.readChecked(host.disk(), PATH, LaneDirectory::read);
-    wasDamaged = saved.isEmpty() && host.disk().exists(PATH);
+    saver = new StateSaver<>(host, FILE);
+    var saved = FILE.read(host.disk());
+    wasDamaged = saved.isEmpty() && host.disk().exists(FILE.path());
     known = saved.orElseGet(TreeMap::new);
     nextLane = host.self();
     host.loop()
@@ -115,7 +114,7 @@ final class LaneDirectory {
   }
 
   boolean isSaved() {
-    return !unsaved && !saving;
+    return !unsaved && saver.isSaved();
   }
 
   private void askAboutNextLanes() {
@@ -184,22 +183,15 @@ final class LaneDirectory {
   }
 
   private void saveIfComplete() {
-    if (unsaved && !saving && unlearnt().findAny().isEmpty()) {
+    if (unsaved && unlearnt().findAny().isEmpty()) {
       unsaved = false;
-      saving = true;
-      WireWriter content = new WireWriter().varint(known.size());
-      known.forEach((lane, membership) -> membership.writeTo(content.varint(lane)));
-      Disk disk = host.disk();
-      worker.submit(
-          () -> {
-            AtomicFiles.replaceChecked(disk, PATH, content);
-            return content;
-          },
-          written -> {
-            saving = false;
-            saveIfComplete();
-          });
+      saver.save(known);
     }
+  }
+
+  private static void write(SortedMap<Integer, LaneMembership> memberships, WireWriter out) {
+    out.varint(memberships.size());
+    memberships.forEach((lane, membership) -> membership.writeTo(out.varint(lane)));
   }
 
   private static SortedMap<Integer, LaneMembership> read(WireReader in) {

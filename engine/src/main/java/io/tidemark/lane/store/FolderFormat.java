@@ -16,11 +16,8 @@ import java.util.TreeSet;
  * other.
  */
 final class FolderFormat {
-  /** Raise this with every change to what any file of a data folder holds or means. */
-  static final int VERSION = 3;
-
   private static final String PREFIX = "format-";
-  private static final String PATH = JournalFolder.NAME + "/" + PREFIX + VERSION;
+  private static final String PATH = JournalFolder.NAME + "/" + PREFIX + Disk.FORMAT_VERSION;
 
   private FolderFormat() {}
 
@@ -41,11 +38,11 @@ final class FolderFormat {
     if (versions.isEmpty() && !names.isEmpty() && !disk.exists(PATH)) {
       versions.add("unknown");
     }
-    versions.remove(String.valueOf(VERSION));
+    versions.remove(String.valueOf(Disk.FORMAT_VERSION));
     if (!versions.isEmpty()) {
       throw new UnusableFolderException(
           "The data folder's format is %s, and this program reads only format %d. Nothing was changed. Run the release that wrote it."
-              .formatted(versions.iterator().next(), VERSION));
+              .formatted(versions.iterator().next(), Disk.FORMAT_VERSION));
     }
   }
 

@@ -4,12 +4,10 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
-import io.tidemark.host.AtomicFiles;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
-import io.tidemark.wire.Checksums;
-import io.tidemark.wire.MalformedException;
+import io.tidemark.host.StateFile;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
@@ -28,8 +26,8 @@ import java.util.function.Supplier;
  *     Later changes to the members leave that list as it is
  */
 public record SavedCluster(String clusterId, Cluster cluster, int node) {
-  private static final String PATH = JournalFolder.NAME + "/cluster";
-  private static final int MAX_BYTES = 16 << 20;
+  private static final StateFile<SavedCluster> FILE =
+      new StateFile<>(JournalFolder.NAME + "/cluster", SavedCluster::decode, SavedCluster::encode);
 
   static SavedCluster of(Host host) {
     Cluster now = host.layout().cluster();
@@ -44,14 +42,8 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
    * @throws UnusableFolderException if the folder has another format
    */
   public static Optional<SavedCluster> read(Disk disk) throws IOException {
-    Optional<WireReader> content =
-        AtomicFiles.read(disk, PATH, MAX_BYTES).flatMap(SavedCluster::verified);
-    FolderFormat.require(disk, content.map(WireReader::int8));
-    try {
-      return content.map(SavedCluster::decode);
-    } catch (MalformedException | IllegalArgumentException e) {
-      return Optional.empty();
-    }
+    FolderFormat.require(disk, FILE.formatVersion(disk));
+    return FILE.read(disk);
   }
 
   /**
@@ -67,14 +59,6 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
     return saved;
   }
 
-  private static Optional<WireReader> verified(byte[] bytes) {
-    try {
-      return Optional.of(Checksums.verified(bytes)).filter(in -> in.remaining() > 0);
-    } catch (MalformedException e) {
-      return Optional.empty();
-    }
-  }
-
   /** Makes the folder this node's, unless it is another's. */
   void claim(Disk disk) throws IOException {
     Optional<SavedCluster> saved = readBeforeStart(disk);
@@ -82,7 +66,7 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
     try {
       FolderFormat.mark(disk);
       if (!saved.equals(Optional.of(this))) {
-        AtomicFiles.replace(disk, PATH, Checksums.prefixed(encode()));
+        FILE.write(disk, this);
       }
     } catch (DiskUnavailableException e) {
       // Only settings that may change have changed, such as keep, which a full disk is waiting for.
@@ -119,8 +103,8 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
     return facts;
   }
 
-  private byte[] encode() {
-    WireWriter out = new WireWriter().int8(FolderFormat.VERSION).string(clusterId);
+  private void encode(WireWriter out) {
+    out.string(clusterId);
     Map<String, String> settings = cluster.settings().toMap();
     out.varint(settings.size());
     settings.forEach((name, value) -> out.string(name).string(value));
@@ -129,10 +113,9 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
     cluster.regions().roundTripMs().forEach(row -> row.forEach(out::int32));
     out.varint(cluster.size());
     cluster.members().forEach(member -> out.string(member.name()).varint(member.region()));
-    return out.varint(node).toBytes();
+    out.varint(node);
   }
 
-  /** Reads what follows the version. */
   private static SavedCluster decode(WireReader in) {
     String clusterId = in.string();
     Map<String, String> settings = new LinkedHashMap<>();

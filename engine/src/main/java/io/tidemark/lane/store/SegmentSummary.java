@@ -1,6 +1,5 @@
 package io.tidemark.lane.store;
 
-import io.tidemark.host.AtomicFiles;
 import io.tidemark.host.Disk;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;

@@ -10,7 +10,6 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
-import io.tidemark.host.AtomicFiles;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.lane.LaneEntry;

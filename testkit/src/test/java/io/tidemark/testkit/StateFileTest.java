@@ -1,0 +1,117 @@
+package io.tidemark.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Settings;
+import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.StateFile;
+import io.tidemark.host.StateSaver;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.Checksums;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** It is here and not in the module {@code host}, because it needs the simulated disk. */
+class StateFileTest {
+  private static final StateFile<String> FILE =
+      new StateFile<>("some/state", WireReader::string, (text, out) -> out.string(text));
+
+  private final World world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
+  private final SimulatedDisk disk = world.machine(0).disk();
+  private final List<String> saved = new ArrayList<>();
+  private StateSaver<String> saver;
+
+  StateFileTest() {
+    world.boot(
+        host -> {
+          saver = new StateSaver<>(host, FILE, saved::add);
+          return (from, message) -> {};
+        });
+  }
+
+  @Test
+  void aMissingFileHasNoValueAndIsNotCreated() throws IOException {
+    assertThat(FILE.read(disk)).isEmpty();
+    assertThat(disk.paths()).isEmpty();
+  }
+
+  @Test
+  void damageToAnyByteLeavesNoValue() throws IOException {
+    FILE.write(disk, "value");
+    for (long position = 0; position < disk.size(FILE.path()); position++) {
+      FILE.write(disk, "value");
+      disk.corrupt(FILE.path(), position);
+      assertThat(FILE.read(disk)).isEmpty();
+      assertThat(FILE.formatVersion(disk)).isEmpty();
+    }
+  }
+
+  @Test
+  void aFileOfAnotherFormatHasNoValueButTellsItsFormat() throws IOException {
+    byte[] body = new WireWriter().int8(Disk.FORMAT_VERSION + 1).string("value").toBytes();
+    WireWriter content = Checksums.prefixed(body);
+    try (Disk.File file = disk.open(FILE.path())) {
+      file.write(0, content.array(), 0, content.size());
+    }
+    assertThat(FILE.read(disk)).isEmpty();
+    assertThat(FILE.formatVersion(disk)).contains(Disk.FORMAT_VERSION + 1);
+  }
+
+  @Test
+  void aFailedReadIsNotTakenForDamage() throws IOException {
+    FILE.write(disk, "value");
+    disk.failReads(1);
+    assertThatThrownBy(() -> FILE.read(disk)).isInstanceOf(DiskUnavailableException.class);
+  }
+
+  @Test
+  void aPowerCutAtAnyStepLeavesTheOldValueOrTheNew() throws IOException {
+    for (int step = 1; !saved.contains("new"); step++) {
+      FILE.write(disk, "old");
+      disk.cutPowerAtChange(step);
+      saver.save("new");
+      world.runFor(Micros.SECOND);
+      disk.repair();
+      world.machine(0).crash();
+      world.machine(0).start();
+      assertThat(FILE.read(disk).orElseThrow()).isIn("new", saved.isEmpty() ? "old" : "new");
+    }
+  }
+
+  @Test
+  void onlyTheLastOfTheValuesThatWaitIsWritten() throws IOException {
+    List.of("first", "second", "third").forEach(saver::save);
+    assertThat(saver.isSaved()).isFalse();
+    world.runFor(Micros.SECOND);
+    saver.save("third");
+    assertThat(saver.isSaved()).isTrue();
+    assertThat(saved).containsExactly("first", "third");
+    assertThat(FILE.read(disk)).contains("third");
+  }
+
+  @Test
+  void aFullDiskKeepsTheOldValueUntilThereIsRoom() throws IOException {
+    FILE.write(disk, "old");
+    disk.fill(0);
+    saver.save("new");
+    world.runFor(Micros.SECOND);
+    saver.save("newer");
+    world.runFor(Micros.SECOND);
+    assertThat(saver.isSaved()).isFalse();
+    assertThat(FILE.read(disk)).contains("old");
+
+    disk.repair();
+    world.runFor(Micros.SECOND);
+    assertThat(saved).containsExactly("newer");
+    assertThat(FILE.read(disk)).contains("newer");
+  }
+}
