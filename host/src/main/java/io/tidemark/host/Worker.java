@@ -1,13 +1,12 @@
 package io.tidemark.host;
 
-import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.function.Consumer;
 
 /** Runs blocking jobs one at a time, in order, away from the loops. */
 public interface Worker {
   /** How long to wait before a job that met a {@link DiskUnavailableException} is run again. */
-  long RETRY_MICROS = 200 * Micros.MILLI;
+  long RETRY_MICROS = 2 * Timing.HEARTBEAT_MICROS;
 
   interface Job<T> {
     T run() throws IOException;
