@@ -1,6 +1,7 @@
 package io.tidemark.clock;
 
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
@@ -23,12 +24,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class CheckedClock implements Clock {
   private static final Logger LOG = LoggerFactory.getLogger(CheckedClock.class);
-  private static final long SAMPLE_LIFE_MICROS = 5 * Micros.SECOND;
 
   /** A slower answer says too little about the time. */
-  private static final long SLOWEST_ANSWER_MICROS = Micros.SECOND;
+  private static final long SLOWEST_ANSWER_MICROS = 2 * Timing.RETRY_MICROS;
 
-  private static final long STARTING_WAIT_MICROS = 3 * Micros.SECOND;
+  private static final long STARTING_WAIT_MICROS = 2 * Timing.SILENCE_MICROS;
   private static final int MAX_NAMED = 6;
 
   /** A peer's {@link ClockReport}. A part that it lacked is null. */
@@ -86,7 +86,7 @@ public final class CheckedClock implements Clock {
 
   /** Whether a majority has agreed on the time lately, believed or not. */
   public boolean isChecked() {
-    return host.loop().nowMicros() - checkedAtMicros < SAMPLE_LIFE_MICROS;
+    return host.loop().nowMicros() - checkedAtMicros < Timing.EXPIRY_MICROS;
   }
 
   /** How far most clocks have jumped ahead, if that is too far to be believed, and else 0. */
@@ -256,7 +256,7 @@ public final class CheckedClock implements Clock {
     long before = host.loop().nowMicros();
     Stamp own = host.clock().read();
     long now = host.loop().nowMicros();
-    samples.values().removeIf(sample -> now - sample.takenAtMicros() > SAMPLE_LIFE_MICROS);
+    samples.values().removeIf(sample -> now - sample.takenAtMicros() > Timing.EXPIRY_MICROS);
     Map<Integer, OffsetBounds> readings = ofPeers(Sample::reading, now);
     if (isUsable(own)) {
       readings.put(host.self(), OffsetBounds.of(own, before, now));

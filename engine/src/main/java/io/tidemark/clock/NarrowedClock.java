@@ -3,6 +3,7 @@ package io.tidemark.clock;
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
@@ -34,8 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class NarrowedClock implements Clock {
   private static final Logger LOG = LoggerFactory.getLogger(NarrowedClock.class);
-  private static final long PERIOD_MICROS = 200 * Micros.MILLI;
-  private static final long MIN_SAMPLE_LIFE_MICROS = 5 * Micros.SECOND;
+  private static final long PERIOD_MICROS = 2 * Timing.HEARTBEAT_MICROS;
 
   /** How many witnesses are asked in each period until enough of them have answered. */
   private static final int INITIAL_REQUESTS_PER_PERIOD = 8;
@@ -176,7 +176,7 @@ public final class NarrowedClock implements Clock {
   private void combine(ClockInstant now) {
     // Several samples of each witness are kept, so that one slow answer costs nothing.
     long turnMicros = PERIOD_MICROS * witnesses.nodes().size() / usualQuestions();
-    long life = Math.max(MIN_SAMPLE_LIFE_MICROS, 2 * turnMicros);
+    long life = Math.max(Timing.EXPIRY_MICROS, 2 * turnMicros);
     samples
         .values()
         .forEach(

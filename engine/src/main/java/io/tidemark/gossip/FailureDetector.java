@@ -5,6 +5,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -31,13 +32,13 @@ public final class FailureDetector implements Availability {
   private static final int NO_NEWS = 255;
 
   /** A node that has had no answer for this long may be deaf, and stops vouching for itself. */
-  private static final long ANSWERED_WITHIN_MICROS = 1_500 * Micros.MILLI;
+  private static final long ANSWERED_WITHIN_MICROS = Timing.SILENCE_MICROS;
 
   /** The wait before a node that returns is used again doubles up to this many times. */
   private static final int MAX_DOUBLINGS = 5;
 
   /** Each stretch of this length without an absence undoes one doubling. */
-  private static final long BACKOFF_DECAY_MICROS = 120 * Micros.SECOND;
+  private static final long BACKOFF_DECAY_MICROS = Timing.BACKGROUND_MICROS / 5;
 
   /** A region of which less than one part in so many is in service has no room for stand-ins. */
   private static final int MAX_LOAD_FACTOR = 3;

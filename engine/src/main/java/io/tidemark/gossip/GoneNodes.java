@@ -3,6 +3,7 @@ package io.tidemark.gossip;
 import io.tidemark.host.Host;
 import io.tidemark.host.StateFile;
 import io.tidemark.host.StateSaver;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import java.io.IOException;
@@ -30,10 +31,10 @@ final class GoneNodes {
           (nodes, out) -> out.list(nodes, (to, node) -> to.varint(node)));
 
   /** A node that was heard this lately has come back with an empty disk, and has a clock. */
-  private static final long RUNNING_MICROS = Micros.SECOND;
+  private static final long RUNNING_MICROS = Timing.REFRESH_MICROS;
 
   /** A saved declaration may be out of date, so a starting node first listens for this long. */
-  private static final long LISTENING_MICROS = 3 * Micros.SECOND;
+  private static final long LISTENING_MICROS = 2 * Timing.SILENCE_MICROS;
 
   /**
    * @param voidIfHeardAfterMicros news that the node worked after this time ends the declaration

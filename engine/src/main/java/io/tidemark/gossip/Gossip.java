@@ -7,6 +7,7 @@ import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.membership.ChangeLog;
 import io.tidemark.time.Micros;
@@ -23,13 +24,12 @@ import java.util.stream.IntStream;
  * off.
  */
 public final class Gossip {
-  private static final long PERIOD_MICROS = 200 * Micros.MILLI;
+  private static final long PERIOD_MICROS = 2 * Timing.HEARTBEAT_MICROS;
 
   /** News of a node must reach all others in well under the time after which it counts as away. */
   private static final int ROUNDS_BEFORE_AWAY = 25;
 
   private static final int ROUNDS_TO_REDRAW = 15;
-  private static final long OFFER_PERIOD_MICROS = Micros.SECOND;
   private static final int PING = 0;
   private static final int PONG = 1;
 
@@ -166,7 +166,7 @@ public final class Gossip {
     if (host.self() >= host.layout().founding().size()
         && now >= nextOfferMicros
         && failureDetector.silenceMicros(peer) > host.layout().settings().awayAfterMicros()) {
-      nextOfferMicros = now + OFFER_PERIOD_MICROS;
+      nextOfferMicros = now + Timing.REFRESH_MICROS;
       changes.sendHistory(peer);
     }
   }

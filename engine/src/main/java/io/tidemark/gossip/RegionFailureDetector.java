@@ -1,8 +1,8 @@
 package io.tidemark.gossip;
 
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.EventActivity;
-import io.tidemark.lane.Lane;
 import io.tidemark.time.Alarm;
 import io.tidemark.time.Micros;
 import io.tidemark.time.SilenceLimit;
@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
  * lost packet does not silence several peers together, so that needs no such benefit of the doubt.
  */
 public final class RegionFailureDetector {
-  private static final long REVIEW_PERIOD_MICROS = Lane.IDLE_PERIOD_MICROS / 2;
 
   /** At least so many peers must have been speaking until the silence began. */
   private static final int MIN_PEERS = 2;
@@ -55,7 +54,7 @@ public final class RegionFailureDetector {
     // In an idle cluster, streams rest for longer than the limit.
     boolean excused = stoodStill(now) || activity.isIdle();
     reviewedAtMicros = now;
-    alarm.ringBy(now + REVIEW_PERIOD_MICROS);
+    alarm.ringBy(now + Timing.TICK_MICROS);
     for (Region region : regions) {
       if (excused) {
         region.resetSilence(now);
@@ -67,11 +66,11 @@ public final class RegionFailureDetector {
 
   /** Whether this node itself has not run for a while, so that messages wait in its sockets. */
   private boolean stoodStill(long nowMicros) {
-    return nowMicros - reviewedAtMicros > 2 * REVIEW_PERIOD_MICROS;
+    return nowMicros - reviewedAtMicros > 2 * Timing.TICK_MICROS;
   }
 
   private final class Region {
-    private final SilenceLimit limit = new SilenceLimit(Lane.IDLE_PERIOD_MICROS);
+    private final SilenceLimit limit = new SilenceLimit(Timing.HEARTBEAT_MICROS);
 
     /** When each peer was last heard. It is emptied when the region is reported. */
     private final Int2LongMap peersHeardAt = new Int2LongOpenHashMap();
@@ -94,7 +93,7 @@ public final class RegionFailureDetector {
       if (peersHeardAt.isEmpty()) {
         return;
       }
-      long deadline = silentSinceMicros + limit.micros(nowMicros, Micros.SECOND);
+      long deadline = silentSinceMicros + limit.micros(nowMicros, Timing.REFRESH_MICROS);
       if (nowMicros < deadline) {
         alarm.ringBy(deadline);
         return;
@@ -104,7 +103,7 @@ public final class RegionFailureDetector {
               .keySet()
               .intStream()
               .filter(
-                  node -> silentSinceMicros - peersHeardAt.get(node) < 2 * Lane.IDLE_PERIOD_MICROS)
+                  node -> silentSinceMicros - peersHeardAt.get(node) < 2 * Timing.HEARTBEAT_MICROS)
               .sorted()
               .toArray();
       peersHeardAt.clear();

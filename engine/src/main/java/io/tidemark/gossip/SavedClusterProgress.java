@@ -3,6 +3,7 @@ package io.tidemark.gossip;
 import io.tidemark.host.Host;
 import io.tidemark.host.StateFile;
 import io.tidemark.host.StateSaver;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
@@ -20,7 +21,6 @@ public final class SavedClusterProgress {
           "progress/stored",
           in -> in.list(Micros::read),
           (times, out) -> out.list(times, WireWriter::int64));
-  private static final long PERIOD_MICROS = 10 * Micros.SECOND;
 
   private SavedClusterProgress() {}
 
@@ -34,7 +34,7 @@ public final class SavedClusterProgress {
     StateSaver<List<Long>> saver = new StateSaver<>(host, FILE);
     host.loop()
         .every(
-            PERIOD_MICROS,
+            10 * Timing.REFRESH_MICROS,
             () ->
                 saver.save(
                     IntStream.range(0, host.layout().columns())

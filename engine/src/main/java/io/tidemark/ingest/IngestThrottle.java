@@ -1,6 +1,7 @@
 package io.tidemark.ingest;
 
 import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Timing;
 import io.tidemark.host.Tuning;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
@@ -16,13 +17,12 @@ import org.slf4j.LoggerFactory;
  */
 final class IngestThrottle {
   private static final Logger LOG = LoggerFactory.getLogger(IngestThrottle.class);
-  private static final long PERIOD_MICROS = 100 * Micros.MILLI;
 
   /** Two ticks in a row this late are a busy loop. One may be a pause. */
-  private static final long LATE_MICROS = 60 * Micros.MILLI;
+  private static final long LATE_MICROS = 3 * Timing.BATCH_MICROS;
 
   /** What "lately" means. */
-  private static final long MEMORY_MICROS = 2 * Micros.SECOND;
+  private static final long MEMORY_MICROS = 2 * Timing.REFRESH_MICROS;
 
   private static final double WHILE_DRAINING = 0.7;
   private static final double WHILE_CALM = 1.05;
@@ -30,7 +30,7 @@ final class IngestThrottle {
   /**
    * After this much calm the limit is twice the usual rate, and it is lifted if nobody meets it.
    */
-  private static final long LONG_CALM_MICROS = 6 * Micros.SECOND;
+  private static final long LONG_CALM_MICROS = 3 * MEMORY_MICROS;
 
   private static final double UNLIMITED = Double.POSITIVE_INFINITY;
 
@@ -61,14 +61,15 @@ final class IngestThrottle {
             / Micros.SECOND;
     tickedAtMicros = loop.nowMicros();
     allowedAtMicros = tickedAtMicros;
-    loop.every(PERIOD_MICROS, this::tick);
+    loop.every(Timing.HEARTBEAT_MICROS, this::tick);
   }
 
   /** A batch of any size may go into debt, which later ones must wait out. */
   boolean admits(int bytes) {
     if (limit != UNLIMITED) {
       long now = loop.nowMicros();
-      allowance = Math.min(allowance + limit * (now - allowedAtMicros), limit * PERIOD_MICROS);
+      allowance =
+          Math.min(allowance + limit * (now - allowedAtMicros), limit * Timing.HEARTBEAT_MICROS);
       allowedAtMicros = now;
       if (allowance < 0) {
         refusedAtMicros = now;
@@ -83,7 +84,7 @@ final class IngestThrottle {
   private void tick() {
     long now = loop.nowMicros();
     long elapsed = Math.max(1, now - tickedAtMicros);
-    boolean late = elapsed > PERIOD_MICROS + LATE_MICROS;
+    boolean late = elapsed > Timing.HEARTBEAT_MICROS + LATE_MICROS;
     double rate = (double) admittedBytes / elapsed;
     // Under a limit, a lull says nothing of what the cluster could take.
     double sample = limit == UNLIMITED ? rate : Math.max(rate, Math.min(limit, usual));
@@ -100,7 +101,7 @@ final class IngestThrottle {
       congestedAtMicros = now;
       limit = Math.max(floor, WHILE_DRAINING * usual);
     } else if (now - congestedAtMicros > LONG_CALM_MICROS
-        && now - refusedAtMicros > Micros.SECOND) {
+        && now - refusedAtMicros > Timing.REFRESH_MICROS) {
       limit = UNLIMITED;
       allowance = 0;
     } else {

@@ -6,6 +6,7 @@ import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.Lane;
@@ -30,18 +31,15 @@ final class LaneWriter {
       new Receipt.Unknown("The replicas did not answer in time. Send it again, to any node.");
 
   /** An entry's messages and syncs cost as much as hundreds of events, so events are batched. */
-  private static final long LONG_WAIT_MICROS = 20 * Micros.MILLI;
+  private static final long LONG_WAIT_MICROS = Timing.BATCH_MICROS;
 
   private static final long SHORT_WAIT_MICROS = 6 * Micros.MILLI;
-  private static final long SLOW_COMMIT_MICROS = 50 * Micros.MILLI;
 
   /** Producers resend after 500 ms, so a longer queue would only be filled with repeats. */
-  private static final long MAX_QUEUE_MICROS = 300 * Micros.MILLI;
+  private static final long MAX_QUEUE_MICROS = Timing.ROUND_TRIP_MICROS;
 
   /** On a node that has been idle for this long, times are rounded down to whole steps. */
-  private static final long ROUND_AFTER_MICROS = 5 * Micros.SECOND;
-
-  private static final long IDLE_STEP_MICROS = 20 * Micros.MILLI;
+  private static final long ROUND_AFTER_MICROS = Timing.EXPIRY_MICROS;
 
   private record Unconfirmed(long appendedAtMicros, int bytes) {}
 
@@ -114,7 +112,7 @@ final class LaneWriter {
     if (settings.pace() > 1) {
       return settings.paced(2 * SHORT_WAIT_MICROS);
     }
-    return commitTookMicros > SLOW_COMMIT_MICROS || lastSubmissionCount <= 1
+    return commitTookMicros > Timing.TICK_MICROS || lastSubmissionCount <= 1
         ? SHORT_WAIT_MICROS
         : LONG_WAIT_MICROS;
   }
@@ -147,14 +145,14 @@ final class LaneWriter {
             ? settings.windowOf(wanted) + settings.windowMicros()
             : FrontierSteps.after(host.layout(), wanted);
     stepAtMicros = moving ? now + next - wanted : Micros.NEVER;
-    alarm.ringBy(Math.min(stepAtMicros, now + settings.paced(Lane.IDLE_PERIOD_MICROS)));
+    alarm.ringBy(Math.min(stepAtMicros, now + settings.paced(Timing.HEARTBEAT_MICROS)));
   }
 
   /** Times that are evenly spaced take almost no room once the journal has packed them. */
   private long roundDown(long timeMicros) {
     boolean ordinary = timeMicros > 0 && timeMicros < Micros.NEVER;
     return ordinary
-        ? timeMicros - (timeMicros - settings.windowOf(timeMicros)) % IDLE_STEP_MICROS
+        ? timeMicros - (timeMicros - settings.windowOf(timeMicros)) % Timing.BATCH_MICROS
         : timeMicros;
   }
 

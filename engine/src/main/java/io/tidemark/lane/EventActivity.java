@@ -1,6 +1,7 @@
 package io.tidemark.lane;
 
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -13,7 +14,6 @@ import io.tidemark.wire.WireWriter;
  * Used on the node's loop.
  */
 public final class EventActivity {
-  private static final long IDLE_AFTER_MICROS = Micros.SECOND;
 
   private final Host host;
   private long seenAtMicros = Micros.BEGINNING;
@@ -49,6 +49,6 @@ public final class EventActivity {
   }
 
   private long idleAfterMicros() {
-    return host.layout().settings().paced(IDLE_AFTER_MICROS);
+    return host.layout().settings().paced(Timing.REFRESH_MICROS);
   }
 }

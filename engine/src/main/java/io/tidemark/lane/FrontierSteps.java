@@ -2,6 +2,7 @@ package io.tidemark.lane;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 
 /**
@@ -14,7 +15,6 @@ import io.tidemark.time.Micros;
  * window's pairs usually become final at one of those.
  */
 public final class FrontierSteps {
-  private static final long SHORTEST_MICROS = 20 * Micros.MILLI;
   private static final int MAX_MULTIPLES = 3;
 
   /** A step sends a message to each relay and each owner, so wider grids take longer steps. */
@@ -33,7 +33,7 @@ public final class FrontierSteps {
   /** The usual distance between two steps, before the {@code pace} setting stretches it. */
   public static long lengthMicros(Layout layout) {
     int multiples = (layout.rows() + layout.columns()) / ROWS_AND_COLUMNS_PER_MULTIPLE;
-    return SHORTEST_MICROS * Math.min(MAX_MULTIPLES, 1 + multiples);
+    return Timing.BATCH_MICROS * Math.min(MAX_MULTIPLES, 1 + multiples);
   }
 
   /** The first step that is later than a frontier. */

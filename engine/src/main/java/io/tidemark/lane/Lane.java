@@ -9,11 +9,10 @@ import java.util.function.Consumer;
  * Entries are numbered from 1, and committed ones are the same on every holder for ever.
  *
  * <p>The home node leads whenever it is well. Otherwise another holder does, only to keep the
- * frontier moving. A leader appends at least every {@link #IDLE_PERIOD_MICROS}, so silence means
- * trouble.
+ * frontier moving. A leader appends at least every {@link #Timing.HEARTBEAT_MICROS}, so silence
+ * means trouble.
  */
 public interface Lane {
-  long IDLE_PERIOD_MICROS = 100 * Micros.MILLI;
 
   /** The home node's number. */
   int id();

@@ -6,6 +6,7 @@ import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.StateSaver;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
@@ -34,9 +35,8 @@ public final class ChangeLog {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeLog.class);
 
   /** A start of the whole cluster reads up to this much of the lanes again, to look for changes. */
-  private static final long MAX_UNSAVED_MICROS = 30 * Micros.SECOND;
+  private static final long MAX_UNSAVED_MICROS = Timing.BACKGROUND_MICROS / 20;
 
-  private static final long VERDICT_TIMEOUT_MICROS = 10 * Micros.SECOND;
   private static final ChangeOutcome STALLED =
       new ChangeOutcome.Unknown(
           "Finals are stalled or held back, and the members change only once they go on. Ask again.");
@@ -77,7 +77,7 @@ public final class ChangeLog {
         SavedChanges.read(host.disk())
             .orElse(new SavedChanges(new Layout(host.layout().founding()), Micros.BEGINNING));
     learn(saved.layout().history(), saved.knownBeforeMicros());
-    host.loop().every(Micros.SECOND, this::saveIfDue);
+    host.loop().every(Timing.REFRESH_MICROS, this::saveIfDue);
   }
 
   /** What the lanes have lost for good, which may include proposals. */
@@ -169,7 +169,7 @@ public final class ChangeLog {
     awaited.put(proposal, done);
     host.loop()
         .schedule(
-            host.layout().settings().paced(VERDICT_TIMEOUT_MICROS), () -> tell(proposal, STALLED));
+            host.layout().settings().paced(Timing.GIVE_UP_MICROS), () -> tell(proposal, STALLED));
   }
 
   /** Adds to a gossip message how far this node has come. */

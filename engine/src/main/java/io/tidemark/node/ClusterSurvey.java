@@ -5,6 +5,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.WireReader;
@@ -28,9 +29,8 @@ final class ClusterSurvey {
   private static final int ASK_ROW = 0;
   private static final int ASK_NODE = 1;
   private static final int ANSWER = 2;
-  private static final long ROW_WAIT_MICROS = 300 * Micros.MILLI;
-  private static final long ASK_DIRECTLY_AFTER_MICROS = 600 * Micros.MILLI;
-  private static final long CLUSTER_WAIT_MICROS = 1_200 * Micros.MILLI;
+  private static final long ASK_DIRECTLY_AFTER_MICROS = 2 * Timing.ROUND_TRIP_MICROS;
+  private static final long CLUSTER_WAIT_MICROS = 4 * Timing.ROUND_TRIP_MICROS;
 
   /** Answers so far. Until they are sent on, their clocks are relative to this node's loop time. */
   private record Poll(
@@ -120,7 +120,8 @@ final class ClusterSurvey {
     } else if (type == ASK_ROW) {
       int own = host.layout().rowOf(host.self());
       int[] row = own < 0 ? new int[] {host.self()} : host.layout().row(own);
-      poll(ASK_NODE, row, row.length, ROW_WAIT_MICROS, seen -> answer(from, id, now, seen));
+      poll(
+          ASK_NODE, row, row.length, Timing.ROUND_TRIP_MICROS, seen -> answer(from, id, now, seen));
     } else if (polls.containsKey(id)) {
       Poll poll = polls.get(id);
       long answeredAt = now - (now - poll.askedAtMicros() - in.varint()) / 2;

@@ -4,6 +4,7 @@ import io.tidemark.clock.Clock;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.query.QuerySender;
@@ -30,13 +31,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class DigestCheck {
   private static final Logger LOG = LoggerFactory.getLogger(DigestCheck.class);
-  private static final long RECENT_PERIOD_MICROS = 2 * Micros.SECOND;
 
   /** A step through history reads up to 2 MB on both nodes, so a node takes one at a time. */
-  private static final long HISTORY_STEP_MICROS = 250 * Micros.MILLI;
-
-  private static final long BETWEEN_PASSES_MICROS = 600 * Micros.SECOND;
-  private static final long TIMEOUT_MICROS = 5 * Micros.SECOND;
+  private static final long HISTORY_STEP_MICROS = Timing.REFRESH_MICROS / 4;
 
   private record OtherOwner(int partition, int node) {}
 
@@ -69,7 +66,8 @@ public final class DigestCheck {
       Supplier<PartitionSet> partitions,
       IntFunction<List<Integer>> owners) {
     DigestCheck check = new DigestCheck(host, clock, querySender, partitions, owners);
-    host.loop().every(host.layout().settings().paced(RECENT_PERIOD_MICROS), check::compareRecent);
+    host.loop()
+        .every(host.layout().settings().paced(2 * Timing.REFRESH_MICROS), check::compareRecent);
     host.loop().every(host.layout().settings().paced(HISTORY_STEP_MICROS), check::compareHistory);
   }
 
@@ -129,7 +127,7 @@ public final class DigestCheck {
 
     boolean hasHistoryDue() {
       return history.isAtEnd()
-          ? host.loop().nowMicros() - passBeganAtMicros >= BETWEEN_PASSES_MICROS
+          ? host.loop().nowMicros() - passBeganAtMicros >= Timing.BACKGROUND_MICROS
           : !history.isAsking();
     }
 
@@ -165,7 +163,7 @@ public final class DigestCheck {
     }
 
     boolean isAsking() {
-      return host.loop().nowMicros() - askedAtMicros < TIMEOUT_MICROS;
+      return host.loop().nowMicros() - askedAtMicros < Timing.EXPIRY_MICROS;
     }
 
     void step() {

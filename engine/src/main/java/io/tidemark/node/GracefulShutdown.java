@@ -1,10 +1,10 @@
 package io.tidemark.node;
 
+import io.tidemark.host.Timing;
 import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.Lanes;
 import io.tidemark.route.FeedRouting;
 import io.tidemark.time.Loop;
-import io.tidemark.time.Micros;
 
 /**
  * A planned stop. The node passes on its work while it can still do it, so that no other node has
@@ -22,16 +22,14 @@ import io.tidemark.time.Micros;
  * </ol>
  */
 public final class GracefulShutdown {
-  private static final long RECEIPTS_LIMIT_MICROS = Micros.SECOND;
-  private static final long HAND_OVER_LIMIT_MICROS = 2 * Micros.SECOND;
+  private static final long RECEIPTS_LIMIT_MICROS = 2 * Timing.RETRY_MICROS;
+  private static final long HAND_OVER_LIMIT_MICROS = Timing.FAILOVER_MICROS;
 
   /** Long enough for its lanes to take on other holders, and for stand-in relays to be feeding. */
-  private static final long LINGER_MICROS = 2 * Micros.SECOND;
+  private static final long LINGER_MICROS = Timing.FAILOVER_MICROS;
 
   /** The end of that time is left for the answers that send readers away to get out. */
   private static final long LAST_ANSWERS_MICROS = LINGER_MICROS / 20;
-
-  private static final long POLL_MICROS = 2 * Micros.MILLI;
 
   /** A node whose loop runs has finished by then, whatever its peers do. */
   public static final long LIMIT_MICROS =
@@ -68,7 +66,7 @@ public final class GracefulShutdown {
 
   private void awaitReceipts(long deadlineMicros) {
     if (ingest.owesReceipts() && loop.nowMicros() < deadlineMicros) {
-      loop.schedule(POLL_MICROS, () -> awaitReceipts(deadlineMicros));
+      loop.schedule(Timing.BATCH_MICROS / 10, () -> awaitReceipts(deadlineMicros));
     } else {
       loop.schedule(HAND_OVER_LIMIT_MICROS, this::linger);
       lanes.handOver(this::linger);

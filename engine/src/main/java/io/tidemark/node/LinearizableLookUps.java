@@ -3,6 +3,7 @@ package io.tidemark.node;
 import io.tidemark.clock.Clock;
 import io.tidemark.host.Host;
 import io.tidemark.host.ThresholdWaiters;
+import io.tidemark.host.Timing;
 import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -24,7 +25,6 @@ import java.util.function.IntFunction;
  * is cut off, or that waits for a stalled lane, says that it can't know.
  */
 final class LinearizableLookUps implements QueryTransport.Local {
-  private static final long POLL_MICROS = 20 * Micros.MILLI;
   private static final Answer CANNOT_KNOW =
       new Answer.Unavailable(
           "This owner has not heard from every lane lately, so it can't tell whether the event was saved. Ask another node, or again soon.");
@@ -56,7 +56,7 @@ final class LinearizableLookUps implements QueryTransport.Local {
     }
     awaitedByPartition.values().removeIf(marks -> !marks.completeAsOf().hasWaiters());
     if (!awaitedByPartition.isEmpty()) {
-      alarm.ringBy(host.loop().nowMicros() + POLL_MICROS);
+      alarm.ringBy(host.loop().nowMicros() + Timing.BATCH_MICROS);
     }
   }
 
@@ -109,7 +109,7 @@ final class LinearizableLookUps implements QueryTransport.Local {
                 if (answer == PendingQueries.CHECKING_FOR_REPEAT
                     && host.loop().nowMicros() < giveUpAtMicros) {
                   // The read from the disk usually ends within milliseconds.
-                  waits.add(host.loop().schedule(POLL_MICROS, this::confirm));
+                  waits.add(host.loop().schedule(Timing.BATCH_MICROS, this::confirm));
                 } else if (upToDate || !(answer instanceof Answer.NotFound)) {
                   reply.accept(answer);
                 } else {
@@ -140,7 +140,7 @@ final class LinearizableLookUps implements QueryTransport.Local {
         waits.add(marks.frontier().await(lastSaved + 1, this::confirm));
       }
       waits.add(host.loop().schedule(giveUpAtMicros - host.loop().nowMicros(), this::confirm));
-      alarm.ringBy(host.loop().nowMicros() + POLL_MICROS);
+      alarm.ringBy(host.loop().nowMicros() + Timing.BATCH_MICROS);
     }
 
     private void stopWaiting() {

@@ -7,6 +7,7 @@ import io.tidemark.cluster.MemberState;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
 import io.tidemark.membership.LostHistory;
@@ -32,7 +33,6 @@ import java.util.stream.IntStream;
  * in charge: if two do so at once, the change log rejects the second proposal.
  */
 final class MemberChangeDriver {
-  private static final long PERIOD_MICROS = Micros.SECOND;
 
   /** Each activation makes feeds follow new rows, so joiners that are ready wait for the rest. */
   private static final int ROUNDS_TO_WAIT_FOR_JOINERS = 3;
@@ -75,7 +75,7 @@ final class MemberChangeDriver {
     this.lostHistory = lostHistory;
     this.whole = whole;
     this.proposer = proposer;
-    host.loop().every(host.layout().settings().paced(PERIOD_MICROS), this::step);
+    host.loop().every(host.layout().settings().paced(Timing.REFRESH_MICROS), this::step);
   }
 
   void receive(int from, WireReader in) {

@@ -26,6 +26,7 @@ import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.PacedHost;
+import io.tidemark.host.Timing;
 import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Lane;
@@ -63,10 +64,10 @@ public final class Node implements NodeService {
   private static final MessageTopic[] TOPICS = MessageTopic.values();
 
   /** A stream that has waited this long is ended, if the node is out of touch by then. */
-  private static final long CUT_OFF_MICROS = 3 * Micros.SECOND;
+  private static final long CUT_OFF_MICROS = 2 * Timing.SILENCE_MICROS;
 
   /** Longer, since an owner that is in touch may only be slow to read its history. */
-  private static final long OVERDUE_MICROS = 10 * Micros.SECOND;
+  private static final long OVERDUE_MICROS = Timing.GIVE_UP_MICROS;
 
   private final Host host;
   private final CheckedClock checkedClock;

@@ -9,7 +9,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.StateFile;
 import io.tidemark.host.StateSaver;
-import io.tidemark.time.Micros;
+import io.tidemark.host.Timing;
 import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import java.util.function.LongConsumer;
@@ -29,9 +29,6 @@ final class Retention {
   private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
   private static final StateFile<HistoryAges> FILE =
       new StateFile<>("retention/ages", HistoryAges::read, HistoryAges::writeTo);
-  private static final long TICK_MICROS = Micros.SECOND;
-  private static final long FIRST_SAVE_MICROS = 2 * Micros.SECOND;
-  private static final long MAX_UNSAVED_MICROS = 600 * Micros.SECOND;
 
   /** At most this part of {@code keep} passes between two saves. */
   private static final int SAVES_PER_KEEP = 32;
@@ -44,7 +41,7 @@ final class Retention {
   private final HistoryAges ages;
   private long tickedAtMicros;
   private long upMicros;
-  private long saveAtUpMicros = FIRST_SAVE_MICROS;
+  private long saveAtUpMicros = 2 * Timing.REFRESH_MICROS;
   private volatile long mayHaveAgedBeforeMicros;
 
   Retention(Host host, Clock clock, ClusterProgress progress, LongConsumer removeBefore) {
@@ -56,7 +53,7 @@ final class Retention {
     ages = load(host.disk());
     noteAges();
     tickedAtMicros = host.loop().nowMicros();
-    host.loop().every(TICK_MICROS, this::tick);
+    host.loop().every(Timing.REFRESH_MICROS, this::tick);
   }
 
   /**
@@ -68,14 +65,16 @@ final class Retention {
   }
 
   private void noteAges() {
-    long uncountedMicros = savePeriodMicros() + 2 * TICK_MICROS;
+    long uncountedMicros = savePeriodMicros() + 2 * Timing.REFRESH_MICROS;
     mayHaveAgedBeforeMicros =
         ages.olderThan(host.layout().settings().keepMicros() - uncountedMicros);
   }
 
   private long savePeriodMicros() {
     long keep = host.layout().settings().keepMicros();
-    return keep == 0 ? MAX_UNSAVED_MICROS : Math.min(MAX_UNSAVED_MICROS, keep / SAVES_PER_KEEP);
+    return keep == 0
+        ? Timing.BACKGROUND_MICROS
+        : Math.min(Timing.BACKGROUND_MICROS, keep / SAVES_PER_KEEP);
   }
 
   /** A message is either a peer's request for our ages, or its answer to ours. */
@@ -114,7 +113,7 @@ final class Retention {
   /** A late tick counts as a short one: neither a pause nor a leap of this clock is running. */
   private void count() {
     long now = host.loop().nowMicros();
-    long elapsed = Math.min(now - tickedAtMicros, 2 * TICK_MICROS);
+    long elapsed = Math.min(now - tickedAtMicros, 2 * Timing.REFRESH_MICROS);
     tickedAtMicros = now;
     upMicros += elapsed;
     ages.advance(elapsed, progress.storedBeforeMicros());

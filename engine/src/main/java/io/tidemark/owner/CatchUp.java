@@ -2,6 +2,7 @@ package io.tidemark.owner;
 
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.owner.state.ShardMemoryUsage;
 import io.tidemark.route.FeedPosition;
 import io.tidemark.time.Cancellable;
@@ -39,7 +40,7 @@ final class CatchUp {
   /**
    * A fetch gets at most one chunk in this time, which is 40 MB/s with chunks of the usual size.
    */
-  private static final long STEP_MICROS = 25 * Micros.MILLI;
+  private static final long STEP_MICROS = Timing.TICK_MICROS / 2;
 
   /** How it ended, from best to worst. A shard group's outcome is the worst of its shards'. */
   enum Outcome {
@@ -146,7 +147,7 @@ final class CatchUp {
     return others.snapshotSources(partition).size() >= 2
         || others.haveAllAnswered(partition)
         || host.loop().nowMicros() - startedAtMicros
-            > host.layout().settings().paced(OtherOwners.ANNOUNCE_PERIOD_MICROS);
+            > host.layout().settings().paced(Timing.REFRESH_MICROS);
   }
 
   private Outcome conclude(ShardHandle shard) {

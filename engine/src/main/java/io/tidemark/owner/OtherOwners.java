@@ -2,6 +2,7 @@ package io.tidemark.owner;
 
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
@@ -20,11 +21,10 @@ import java.util.stream.IntStream;
  * All of it is a hint, for where to look and when to let go.
  */
 final class OtherOwners {
-  static final long ANNOUNCE_PERIOD_MICROS = Micros.SECOND;
-  private static final long LIFE_MICROS = 3_500 * Micros.MILLI;
+  private static final long LIFE_MICROS = 3 * Timing.REFRESH_MICROS + Timing.RETRY_MICROS;
 
   /** A frontier is up to a period old when it is compared, and has travelled. */
-  private static final long LEVEL_MICROS = 2 * Micros.SECOND;
+  private static final long LEVEL_MICROS = 2 * Timing.REFRESH_MICROS;
 
   /**
    * How a node stands with a partition.

@@ -8,6 +8,7 @@ import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.CopyThrottle;
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.LaneStart;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.owner.SnapshotMessages.ChunkReply;
@@ -52,10 +53,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Owner.class);
-  private static final long TICK_MICROS = 250 * Micros.MILLI;
 
   /** A partition that others have taken over is computed this much longer, while readers move. */
-  private static final long LINGER_MICROS = 3 * Micros.SECOND;
+  private static final long LINGER_MICROS = Timing.FAILOVER_MICROS + Timing.REFRESH_MICROS;
 
   private final Host host;
   private final Settings settings;
@@ -123,9 +123,10 @@ public final class Owner {
       owner.groups.add(new PartitionGroup(owner.context, column, List.of(), true));
     }
     owner.findFormerArchives();
-    host.loop().every(owner.settings.paced(TICK_MICROS), owner::tick);
-    host.loop().every(Micros.SECOND, () -> owner.groups.forEach(PartitionGroup::everySecond));
-    host.loop().every(owner.settings.paced(OtherOwners.ANNOUNCE_PERIOD_MICROS), owner::announce);
+    host.loop().every(owner.settings.paced(Timing.REFRESH_MICROS / 4), owner::tick);
+    host.loop()
+        .every(Timing.REFRESH_MICROS, () -> owner.groups.forEach(PartitionGroup::everySecond));
+    host.loop().every(owner.settings.paced(Timing.REFRESH_MICROS), owner::announce);
     return owner;
   }
 

@@ -5,6 +5,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.state.ShardContext;
@@ -29,11 +30,10 @@ import org.slf4j.LoggerFactory;
  */
 final class PartitionGroup implements ShardGroup.Policy {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionGroup.class);
-  private static final long SHORT_LEAD_MICROS = 2 * Micros.SECOND;
-  private static final long SPARE_LEAD_MICROS = 10 * Micros.SECOND;
+  private static final long SPARE_LEAD_MICROS = 5 * Timing.FAILOVER_MICROS;
 
   /** Feeds from the start of history get this long to show that it is short. */
-  private static final long FIRST_FRONTIER_MICROS = 3 * Micros.SECOND;
+  private static final long FIRST_FRONTIER_MICROS = Timing.FAILOVER_MICROS + Timing.REFRESH_MICROS;
 
   /** What all of a node's groups share. */
   record Context(
@@ -229,7 +229,7 @@ final class PartitionGroup implements ShardGroup.Policy {
           "Finals are stuck at {} and memory is short. Newer events wait in the lanes, and give provisional results only.",
           frontier);
       preview = new ProvisionalPreview(host, clock, exact.contexts(), context.opener());
-    } else if (frontier + SHORT_LEAD_MICROS >= clock.passedMicros() - settings.graceMicros()) {
+    } else if (frontier + Timing.FAILOVER_MICROS >= clock.passedMicros() - settings.graceMicros()) {
       closePreview();
     }
   }
@@ -290,7 +290,7 @@ final class PartitionGroup implements ShardGroup.Policy {
     return column == other.column
         && exact.caughtUp()
         && other.exact.caughtUp()
-        && Math.abs(exact.frontier() - other.exact.frontier()) < Micros.SECOND / 2;
+        && Math.abs(exact.frontier() - other.exact.frontier()) < Timing.REFRESH_MICROS / 2;
   }
 
   void absorb(PartitionGroup other) {
@@ -333,7 +333,7 @@ final class PartitionGroup implements ShardGroup.Policy {
   @Override
   public long leadMicros(ShardGroup shardGroup) {
     if (isShortOfRoom()) {
-      return SHORT_LEAD_MICROS;
+      return Timing.FAILOVER_MICROS;
     } else if (preview != null) {
       return SPARE_LEAD_MICROS;
     }

@@ -3,6 +3,7 @@ package io.tidemark.owner;
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.state.ShardContext;
 import io.tidemark.owner.state.ShardMemoryUsage;
@@ -18,7 +19,7 @@ import java.util.List;
  * It is a second set of shards that is fed from the present, keeps what fits, and is thrown away.
  */
 final class ProvisionalPreview implements ShardGroup.Policy {
-  private static final long HEAD_START_MICROS = 3 * Micros.SECOND;
+  private static final long HEAD_START_MICROS = Timing.FAILOVER_MICROS + Timing.REFRESH_MICROS;
 
   private final Host host;
   private final Settings settings;
@@ -72,8 +73,8 @@ final class ProvisionalPreview implements ShardGroup.Policy {
     ShardMemoryUsage usage = shardGroup.usage();
     boolean full = usage.idBytes() + usage.windowBytes() > host.memoryBudget() / 4;
     if (full && host.loop().nowMicros() >= nextStepAtMicros) {
-      nextStepAtMicros = host.loop().nowMicros() + Micros.SECOND / 4;
-      long step = Math.max(Micros.SECOND, settings.windowMicros());
+      nextStepAtMicros = host.loop().nowMicros() + Timing.REFRESH_MICROS / 4;
+      long step = Math.max(Timing.REFRESH_MICROS, settings.windowMicros());
       fromMicros =
           Math.max(
               fromMicros,

@@ -3,6 +3,7 @@ package io.tidemark.owner;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Milestone;
+import io.tidemark.host.Timing;
 import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.answers.PendingQuery;
 import io.tidemark.owner.archive.ArchiveChunk;
@@ -78,7 +79,6 @@ final class Shard {
 
   private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
 
-  private static final long REPORT_MICROS = 100 * Micros.MILLI;
   private static final int SHORT_RUN_BYTES = 2048;
 
   private final ShardContext context;
@@ -208,7 +208,7 @@ final class Shard {
     }
     if (!reportDue) {
       reportDue = true;
-      context.loop.schedule(REPORT_MICROS, this::report);
+      context.loop.schedule(Timing.HEARTBEAT_MICROS, this::report);
     }
   }
 

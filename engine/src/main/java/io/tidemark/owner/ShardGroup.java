@@ -4,6 +4,7 @@ import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.state.ShardContext;
@@ -29,7 +30,7 @@ import java.util.function.Consumer;
  */
 final class ShardGroup implements FeedSink {
   /** Deliveries are passed on together, since waking a thread costs as much as dozens of events. */
-  private static final long GATHER_MICROS = 30 * Micros.MILLI;
+  private static final long GATHER_MICROS = 3 * Timing.BATCH_MICROS / 2;
 
   /** What differs between the shards that give finals, a preview and a recomputation. */
   interface Policy {

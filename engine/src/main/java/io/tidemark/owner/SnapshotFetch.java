@@ -3,6 +3,7 @@ package io.tidemark.owner;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Timing;
 import io.tidemark.owner.SnapshotMessages.ChunkReply;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
@@ -161,7 +162,7 @@ final class SnapshotFetch {
   }
 
   private long announcePeriodMicros() {
-    return host.layout().settings().paced(OtherOwners.ANNOUNCE_PERIOD_MICROS);
+    return host.layout().settings().paced(Timing.REFRESH_MICROS);
   }
 
   private void askForChunk() {

@@ -2,6 +2,7 @@ package io.tidemark.route;
 
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import java.util.HashMap;
@@ -11,10 +12,9 @@ import java.util.Map;
  * The last step of back-pressure: from the holder that feeds a lane's relays to the lane's home.
  */
 final class BackpressureSignal {
-  private static final long REPEAT_AFTER_MICROS = 150 * Micros.MILLI;
 
   /** A plea that is not repeated lapses, since its withdrawal may be lost. */
-  private static final long LIFE_MICROS = 500 * Micros.MILLI;
+  private static final long LIFE_MICROS = Timing.RETRY_MICROS;
 
   private final Host host;
   private final Map<Integer, Long> askedAt = new HashMap<>();
@@ -28,7 +28,7 @@ final class BackpressureSignal {
   void pass(int home, boolean overloaded) {
     long now = host.loop().nowMicros();
     Long last = askedAt.get(home);
-    if (overloaded ? last == null || now - last >= REPEAT_AFTER_MICROS : last != null) {
+    if (overloaded ? last == null || now - last >= Timing.ROUND_TRIP_MICROS / 2 : last != null) {
       askedAt.compute(home, (unused, old) -> overloaded ? Long.valueOf(now) : null);
       host.network().send(home, MessageTopic.BACKPRESSURE.message().bool(overloaded));
     }

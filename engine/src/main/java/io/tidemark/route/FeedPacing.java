@@ -3,8 +3,8 @@ package io.tidemark.route;
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.FrontierSteps;
-import io.tidemark.lane.Lane;
 
 /** How often feeds are sent, and how much may be on the way. */
 final class FeedPacing {
@@ -30,6 +30,6 @@ final class FeedPacing {
 
   /** How much longer than usual an idle node's streams may be silent. 0 on a small grid. */
   static long restMicros(Layout layout) {
-    return Math.max(0, 5 * FrontierSteps.lengthMicros(layout) - Lane.IDLE_PERIOD_MICROS);
+    return Math.max(0, 5 * FrontierSteps.lengthMicros(layout) - Timing.HEARTBEAT_MICROS);
   }
 }

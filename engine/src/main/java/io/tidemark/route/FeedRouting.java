@@ -7,13 +7,13 @@ import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Lanes;
 import io.tidemark.membership.ChangeLog;
 import io.tidemark.route.stream.StreamMultiplexer;
 import io.tidemark.route.stream.StreamRequest;
 import io.tidemark.route.stream.StreamSender;
-import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ public final class FeedRouting implements Feeds.Opener {
    * Gossip gets this long to make a scan for changes needless. Then one node in each region scans,
    * and each of the others waits this much longer.
    */
-  private static final long SCAN_STEP_MICROS = 500 * Micros.MILLI;
+  private static final long SCAN_STEP_MICROS = Timing.RETRY_MICROS;
 
   private record Crossing(int row, List<Integer> lanes, int column) {}
 

@@ -1,7 +1,7 @@
 package io.tidemark.route;
 
 import io.tidemark.cluster.PartitionSet;
-import io.tidemark.time.Micros;
+import io.tidemark.host.Timing;
 
 /** An owner's view of all lanes, through one relay in each row. */
 public interface Feeds {
@@ -9,7 +9,7 @@ public interface Feeds {
    * Relays keep what they have passed on for this long, if it fits into their memory. Feeds that
    * are no further behind cost the lanes' holders nothing.
    */
-  long BACKLOG_MICROS = 15 * Micros.SECOND;
+  long BACKLOG_MICROS = 3 * Timing.EXPIRY_MICROS;
 
   interface Opener {
     /**

@@ -1,6 +1,7 @@
 package io.tidemark.route;
 
 import io.tidemark.cluster.Proposal;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.MissingEntries;
@@ -21,12 +22,12 @@ import java.util.function.Consumer;
 final class LaneFeed implements StreamSender.Producer {
 
   /** When the disk takes longer than this to give an entry, the relay should ask another holder. */
-  private static final long SLOW_READ_MICROS = 300 * Micros.MILLI;
+  private static final long SLOW_READ_MICROS = Timing.ROUND_TRIP_MICROS;
 
   /**
    * For this long after a failed read, a lane feed that is behind tells the relay to ask another.
    */
-  private static final long FAILED_READ_MEMORY_MICROS = Micros.SECOND;
+  private static final long FAILED_READ_MEMORY_MICROS = Timing.REFRESH_MICROS;
 
   /**
    * A lane that goes on after an accepted loss uses some entry numbers again. So a position in a

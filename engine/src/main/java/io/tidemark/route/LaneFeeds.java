@@ -4,6 +4,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.Lane;
@@ -20,7 +21,7 @@ import java.util.List;
 
 /** The lane feeds on one lane copy. They run together: when the lane's frontier reaches a step. */
 final class LaneFeeds {
-  private static final long BEAT_PERIOD_MICROS = 80 * Micros.MILLI;
+  private static final long BEAT_PERIOD_MICROS = Timing.HEARTBEAT_MICROS - Timing.BATCH_MICROS;
 
   private final Host host;
   private final Lane lane;
@@ -52,7 +53,7 @@ final class LaneFeeds {
     LaneFeed laneFeed = new LaneFeed(this, lane, request, sender);
     laneFeeds.add(laneFeed);
     laneFeed.pump();
-    alarm.ringBy(host.loop().nowMicros() + Lane.IDLE_PERIOD_MICROS);
+    alarm.ringBy(host.loop().nowMicros() + Timing.HEARTBEAT_MICROS);
     return laneFeed;
   }
 
@@ -67,7 +68,7 @@ final class LaneFeeds {
       alarm.ringBy(
           pumpedAtMicros
               + (restMicros > 0
-                  ? Lane.IDLE_PERIOD_MICROS + restMicros
+                  ? Timing.HEARTBEAT_MICROS + restMicros
                   : FeedPacing.longestBatchMicros(host.layout())));
       lane.read(lane.committed() - 1, 1, entries -> entries.forEach(this::promised));
     }
@@ -99,13 +100,13 @@ final class LaneFeeds {
     }
     backpressure.pass(lane.id(), laneFeeds.stream().anyMatch(LaneFeed::isOverloaded));
     if (!laneFeeds.isEmpty()) {
-      alarm.ringBy(pumpedAtMicros + 2 * Lane.IDLE_PERIOD_MICROS + restMicros);
+      alarm.ringBy(pumpedAtMicros + 2 * Timing.HEARTBEAT_MICROS + restMicros);
     }
   }
 
   /** Whether commits have stopped. A cut-off leader must not pass for a healthy one. */
   boolean isStale() {
-    return host.loop().nowMicros() - committedAtMicros > 3 * Lane.IDLE_PERIOD_MICROS / 2
+    return host.loop().nowMicros() - committedAtMicros > 3 * Timing.HEARTBEAT_MICROS / 2
         || lane.lags();
   }
 

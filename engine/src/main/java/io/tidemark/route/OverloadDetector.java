@@ -3,6 +3,7 @@ package io.tidemark.route;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.util.function.LongSupplier;
@@ -12,14 +13,12 @@ import java.util.function.LongSupplier;
  * and is not gaining on the clock.
  */
 final class OverloadDetector {
-  private static final long PERIOD_MICROS = 200 * Micros.MILLI;
-  private static final long LONG_QUEUE_MICROS = 300 * Micros.MILLI;
 
   /** An owner that works through time this fast will soon be rid of its queue. */
   private static final double GAINING = 1.15;
 
   /** A catch-up goes in fits and starts, so ground that was gained excuses a pause this long. */
-  private static final long MAX_GAIN_MICROS = 3 * Micros.SECOND;
+  private static final long MAX_GAIN_MICROS = 2 * Timing.SILENCE_MICROS;
 
   private final Host host;
   private final Loop loop;
@@ -41,10 +40,10 @@ final class OverloadDetector {
 
   boolean isOverloaded(long fedMicros) {
     long now = loop.nowMicros();
-    if (now - checkedAtMicros >= PERIOD_MICROS) {
+    if (now - checkedAtMicros >= 2 * Timing.HEARTBEAT_MICROS) {
       long newDone = workedBefore.getAsLong();
       boolean queued =
-          fedMicros - newDone > host.layout().settings().paced(LONG_QUEUE_MICROS)
+          fedMicros - newDone > host.layout().settings().paced(Timing.ROUND_TRIP_MICROS)
               || backlogBytes.getAsLong() > host.tuning().get(SizeLimit.LONG_OWNER_QUEUE_BYTES);
       long gained = newDone - doneMicros - (long) (GAINING * (now - checkedAtMicros));
       gainMicros =

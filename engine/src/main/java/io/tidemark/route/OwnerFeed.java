@@ -3,6 +3,7 @@ package io.tidemark.route;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Timing;
 import io.tidemark.route.stream.StreamConsumer;
 import io.tidemark.route.stream.StreamCredit;
 import io.tidemark.route.stream.StreamMark;
@@ -22,7 +23,7 @@ import io.tidemark.wire.WireWriter;
  */
 final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
   /** How long an owner waits for a new relay to find out where in the lanes it has started. */
-  private static final long MAX_WAIT_MICROS = Micros.SECOND;
+  private static final long MAX_WAIT_MICROS = Timing.FAILOVER_MICROS / 2;
 
   private sealed interface Source {}
 

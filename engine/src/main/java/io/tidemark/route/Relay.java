@@ -8,6 +8,7 @@ import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.route.stream.StreamConsumer;
 import io.tidemark.route.stream.StreamCredit;
@@ -33,12 +34,10 @@ import java.util.stream.IntStream;
  */
 final class Relay implements RowMerge.Sink {
   /** A new relay reads back this far at most, for owners whose last relay has just failed. */
-  private static final long LOOK_BACK_MICROS = 2 * Micros.SECOND;
+  private static final long LOOK_BACK_MICROS = Timing.FAILOVER_MICROS;
 
   /** Those owners' frontiers differ by about this much. */
-  private static final long SPREAD_MICROS = 300 * Micros.MILLI;
-
-  private static final long TALLY_PERIOD_MICROS = 200 * Micros.MILLI;
+  private static final long SPREAD_MICROS = Timing.ROUND_TRIP_MICROS;
 
   private final Host host;
   private final Clock clock;
@@ -123,7 +122,7 @@ final class Relay implements RowMerge.Sink {
     backlog.add(batch);
     feeds.forEach(feed -> feed.batchAdded(batch));
     time(batch);
-    if (batch.madeAtMicros() - talliedAtMicros >= TALLY_PERIOD_MICROS) {
+    if (batch.madeAtMicros() - talliedAtMicros >= 2 * Timing.HEARTBEAT_MICROS) {
       talliedAtMicros = batch.madeAtMicros();
       tally();
     }

@@ -6,6 +6,7 @@ import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.membership.ChangeLog;
@@ -27,13 +28,13 @@ import java.util.stream.IntStream;
 final class RowFeeds implements Feeds {
 
   /** Credit takes a round trip, so less of a lead than this could not keep up with the clock. */
-  static final long MIN_LEAD_MICROS = 2 * Micros.SECOND;
+  static final long MIN_LEAD_MICROS = 2 * Timing.REFRESH_MICROS;
 
   /** A feed this far behind what gossip says of its row has a bad relay. */
-  private static final long BEHIND_GOSSIP_MICROS = Micros.SECOND;
+  private static final long BEHIND_GOSSIP_MICROS = Timing.REFRESH_MICROS;
 
   /** Once the network is whole, a lane that can be reached is heard from within this. */
-  private static final long LANES_ANSWER_MICROS = 2 * Micros.SECOND;
+  private static final long LANES_ANSWER_MICROS = Timing.FAILOVER_MICROS;
 
   private final Host host;
   private final ClusterProgress progress;
@@ -104,7 +105,7 @@ final class RowFeeds implements Feeds {
   private void advance() {
     long complete;
     do {
-      if (followed != host.layout() || frontier - followedAtFrontier > Micros.SECOND) {
+      if (followed != host.layout() || frontier - followedAtFrontier > Timing.REFRESH_MICROS) {
         followRows();
       }
       complete = Micros.NEVER;

@@ -8,9 +8,9 @@ import io.tidemark.cluster.Proposal;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.FrontierSteps;
-import io.tidemark.lane.Lane;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.route.stream.StreamConsumer;
 import io.tidemark.route.stream.StreamCredit;
@@ -32,11 +32,10 @@ import java.util.stream.Stream;
  */
 final class RowMerge {
 
-  private static final long FAR_BEHIND_MICROS = Micros.SECOND;
-  private static final long SEARCH_AFTER_MICROS = 1_500 * Micros.MILLI;
+  private static final long FAR_BEHIND_MICROS = Timing.REFRESH_MICROS;
 
   /** How long the other holders get to offer entries that one holder has removed. */
-  private static final long OTHER_HOLDERS_MICROS = Micros.SECOND;
+  private static final long OTHER_HOLDERS_MICROS = 2 * Timing.RETRY_MICROS;
 
   private static final byte[] EMPTY = {};
 
@@ -107,7 +106,7 @@ final class RowMerge {
               source, source::servers, FeedPacing.windowBytes(host, drain.peers() * lanes.length));
       sources.add(source);
     }
-    alarm.ringBy(openedAtMicros + Lane.IDLE_PERIOD_MICROS);
+    alarm.ringBy(openedAtMicros + Timing.HEARTBEAT_MICROS);
   }
 
   private int[] nearestFirst(int[] nodes) {
@@ -156,7 +155,7 @@ final class RowMerge {
   /** A relay that hears nobody falls silent, so that its owners ask a stand-in soon. */
   private void flushUnlessIsolated() {
     if (pendingBytes == 0 && streams.isIsolated() && mark().stale()) {
-      alarm.ringBy(host.loop().nowMicros() + Lane.IDLE_PERIOD_MICROS);
+      alarm.ringBy(host.loop().nowMicros() + Timing.HEARTBEAT_MICROS);
     } else {
       flush();
     }
@@ -178,7 +177,7 @@ final class RowMerge {
     flushedFrontier = frontier();
     StreamMark mark = mark();
     alarm.cancel();
-    alarm.ringBy(flushedAtMicros + Lane.IDLE_PERIOD_MICROS + mark.restMicros());
+    alarm.ringBy(flushedAtMicros + Timing.HEARTBEAT_MICROS + mark.restMicros());
     drain.take(
         new FeedBatch(
             mark,
@@ -279,7 +278,7 @@ final class RowMerge {
     /** If its holders fall silent, the lane has probably moved to where the layout puts it. */
     int[] servers() {
       int[] known = nearestFirst(Layout.orderFeeders(holders));
-      if (host.loop().nowMicros() - holdersAtMicros < SEARCH_AFTER_MICROS) {
+      if (host.loop().nowMicros() - holdersAtMicros < Timing.SILENCE_MICROS) {
         return known;
       }
       Layout layout = host.layout();
@@ -391,7 +390,7 @@ final class RowMerge {
       } else if (pendingBytes > 0) {
         alarm.ringBy(flushedAtMicros + FeedPacing.longestBatchMicros(host.layout()));
       } else {
-        alarm.ringBy(flushedAtMicros + Lane.IDLE_PERIOD_MICROS + restMicros);
+        alarm.ringBy(flushedAtMicros + Timing.HEARTBEAT_MICROS + restMicros);
       }
     }
 

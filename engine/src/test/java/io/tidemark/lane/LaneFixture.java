@@ -6,6 +6,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.testkit.world.NodeProgram;
@@ -195,7 +196,7 @@ final class LaneFixture {
     opened.onOpen(
         lane -> {
           host.loop().every(APPEND_PERIOD, () -> append(host, lane));
-          host.loop().every(Lane.IDLE_PERIOD_MICROS, () -> check(host.self(), checkedHere, lane));
+          host.loop().every(Timing.HEARTBEAT_MICROS, () -> check(host.self(), checkedHere, lane));
         });
     return new NodeProgram.Receiver() {
       @Override

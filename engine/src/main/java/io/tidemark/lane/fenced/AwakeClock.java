@@ -1,14 +1,13 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.host.Timing;
 import io.tidemark.time.Loop;
-import io.tidemark.time.Micros;
 
 /**
  * The time that this node has been awake for. It stands still while the node's own timers are late,
  * so a node that was paused or starved does not blame the silence on others.
  */
 final class AwakeClock {
-  static final long TICK_MICROS = 50 * Micros.MILLI;
 
   private final Loop loop;
   private long tickedAtMicros;
@@ -21,7 +20,7 @@ final class AwakeClock {
   }
 
   long nowMicros() {
-    return awakeMicros + Math.min(loop.nowMicros() - tickedAtMicros, 2 * TICK_MICROS);
+    return awakeMicros + Math.min(loop.nowMicros() - tickedAtMicros, 2 * Timing.TICK_MICROS);
   }
 
   /** About now, and greater at each call. */

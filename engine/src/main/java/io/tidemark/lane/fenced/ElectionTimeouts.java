@@ -1,6 +1,6 @@
 package io.tidemark.lane.fenced;
 
-import io.tidemark.lane.Lane;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.time.SilenceLimit;
 
@@ -12,10 +12,9 @@ final class ElectionTimeouts {
   private static final int NOBODY = -1;
   private static final int FREE_ELECTIONS = 2;
   private static final int MAX_DOUBLINGS = 3;
-  private static final long MAX_BACKOFF_DECAY_MICROS = 5 * Micros.SECOND;
 
   private final AwakeClock clock;
-  private final SilenceLimit leaderSilence = new SilenceLimit(Lane.IDLE_PERIOD_MICROS);
+  private final SilenceLimit leaderSilence = new SilenceLimit(Timing.HEARTBEAT_MICROS);
   private int leader = NOBODY;
   private long leaderHeardAtMicros = Micros.BEGINNING;
   private int formerLeader = NOBODY;
@@ -76,7 +75,7 @@ final class ElectionTimeouts {
 
   /** How long a leader may be silent. */
   long silenceTimeoutMicros() {
-    return stretched(400);
+    return stretched(4 * Timing.HEARTBEAT_MICROS);
   }
 
   /**
@@ -86,7 +85,7 @@ final class ElectionTimeouts {
    */
   long leaderDeadlineMicros(long awaitedEntryDueAtMicros) {
     long now = clock.nowMicros();
-    long overdueAt = awaitedEntryDueAtMicros + stretched(100);
+    long overdueAt = awaitedEntryDueAtMicros + stretched(Timing.HEARTBEAT_MICROS);
     return overdueAt < now || elections > FREE_ELECTIONS
         ? now + silenceTimeoutMicros()
         : Math.min(
@@ -96,30 +95,30 @@ final class ElectionTimeouts {
 
   /** How much longer than their round trip a message and its answer may take between holders. */
   long contactTimeoutMicros() {
-    return stretched(600);
+    return stretched(2 * Timing.ROUND_TRIP_MICROS);
   }
 
   /** How long a leader waits for an entry to be committed. */
   long commitTimeoutMicros() {
-    return stretched(3_000);
+    return stretched(2 * Timing.SILENCE_MICROS);
   }
 
   /** How far a home node may lag, beyond its round trip, and still count as well. */
   long homeLagMicros() {
-    return stretched(300);
+    return stretched(Timing.ROUND_TRIP_MICROS);
   }
 
   /** How long it must be well before it gets its lane back. */
   long probationMicros() {
-    return stretched(500);
+    return stretched(Timing.RETRY_MICROS);
   }
 
   /** So long without an election cancels one, or a node that fails often would slow takeovers. */
   private long backoffDecayMicros() {
-    return Math.min(MAX_BACKOFF_DECAY_MICROS, 4 * silenceTimeoutMicros());
+    return Math.min(Timing.EXPIRY_MICROS, 4 * silenceTimeoutMicros());
   }
 
-  private long stretched(long millis) {
-    return millis * Micros.MILLI << Math.max(0, elections - FREE_ELECTIONS);
+  private long stretched(long micros) {
+    return micros << Math.max(0, elections - FREE_ELECTIONS);
   }
 }

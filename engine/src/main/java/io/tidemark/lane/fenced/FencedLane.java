@@ -6,6 +6,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.ReplacedException;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
@@ -32,26 +33,24 @@ import org.slf4j.LoggerFactory;
  */
 final class FencedLane implements Lane {
   private static final Logger LOG = LoggerFactory.getLogger(FencedLane.class);
-  private static final long REPORT_PERIOD_MICROS = 150 * Micros.MILLI;
-  private static final long WARN_PERIOD_MICROS = 10 * Micros.SECOND;
+  private static final long REPORT_PERIOD_MICROS = Timing.ROUND_TRIP_MICROS / 2;
 
   /** A learner stays one for this long after the leader's last message. */
-  private static final long INVITED_FOR_MICROS = 2 * Micros.SECOND;
+  private static final long INVITED_FOR_MICROS = Timing.FAILOVER_MICROS;
 
   /** A node that is no voter gets reports for this long after its own last message. */
-  private static final long REPORT_TO_NON_VOTER_MICROS = Micros.SECOND;
+  private static final long REPORT_TO_NON_VOTER_MICROS = Timing.REFRESH_MICROS;
 
   /**
    * A follower reports that it is leaderless up to this early, so that the report arrives in time.
    */
-  private static final long MAX_NOTICE_MICROS = 80 * Micros.MILLI;
-
-  private static final long SEARCH_AFTER_MICROS = Micros.SECOND;
+  private static final long MAX_NOTICE_MICROS = 4 * Timing.BATCH_MICROS;
 
   /** Changes that can wait do not begin while the frontier is this close to a window's end. */
-  private static final long BEFORE_WINDOW_END_MICROS = 400 * Micros.MILLI;
+  private static final long BEFORE_WINDOW_END_MICROS =
+      Timing.ROUND_TRIP_MICROS + Timing.HEARTBEAT_MICROS;
 
-  private static final long AFTER_WINDOW_END_MICROS = 250 * Micros.MILLI;
+  private static final long AFTER_WINDOW_END_MICROS = Timing.ROUND_TRIP_MICROS - Timing.TICK_MICROS;
 
   /** What all of a node's lanes have in common. */
   record Shared(
@@ -273,7 +272,7 @@ final class FencedLane implements Lane {
   @Override
   public boolean isCutOff() {
     return role instanceof LaneLeader leader
-        && !leader.hearsQuorum(REPORT_PERIOD_MICROS + AwakeClock.TICK_MICROS);
+        && !leader.hearsQuorum(REPORT_PERIOD_MICROS + Timing.TICK_MICROS);
   }
 
   @Override
@@ -394,7 +393,7 @@ final class FencedLane implements Lane {
   /** A takeover does not wait for the next tick. */
   private void settleAt(long timeMicros) {
     long left = timeMicros - clock.nowMicros();
-    if (left > 0 && left < AwakeClock.TICK_MICROS) {
+    if (left > 0 && left < Timing.TICK_MICROS) {
       host.loop().schedule(left, this::settle);
     }
   }
@@ -467,7 +466,7 @@ final class FencedLane implements Lane {
       discovery.foundIfNew(shared.blankCopy());
       discovery.askUnanswered(REPORT_PERIOD_MICROS);
     }
-    if (clock.nowMicros() - leaderSeenAtMicros > SEARCH_AFTER_MICROS) {
+    if (clock.nowMicros() - leaderSeenAtMicros > Timing.REFRESH_MICROS) {
       discovery.search();
     }
   }
@@ -847,9 +846,9 @@ final class FencedLane implements Lane {
 
   private void warnIfStranded() {
     if (!stranded()) {
-      warnAtMicros = clock.nowMicros() + 2 * Micros.SECOND;
+      warnAtMicros = clock.nowMicros() + Timing.FAILOVER_MICROS;
     } else if (clock.nowMicros() >= warnAtMicros) {
-      warnAtMicros = clock.nowMicros() + WARN_PERIOD_MICROS;
+      warnAtMicros = clock.nowMicros() + Timing.GIVE_UP_MICROS;
       LOG.error(
           "Lane {} has lost most of its disks and stays stopped, so finals wait. Bring one of those disks back, or see 'tidemark members remove --help'.",
           name());

@@ -6,10 +6,10 @@ import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
 import io.tidemark.lane.store.LaneStore;
-import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -28,8 +28,6 @@ import java.util.stream.Stream;
 
 /** A node's lane copies. All of it runs on the node's loop. */
 public final class FencedLanes implements Lanes {
-  private static final long HAND_OVER_LIMIT_MICROS = 3 * Micros.SECOND;
-  private static final long HAND_OVER_POLL_MICROS = 10 * Micros.MILLI;
 
   private final Host host;
   private final LaneStore store;
@@ -67,7 +65,7 @@ public final class FencedLanes implements Lanes {
             host, store, clock, passedMicros, available, defers, polls, directory);
     home = open(host.self());
     followLayout();
-    host.loop().every(AwakeClock.TICK_MICROS, this::tick);
+    host.loop().every(Timing.TICK_MICROS, this::tick);
   }
 
   @Override
@@ -210,7 +208,7 @@ public final class FencedLanes implements Lanes {
   public void handOver(Runnable done) {
     stopping = true;
     List.copyOf(byNumber.values()).forEach(FencedLane::prepareToStop);
-    awaitHandOver(host.loop().nowMicros() + HAND_OVER_LIMIT_MICROS, done);
+    awaitHandOver(host.loop().nowMicros() + 2 * Timing.SILENCE_MICROS, done);
   }
 
   private void awaitHandOver(long deadlineMicros, Runnable done) {
@@ -219,7 +217,7 @@ public final class FencedLanes implements Lanes {
         || byNumber.values().stream().allMatch(FencedLane::isHandedOver)) {
       done.run();
     } else {
-      host.loop().schedule(HAND_OVER_POLL_MICROS, () -> awaitHandOver(deadlineMicros, done));
+      host.loop().schedule(Timing.BATCH_MICROS / 2, () -> awaitHandOver(deadlineMicros, done));
     }
   }
 

@@ -1,8 +1,8 @@
 package io.tidemark.lane.fenced;
 
 import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Timing;
 import io.tidemark.host.Tuning;
-import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.store.LaneLog;
 import io.tidemark.lane.store.TermEnd;
@@ -19,8 +19,7 @@ final class FollowerReplicator {
   /** Counted for each message, so that small ones fill the window too. */
   private static final int MESSAGE_BYTES = 4 << 10;
 
-  private static final long PROBE_AFTER_MICROS =
-      Lane.IDLE_PERIOD_MICROS + AwakeClock.TICK_MICROS / 2;
+  private static final long PROBE_AFTER_MICROS = Timing.HEARTBEAT_MICROS + Timing.TICK_MICROS / 2;
 
   private record Sent(long upTo, int bytes) {}
 

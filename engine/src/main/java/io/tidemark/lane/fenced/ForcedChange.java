@@ -2,6 +2,7 @@ package io.tidemark.lane.fenced;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.Lane.Loss;
 import io.tidemark.lane.fenced.MembershipPolls.Poll;
 import io.tidemark.time.Micros;
@@ -28,7 +29,7 @@ final class ForcedChange {
   private static final Logger LOG = LoggerFactory.getLogger(ForcedChange.class);
 
   /** A node that answers within this time is running, whatever has become of its earlier disk. */
-  private static final long RUNNING_MICROS = Micros.SECOND;
+  private static final long RUNNING_MICROS = Timing.REFRESH_MICROS;
 
   /**
    * An operator's acceptance of a loss, at the lane's forcer. It lapses if the lane needs no force.

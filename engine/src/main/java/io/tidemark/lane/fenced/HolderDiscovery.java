@@ -3,14 +3,12 @@ package io.tidemark.lane.fenced;
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Host;
-import io.tidemark.time.Micros;
+import io.tidemark.host.Timing;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Finds out, by hellos, which nodes hold a lane; and founds the lane if none ever did. */
 final class HolderDiscovery {
-  private static final long SEARCH_PERIOD_MICROS = Micros.SECOND;
-  private static final long IDLE_PERIOD_MICROS = 5 * Micros.SECOND;
 
   private final Host host;
   private final LaneHolders holders;
@@ -31,12 +29,12 @@ final class HolderDiscovery {
 
   /** For one that hears from no leader: the lane may have moved on without it. */
   void search() {
-    ask(everyLead(), SEARCH_PERIOD_MICROS);
+    ask(everyLead(), Timing.REFRESH_MICROS);
   }
 
   /** For a former holder, which keeps its copy until the present holders have all of it. */
   void keepTrack() {
-    ask(everyLead(), IDLE_PERIOD_MICROS);
+    ask(everyLead(), Timing.EXPIRY_MICROS);
   }
 
   /**

@@ -4,7 +4,7 @@ import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
-import io.tidemark.time.Micros;
+import io.tidemark.host.Timing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,11 +24,6 @@ import org.slf4j.LoggerFactory;
  */
 final class HolderPlacement {
   private static final Logger LOG = LoggerFactory.getLogger(HolderPlacement.class);
-
-  /** A node that ignores an invitation for this long is passed over for the next in line. */
-  private static final long INVITATION_MICROS = 1_500 * Micros.MILLI;
-
-  private static final long PROBE_PERIOD_MICROS = 500 * Micros.MILLI;
 
   /** A node that answers for so many times {@code away_after} is back, whatever gossip says. */
   private static final int STEADY_ABSENCES = 4;
@@ -141,7 +136,7 @@ final class HolderPlacement {
   private void probe(List<Integer> usual) {
     for (int node : usual) {
       if (!holders.configuration().hasVoter(node)
-          && holders.peer(node).sinceOwnHelloMicros() > PROBE_PERIOD_MICROS) {
+          && holders.peer(node).sinceOwnHelloMicros() > Timing.RETRY_MICROS) {
         holders.peer(node).sendHello(LaneMessageHeader.Kind.HELLO);
       }
     }
@@ -184,7 +179,7 @@ final class HolderPlacement {
   }
 
   private boolean ignoresInvitations(int node) {
-    return holders.peer(node).unansweredForMicros() > INVITATION_MICROS;
+    return holders.peer(node).unansweredForMicros() > Timing.SILENCE_MICROS;
   }
 
   private boolean isInTouch(int node) {

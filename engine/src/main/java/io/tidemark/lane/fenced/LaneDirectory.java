@@ -6,6 +6,7 @@ import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Host;
 import io.tidemark.host.StateFile;
 import io.tidemark.host.StateSaver;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.fenced.MembershipPolls.Poll;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -86,8 +87,7 @@ final class LaneDirectory {
     wasDamaged = saved.isEmpty() && host.disk().exists(FILE.path());
     known = saved.orElseGet(TreeMap::new);
     nextLane = host.self();
-    host.loop()
-        .every(MembershipPolls.PERIOD_MICROS + AwakeClock.TICK_MICROS, this::askAboutNextLanes);
+    host.loop().every(Timing.ROUND_TRIP_MICROS + Timing.TICK_MICROS, this::askAboutNextLanes);
   }
 
   LaneMembership get(int lane) {

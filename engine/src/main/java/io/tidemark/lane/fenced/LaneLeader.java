@@ -3,6 +3,7 @@ package io.tidemark.lane.fenced;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.time.Micros;
@@ -15,7 +16,7 @@ import java.util.function.Predicate;
 /** One term of leading: appends, counts acknowledgements, changes holders, knows when to stop. */
 final class LaneLeader implements LaneRole {
   /** An entry that came this long after the last is likely to be left alone for as long. */
-  private static final long IDLE_GAP_MICROS = 50 * Micros.MILLI;
+  private static final long IDLE_GAP_MICROS = Timing.HEARTBEAT_MICROS / 2;
 
   private final Host host;
   private final LaneReplica replica;

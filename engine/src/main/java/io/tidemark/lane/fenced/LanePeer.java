@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.host.Timing;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireWriter;
@@ -10,10 +11,6 @@ import io.tidemark.wire.WireWriter;
  * believed. Messages also echo the receiver's time, which measures the link.
  */
 final class LanePeer {
-  /** After so long without a message to it, its earlier silence is no longer held against it. */
-  private static final long SILENCE_EXPIRY_MICROS = 5 * Micros.SECOND;
-
-  private static final long STEADY_MICROS = 1_500 * Micros.MILLI;
 
   final int node;
   private final LaneHolders holders;
@@ -188,7 +185,7 @@ final class LanePeer {
 
   /** For how long it has been answering without a break. */
   long steadyForMicros() {
-    return silenceMicros() > STEADY_MICROS ? 0 : answeredAtMicros - steadySinceMicros;
+    return silenceMicros() > Timing.SILENCE_MICROS ? 0 : answeredAtMicros - steadySinceMicros;
   }
 
   long sinceHeardMicros() {
@@ -209,11 +206,12 @@ final class LanePeer {
   }
 
   private boolean isSilenceExpired() {
-    return Math.min(sinceOwnReportMicros(), sinceOwnHelloMicros()) > SILENCE_EXPIRY_MICROS;
+    return Math.min(sinceOwnReportMicros(), sinceOwnHelloMicros()) > Timing.EXPIRY_MICROS;
   }
 
   private void noteAnswer() {
-    steadySinceMicros = silenceMicros() > STEADY_MICROS ? clock.nowMicros() : steadySinceMicros;
+    steadySinceMicros =
+        silenceMicros() > Timing.SILENCE_MICROS ? clock.nowMicros() : steadySinceMicros;
     answeredAtMicros = clock.nowMicros();
     unansweredSinceMicros = Micros.NEVER;
   }

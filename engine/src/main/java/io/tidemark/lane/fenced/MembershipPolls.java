@@ -1,6 +1,7 @@
 package io.tidemark.lane.fenced;
 
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,8 +11,6 @@ import java.util.Map;
  * some moment. Each poll has a nonce of its own, so no earlier answer can pass for one of its.
  */
 final class MembershipPolls {
-  /** A poll asks one node at most this often. */
-  static final long PERIOD_MICROS = 300 * Micros.MILLI;
 
   private final Host host;
   private final AwakeClock clock;
@@ -57,8 +56,8 @@ final class MembershipPolls {
     }
 
     /**
-     * May be called at any rate. From the second time on, the question also goes through each other
-     * member in turn, in case the link is broken.
+     * May be called at any rate, and asks once in a round trip. From the second time on, the
+     * question also goes through each other member in turn, in case the link is broken.
      */
     void ask(int node) {
       ask(node, LaneMembership.NONE);
@@ -69,7 +68,7 @@ final class MembershipPolls {
       Asked before = asked.getOrDefault(node, new Asked(0, Micros.BEGINNING));
       if (node == host.self()
           || !host.layout().isMember(node)
-          || clock.nowMicros() - before.atMicros() < PERIOD_MICROS) {
+          || clock.nowMicros() - before.atMicros() < Timing.ROUND_TRIP_MICROS) {
         return;
       }
       asked.put(node, new Asked(before.times() + 1, clock.nowMicros()));

@@ -1,5 +1,6 @@
 package io.tidemark.owner.answers;
 
+import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.pairs.WindowJoin;
 import io.tidemark.owner.state.PartitionState;
@@ -11,7 +12,6 @@ import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.time.Loop;
-import io.tidemark.time.Micros;
 import io.tidemark.window.WindowTotals;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,7 +24,7 @@ import java.util.Map;
  * one asks.
  */
 final class ChangeAnswers {
-  private static final long PAUSE_MICROS = 40 * Micros.MILLI;
+  private static final long PAUSE_MICROS = 2 * Timing.BATCH_MICROS;
 
   /** Pairs are counted afresh for each answer, so busy windows are told less often. */
   private static final long PAUSE_MICROS_PER_PAGE = 500;
@@ -160,7 +160,7 @@ final class ChangeAnswers {
     Map.Entry<Long, WindowState> lastFull =
         state.windows.lowerEntry(state.totalsFinalBeforeMicros());
     int pages = query.withPairs() && lastFull != null ? lastFull.getValue().pages.size() : 0;
-    return Math.min(Micros.SECOND, PAUSE_MICROS + pages * PAUSE_MICROS_PER_PAGE);
+    return Math.min(Timing.REFRESH_MICROS, PAUSE_MICROS + pages * PAUSE_MICROS_PER_PAGE);
   }
 
   private long tick() {

@@ -1,5 +1,6 @@
 package io.tidemark.owner.state;
 
+import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.ArchiveGaps;
 import io.tidemark.owner.archive.ArchiveWriter;
 import io.tidemark.owner.archive.EventPage;
@@ -13,7 +14,7 @@ import java.util.List;
  */
 public final class MemoryEvictor {
   /** Most resends and most reads come within this, and then need no disk. */
-  private static final long LINGER_MICROS = 3 * Micros.SECOND;
+  private static final long LINGER_MICROS = Timing.FAILOVER_MICROS + Timing.REFRESH_MICROS;
 
   private static final int MIN_PAGES_AT_ONCE = 6;
   private static final int MAX_PAGES_AT_ONCE = 512;
@@ -155,7 +156,7 @@ public final class MemoryEvictor {
   }
 
   private void retryLater() {
-    retryAtMicros = context.loop.nowMicros() + Micros.SECOND;
+    retryAtMicros = context.loop.nowMicros() + Timing.REFRESH_MICROS;
   }
 
   public static ShardMemoryUsage usageOf(PartitionState state) {

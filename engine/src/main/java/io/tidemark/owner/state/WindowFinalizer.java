@@ -1,5 +1,6 @@
 package io.tidemark.owner.state;
 
+import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.ArchiveWriter;
 import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.archive.PageView;
@@ -154,8 +155,8 @@ public final class WindowFinalizer {
           state.partition);
     }
     diskFull = true;
-    retryAtMicros = loop.nowMicros() + Micros.SECOND;
-    loop.schedule(Micros.SECOND, onProgress);
+    retryAtMicros = loop.nowMicros() + Timing.REFRESH_MICROS;
+    loop.schedule(Timing.REFRESH_MICROS, onProgress);
   }
 
   private ResultBlock block(long window, byte[] bytes) {

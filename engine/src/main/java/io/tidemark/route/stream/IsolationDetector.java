@@ -2,7 +2,7 @@ package io.tidemark.route.stream;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
-import io.tidemark.lane.Lane;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import java.util.stream.IntStream;
 
@@ -13,14 +13,14 @@ import java.util.stream.IntStream;
  * had before have what it missed in their backlogs, so it waits for those.
  */
 final class IsolationDetector {
-  /** Lanes alone bring a message from another region in every {@link Lane#IDLE_PERIOD_MICROS}. */
-  private static final long LOST_AFTER_MICROS = 3 * Lane.IDLE_PERIOD_MICROS / 2;
+  /** Lanes alone bring a message from another region in every {@link Timing#HEARTBEAT_MICROS}. */
+  private static final long LOST_AFTER_MICROS = 3 * Timing.HEARTBEAT_MICROS / 2;
 
   /** After a break of more than this, connections and streams take about as long to come back. */
-  private static final long RECONNECT_MICROS = 2 * Micros.SECOND;
+  private static final long RECONNECT_MICROS = Timing.FAILOVER_MICROS;
 
   /** Few cuts that heal by themselves last longer. */
-  private static final long GONE_AFTER_MICROS = 15 * Micros.SECOND;
+  private static final long GONE_AFTER_MICROS = 3 * Timing.EXPIRY_MICROS;
 
   /** With fewer regions, the silence of all others may be the failure of just one. */
   private static final int MIN_REGIONS = 3;

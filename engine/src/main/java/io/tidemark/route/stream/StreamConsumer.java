@@ -2,6 +2,7 @@ package io.tidemark.route.stream;
 
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.time.Alarm;
 import io.tidemark.time.Micros;
@@ -23,21 +24,18 @@ public final class StreamConsumer {
    * has been punctual until then, the next server is asked sooner: see {@link
    * StreamReceiver#overdueAt}.
    */
-  public static final long TIMEOUT_MICROS = 350 * Micros.MILLI;
+  public static final long TIMEOUT_MICROS = Timing.ROUND_TRIP_MICROS + Timing.TICK_MICROS;
 
-  private static final long SILENT_AFTER_MICROS = 800 * Micros.MILLI;
+  private static final long SILENT_AFTER_MICROS = Timing.RETRY_MICROS + Timing.ROUND_TRIP_MICROS;
 
   /** In real time, whatever the pace: a stand-in costs a connection and a copy of every event. */
-  private static final long PROBATION_MICROS = 1_500 * Micros.MILLI;
+  private static final long PROBATION_MICROS = Timing.SILENCE_MICROS;
 
   /** A stream whose frontier is this close to the best one's is as good. */
-  private static final long NEAR_MICROS = 250 * Micros.MILLI;
-
-  /** How often the order of the servers is looked at while a stream does well. */
-  private static final long RANK_PERIOD_MICROS = Micros.SECOND;
+  private static final long NEAR_MICROS = Timing.ROUND_TRIP_MICROS - Timing.TICK_MICROS;
 
   /** While two servers answer and both are late, a stand-in is tried for at least this long. */
-  private static final long MIN_TRIAL_MICROS = 3 * Micros.SECOND;
+  private static final long MIN_TRIAL_MICROS = 2 * Timing.SILENCE_MICROS;
 
   private static final int MAX_DOUBLINGS = 5;
 
@@ -222,7 +220,7 @@ public final class StreamConsumer {
     if (closed) {
       return;
     }
-    if (primary == null || nowMicros - rankedAtMicros > RANK_PERIOD_MICROS && !isCatchingUp()) {
+    if (primary == null || nowMicros - rankedAtMicros > Timing.REFRESH_MICROS && !isCatchingUp()) {
       rankServers(nowMicros);
     }
     long overdueAt = Micros.BEGINNING;
@@ -239,7 +237,7 @@ public final class StreamConsumer {
     }
     if (nowMicros < overdueAt) {
       settle(nowMicros);
-      if (overdueAt - nowMicros < StreamMultiplexer.REVIEW_PERIOD_MICROS) {
+      if (overdueAt - nowMicros < Timing.TICK_MICROS) {
         overdue.ringBy(overdueAt);
       }
     } else {

@@ -2,7 +2,7 @@ package io.tidemark.route.stream;
 
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
-import io.tidemark.time.Micros;
+import io.tidemark.host.Timing;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -27,10 +27,8 @@ public final class StreamMultiplexer {
   static final int CLOSING = 5;
   static final int KEEP_ALIVE = 6;
 
-  static final long REVIEW_PERIOD_MICROS = 50 * Micros.MILLI;
-
   /** Well within the time after which the transport closes a connection that carries nothing. */
-  private static final long KEEP_ALIVE_PERIOD_MICROS = 3 * Micros.SECOND;
+  private static final long KEEP_ALIVE_PERIOD_MICROS = 3 * Timing.REFRESH_MICROS;
 
   /**
    * How many messages may be on the way to one node, on all its streams together. A message costs
@@ -65,7 +63,7 @@ public final class StreamMultiplexer {
     this.server = server;
     isolation = new IsolationDetector(host);
     reviewedAtMicros = host.loop().nowMicros();
-    host.loop().every(REVIEW_PERIOD_MICROS, this::review);
+    host.loop().every(Timing.TICK_MICROS, this::review);
     host.loop().every(KEEP_ALIVE_PERIOD_MICROS, this::keepStandInsConnected);
   }
 
@@ -176,7 +174,7 @@ public final class StreamMultiplexer {
   private void review() {
     long now = host.loop().nowMicros();
     // If this node was the one that stood still, what waits in its sockets gets a turn first.
-    skipped = !skipped && now - reviewedAtMicros > 2 * REVIEW_PERIOD_MICROS;
+    skipped = !skipped && now - reviewedAtMicros > 2 * Timing.TICK_MICROS;
     reviewedAtMicros = now;
     for (StreamConsumer consumer : consumers) {
       if (!skipped) {

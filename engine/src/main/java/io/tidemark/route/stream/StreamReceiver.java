@@ -1,7 +1,7 @@
 package io.tidemark.route.stream;
 
 import io.tidemark.host.Host;
-import io.tidemark.lane.Lane;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.time.Micros;
 import io.tidemark.time.SilenceLimit;
@@ -14,13 +14,12 @@ import io.tidemark.wire.WireWriter;
  * makes a frontier proof that the events before it have arrived.
  */
 final class StreamReceiver {
-  private static final long CREDIT_PERIOD_MICROS = Micros.SECOND;
 
   /** Credit also asks the server of a silent stream whether it still has it. */
-  static final long PROBE_PERIOD_MICROS = 500 * Micros.MILLI;
+  static final long PROBE_PERIOD_MICROS = Timing.RETRY_MICROS;
 
   /** A limit is worth a message of its own only once the stream is this close to it. */
-  private static final long NEAR_LIMIT_MICROS = 1_500 * Micros.MILLI;
+  private static final long NEAR_LIMIT_MICROS = Timing.REFRESH_MICROS + Timing.RETRY_MICROS;
 
   private final Host host;
   private final StreamMultiplexer streams;
@@ -30,7 +29,7 @@ final class StreamReceiver {
   private final long stream;
   private final long windowBytes;
 
-  private final SilenceLimit silenceLimit = new SilenceLimit(Lane.IDLE_PERIOD_MICROS);
+  private final SilenceLimit silenceLimit = new SilenceLimit(Timing.HEARTBEAT_MICROS);
 
   private int opening;
   private long expected;
@@ -151,7 +150,7 @@ final class StreamReceiver {
     if (now - creditedAtMicros
             >= (silenceMicros(now) > PROBE_PERIOD_MICROS
                 ? PROBE_PERIOD_MICROS
-                : CREDIT_PERIOD_MICROS)
+                : Timing.REFRESH_MICROS)
         || next.bytes() - credit.bytes() >= windowBytes / 2
         || isShortOfMessages()
         || next.limitMicros() > credit.limitMicros()

@@ -2,14 +2,13 @@ package io.tidemark.route.stream;
 
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireWriter;
 import java.util.Arrays;
 
 /** The sending end of a stream. It numbers its messages, so that the consumer can see any gap. */
 public final class StreamSender {
-  /** A consumer that has been silent for this long is gone, and not just behind a backlog. */
-  private static final long LIFE_MICROS = 10 * Micros.SECOND;
 
   /** What fills a sender. */
   public interface Producer {
@@ -124,7 +123,7 @@ public final class StreamSender {
   }
 
   boolean isAbandoned(long nowMicros) {
-    return ended || nowMicros - creditedAtMicros > LIFE_MICROS;
+    return ended || nowMicros - creditedAtMicros > Timing.GIVE_UP_MICROS;
   }
 
   void close() {
