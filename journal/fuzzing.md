@@ -22,7 +22,8 @@ lies behind good checksums may halt a node by an error that names the trouble. A
 | `pair-cursor` | `PairCursor` | 2,000,000 |
 | `cluster-file` | the TOML file, and its layout | 845,368 |
 | `workload` | workload files | 721,210 |
-| all | | 15,408,288 |
+| `history` | history's messages, indexes and coverage; copied blocks get right checksums, and are read back | 2,000,000 |
+| all | | 17,408,288 |
 
 The counts add up several runs with fixes between them. `peer-messages` found its last bug
 after some 50,000 inputs, so it is the one that a longer run should go to. Most inputs went to the pure decoders, which found nothing:

@@ -3,6 +3,7 @@ package io.tidemark.history;
 import io.tidemark.history.Message.Inventory;
 import io.tidemark.history.Message.LaneStart;
 import io.tidemark.history.SeriesPolicy.Want;
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -130,50 +131,52 @@ final class Series {
     }
   }
 
-  /** Those that free room come before those that need some. */
+  /** Those that free room come before those that need some. Tidying follows each. */
   private Optional<Chore> nextChore() {
     long keptFromMicros = policy.keptFromMicros();
     if (catalog.mayExpire(keptFromMicros)) {
-      return Optional.of(() -> tidyAfter(() -> catalog.expire(keptFromMicros)));
+      return Optional.of(() -> catalog.expire(keptFromMicros));
     }
     Ranges releasable = policy.releasable(sources);
     if (!releasable.isEmpty()) {
-      return Optional.of(() -> tidyAfter(() -> release(releasable)));
+      return Optional.of(() -> release(releasable));
     }
     Optional<Boundary> removal =
         policy.wants().isEmpty() ? Optional.empty() : policy.removal(sources, ownLanes.get());
     if (removal.isPresent()) {
-      return Optional.of(() -> tidyAfter(() -> giveUpBefore(removal.get())));
+      return Optional.of(() -> giveUpBefore(removal.get()));
     }
     if (!catalog.damaged().isEmpty() && !context.conditions().isDiskFull().getAsBoolean()) {
-      return Optional.of(() -> tidyAfter(this::mend));
+      return Optional.of(this::mend);
     }
-    return catalog.needsTidying() ? Optional.of(catalog::tidy) : Optional.empty();
+    return catalog.needsTidying() ? Optional.of(() -> {}) : Optional.empty();
   }
 
   private void start(Chore chore) {
     nextChoreAtMicros = Micros.NEVER;
-    Worker.Job<Chore> job =
-        () -> {
-          chore.run();
-          return chore;
-        };
     context
         .writer()
-        .attempt(
-            job,
-            done -> {
-              nextChoreAtMicros = context.nowMicros();
-              advance();
+        .submit(
+            () -> {
+              boolean isDone = tryTo(chore);
+              return tryTo(catalog::tidy) && isDone;
             },
-            failure -> nextChoreAtMicros = context.nowMicros() + Worker.RETRY_MICROS);
+            succeeded -> {
+              nextChoreAtMicros = context.nowMicros() + (succeeded ? 0 : Worker.RETRY_MICROS);
+              advance();
+            });
   }
 
   // These run in jobs.
 
-  private void tidyAfter(Chore chore) throws IOException {
-    chore.run();
-    catalog.tidy();
+  /** A chore that fails must hold up neither the tidying, which frees room, nor other series. */
+  private static boolean tryTo(Chore chore) throws IOException {
+    try {
+      chore.run();
+      return true;
+    } catch (DiskUnavailableException e) {
+      return false;
+    }
   }
 
   private void release(Ranges safeElsewhere) throws IOException {

@@ -2,6 +2,7 @@ package io.tidemark.fuzz;
 
 import com.sun.management.ThreadMXBean;
 import io.tidemark.client.ClientReplies;
+import io.tidemark.history.HistoryDecoders;
 import io.tidemark.server.runtime.ClusterFiles;
 import io.tidemark.server.transport.PeerPort;
 import java.lang.management.ManagementFactory;
@@ -26,6 +27,7 @@ public final class Fuzz {
           new Listed("journal", 30, DataFolder::journal),
           new Listed("archive", 30, DataFolder::archive),
           new Listed("peer-port", 100, PeerPort::new),
+          new Listed("history", 100, HistoryDecoders::new),
           new Listed("cluster-file", 50, ClusterFiles::new),
           new Listed("workload", 50, Codecs::workload),
           new Listed("directory", 100, Codecs::directory),
