@@ -152,6 +152,11 @@ public final class Catalog {
     return appended;
   }
 
+  /** As {@link HistoryWriter#writeBack}. It costs half of a {@link #sync}, and promises nothing. */
+  public synchronized void writeBack() throws IOException {
+    active.writer(coverage.end()).writeBack();
+  }
+
   /** Makes all up to the end durable. What a start has found is not, until this is called. */
   public synchronized void sync() throws IOException {
     active.sync(coverage.end());

@@ -1,6 +1,7 @@
 package io.tidemark.history;
 
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
 import java.util.function.Supplier;
 
@@ -10,13 +11,23 @@ import java.util.function.Supplier;
  * @param writer runs the jobs that change files
  * @param throttle limits the copying of old history to {@code copy_mb_per_s}
  */
-record Context(
-    Host host, Supplier<NodeConditions> node, Timing timing, Worker writer, Throttle throttle) {
+record Context(Host host, Supplier<NodeConditions> node, Worker writer, Throttle throttle) {
+  /** How long a peer may take to answer, beside the time on the wire. */
+  static final long ANSWER_MICROS = 2 * Timing.RETRY_MICROS;
+
   NodeConditions conditions() {
     return node.get();
   }
 
+  boolean isDiskFull() {
+    return conditions().isDiskFull().getAsBoolean();
+  }
+
   long nowMicros() {
     return host.loop().nowMicros();
+  }
+
+  long paced(long micros) {
+    return host.layout().settings().paced(micros);
   }
 }

@@ -9,6 +9,7 @@ import io.tidemark.history.Sources.Offer;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import java.io.IOException;
@@ -125,8 +126,7 @@ final class Copier {
 
   /** A draft is finished first, at the urgency of whatever waits for it. */
   private Optional<Plan> plan() {
-    List<Want> wants =
-        context.conditions().isDiskFull().getAsBoolean() ? List.of() : policy.wants();
+    List<Want> wants = context.isDiskFull() ? List.of() : policy.wants();
     if (draft.isPresent() && (wants.isEmpty() || !catalog.coverage().admits(draft.get().piece()))) {
       dropDraft();
     }
@@ -145,7 +145,7 @@ final class Copier {
     if (!want.isRecent()) {
       return Urgency.OLD;
     }
-    long roundMicros = context.timing().surveyMicros() + context.timing().answerMicros();
+    long roundMicros = context.paced(Timing.RETRY_MICROS + Context.ANSWER_MICROS);
     return sources.isOnlyOfferSince(offer, context.nowMicros() - roundMicros)
         ? Urgency.LAST_COPY
         : Urgency.RECENT;
@@ -168,7 +168,7 @@ final class Copier {
     long extraBytes =
         (plan.urgency().speed - 1L) * host.tuning().get(SizeLimit.HISTORY_REPLY_BYTES);
     long usual =
-        context.timing().answerMicros()
+        context.paced(Context.ANSWER_MICROS)
             + 2 * sources.roundTripMicros(plan.source())
             + extraBytes * Micros.SECOND / recentBytesPerSecond();
     return Math.max(usual, Math.min(MAX_PATIENCE * usual, 2 * lastAnswerMicros));
@@ -239,7 +239,8 @@ final class Copier {
     switch (outcome.verdict()) {
       case TAKEN -> host.counters().add(catalog.id().kind().bytesCopied, excerpt.storedBytes());
       case REFUSED -> sources.failed(source.node(), source.range());
-      case UNWRITTEN -> state = new Resting(context.nowMicros() + context.timing().answerMicros());
+      case UNWRITTEN ->
+          state = new Resting(context.nowMicros() + context.paced(Context.ANSWER_MICROS));
     }
     onWritten.run();
   }

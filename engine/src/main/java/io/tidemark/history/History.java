@@ -9,6 +9,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Network;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
@@ -54,8 +55,7 @@ public final class History {
             host.layout().settings().copyBytesPerSecond() * megabyte >> 20,
             () -> host.counters().add(Counter.COPY_THROTTLE_WAITS, 1));
     Worker writer = host.worker("history-writes", host.loop());
-    Timing timing = Timing.of(host.layout().settings());
-    context = new Context(host, () -> conditions, timing, writer, throttle);
+    context = new Context(host, () -> conditions, writer, throttle);
   }
 
   /** Opens every catalog on the disk. It blocks. */
@@ -96,7 +96,7 @@ public final class History {
   /** Begins to copy, to scrub and to delete. */
   public void start(NodeConditions conditionsOfNode) {
     conditions = conditionsOfNode;
-    host.loop().every(context.timing().tickMicros(), this::tick);
+    host.loop().every(context.paced(Timing.HEARTBEAT_MICROS), this::tick);
     new Scrubber(host, reader, catalogs.values()).beginPass();
   }
 
@@ -228,9 +228,7 @@ public final class History {
    */
   private Optional<Series> series(SeriesId id) {
     int count =
-        id.kind() == SeriesKind.LANE
-            ? host.layout().cluster().size()
-            : host.layout().settings().partitions();
+        id.kind() == SeriesKind.LANE ? host.layout().cluster().size() : host.layout().partitions();
     if (id.number() >= count || !catalogs.containsKey(id) || !rules.containsKey(id.kind())) {
       return Optional.empty();
     }

@@ -202,11 +202,18 @@ public final class HistoryWriter {
     return attachments.size();
   }
 
+  /** Has the disk take what has been written, so that a later sync has less to wait for. */
+  public void writeBack() throws IOException {
+    if (bytes() > 0) {
+      prepare().sync();
+      syncedBytes = index.bytes();
+    }
+  }
+
   /** Makes the records durable, and returns the mark that says so. */
   SyncMark sync(long sequence) throws IOException {
     if (syncedBytes < index.bytes()) {
-      prepare().sync();
-      syncedBytes = index.bytes();
+      writeBack();
     }
     return new SyncMark(sequence, written, emptyUntil, index.bytes());
   }

@@ -17,10 +17,12 @@ sealed interface Message {
     SURVEY,
     INVENTORY,
     FETCH,
-    EXCERPT
-  }
+    EXCERPT;
 
-  Type type();
+    private WireWriter writeTo(WireWriter out) {
+      return out.varint(ordinal());
+    }
+  }
 
   WireWriter writeTo(WireWriter out);
 
@@ -48,9 +50,7 @@ sealed interface Message {
   }
 
   default byte[] toBytes(SeriesId series) {
-    return writeTo(
-            series.writeTo(MessageTopic.HISTORY.message(sizeHint())).varint(type().ordinal()))
-        .toBytes();
+    return writeTo(series.writeTo(MessageTopic.HISTORY.message(sizeHint()))).toBytes();
   }
 
   default int sizeHint() {
@@ -60,13 +60,8 @@ sealed interface Message {
   /** Asks what a node has. */
   record Survey(long id) implements Message {
     @Override
-    public Type type() {
-      return Type.SURVEY;
-    }
-
-    @Override
     public WireWriter writeTo(WireWriter out) {
-      return out.int64(id);
+      return Type.SURVEY.writeTo(out).int64(id);
     }
   }
 
@@ -89,13 +84,13 @@ sealed interface Message {
       List<LaneStart> lanes)
       implements Message {
     @Override
-    public Type type() {
-      return Type.INVENTORY;
-    }
-
-    @Override
     public WireWriter writeTo(WireWriter out) {
-      out.int64(id).varint(layoutVersion).varint(epoch).int64(removedBefore);
+      Type.INVENTORY
+          .writeTo(out)
+          .int64(id)
+          .varint(layoutVersion)
+          .varint(epoch)
+          .int64(removedBefore);
       return present
           .writeTo(furthestRemoval.writeTo(out))
           .list(lanes, (to, one) -> one.writeTo(to));
@@ -143,13 +138,11 @@ sealed interface Message {
    */
   record Fetch(long id, Range range, Urgency urgency, Optional<Resume> resume) implements Message {
     @Override
-    public Type type() {
-      return Type.FETCH;
-    }
-
-    @Override
     public WireWriter writeTo(WireWriter out) {
-      range.writeTo(out.int64(id)).varint(urgency.ordinal()).bool(resume.isPresent());
+      range
+          .writeTo(Type.FETCH.writeTo(out).int64(id))
+          .varint(urgency.ordinal())
+          .bool(resume.isPresent());
       resume.ifPresent(at -> out.int64(at.revision()).varint(at.attachments()));
       return out;
     }
@@ -165,13 +158,12 @@ sealed interface Message {
   /** Some of what was asked for, newest piece first. Only the last piece may be incomplete. */
   record Excerpt(long id, long revision, List<Piece> pieces) implements Message {
     @Override
-    public Type type() {
-      return Type.EXCERPT;
-    }
-
-    @Override
     public WireWriter writeTo(WireWriter out) {
-      return out.int64(id).int64(revision).list(pieces, (to, piece) -> piece.writeTo(to));
+      return Type.EXCERPT
+          .writeTo(out)
+          .int64(id)
+          .int64(revision)
+          .list(pieces, (to, piece) -> piece.writeTo(to));
     }
 
     @Override

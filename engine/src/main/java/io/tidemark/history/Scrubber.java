@@ -3,6 +3,7 @@ package io.tidemark.history;
 import io.tidemark.history.FileIndex.Entry;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -22,9 +23,9 @@ final class Scrubber {
   /** What a block counts for at least, since small ones cost more than their bytes. */
   private static final int MIN_BLOCK_BYTES = 4 << 10;
 
-  private static final long BRISK_PAUSE_MICROS = 10 * Micros.MILLI;
-  private static final long SLOW_PAUSE_MICROS = 50 * BRISK_PAUSE_MICROS;
-  private static final long BETWEEN_PASSES_MICROS = 20 * SLOW_PAUSE_MICROS;
+  private static final long BRISK_PAUSE_MICROS = Timing.BATCH_MICROS / 2;
+  private static final long SLOW_PAUSE_MICROS = Timing.RETRY_MICROS;
+  private static final long BETWEEN_PASSES_MICROS = 10 * Timing.REFRESH_MICROS;
 
   /** In this pass, the positions before {@code until} are still to be read. */
   private record Cursor(Catalog catalog, long until) {}

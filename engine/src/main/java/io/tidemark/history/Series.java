@@ -4,6 +4,7 @@ import io.tidemark.history.Message.Inventory;
 import io.tidemark.history.Message.LaneStart;
 import io.tidemark.history.SeriesPolicy.Want;
 import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -19,6 +20,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Series {
   private static final Logger LOG = LoggerFactory.getLogger(Series.class);
+
+  /** How often a former node asks whether it may delete its files. */
+  private static final long RELEASE_SURVEY_MICROS = 2 * Timing.REFRESH_MICROS;
 
   private interface Chore {
     void run() throws IOException;
@@ -86,7 +90,7 @@ final class Series {
   /** As {@link History#prospect}. */
   String prospect() {
     Ranges wanted = policy.wanted();
-    if (context.conditions().isDiskFull().getAsBoolean()) {
+    if (context.isDiskFull()) {
       return "and its disk is too full to copy them";
     }
     if (wanted.isEmpty() && catalog.damaged().isEmpty()) {
@@ -114,14 +118,13 @@ final class Series {
 
   private void survey() {
     List<Want> wants = policy.wants();
-    Timing timing = context.timing();
     if (wants.isEmpty() && !policy.hasFilesToRelease()) {
       sources.reset();
     } else if (wants.isEmpty()) {
-      if (sources.microsSinceSurvey() >= timing.releaseSurveyMicros()) {
+      if (sources.microsSinceSurvey() >= context.paced(RELEASE_SURVEY_MICROS)) {
         sources.survey(policy.likelySources());
       }
-    } else if (sources.microsSinceSurvey() >= timing.surveyMicros()) {
+    } else if (sources.microsSinceSurvey() >= context.paced(Timing.RETRY_MICROS)) {
       if (!policy.wanted().without(sources.offered()).isEmpty()) {
         sources.search(policy.likelySources());
       } else if (wants.stream().anyMatch(Want::isRecent)) {
@@ -146,7 +149,7 @@ final class Series {
     if (removal.isPresent()) {
       return Optional.of(() -> giveUpBefore(removal.get()));
     }
-    if (!catalog.damaged().isEmpty() && !context.conditions().isDiskFull().getAsBoolean()) {
+    if (!catalog.damaged().isEmpty() && !context.isDiskFull()) {
       return Optional.of(this::mend);
     }
     return catalog.needsTidying() ? Optional.of(() -> {}) : Optional.empty();

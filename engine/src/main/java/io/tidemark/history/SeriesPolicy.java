@@ -3,6 +3,7 @@ package io.tidemark.history;
 import io.tidemark.cluster.Layout;
 import io.tidemark.history.Message.Inventory;
 import io.tidemark.history.Message.LaneStart;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,6 +18,9 @@ import java.util.stream.Stream;
  * and when the files may be deleted. It does none of these things. It belongs to the node's loop.
  */
 final class SeriesPolicy {
+  /** A reader that was turned away asks again well within this time, or has gone. */
+  private static final long AWAITED_MICROS = 3 * Timing.REFRESH_MICROS;
+
   /** Why a node has some of a series, which decides how much of it the node must have. */
   enum Duty {
     /** The layout names it. It must have everything. */
@@ -105,7 +109,7 @@ final class SeriesPolicy {
 
   /** The range that a reader waits for. It is empty if none does. */
   Range awaited() {
-    boolean isFresh = context.nowMicros() - awaited.atMicros() < context.timing().awaitedMicros();
+    boolean isFresh = context.nowMicros() - awaited.atMicros() < context.paced(AWAITED_MICROS);
     return isFresh ? awaited.range() : new Range(0, 0);
   }
 
