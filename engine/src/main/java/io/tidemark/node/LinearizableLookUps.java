@@ -15,8 +15,10 @@ import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /**
@@ -35,12 +37,15 @@ final class LinearizableLookUps implements QueryTransport.Local {
   private final Host host;
   private final Clock clock;
   private final QueryTransport.Local owner;
-  private final IntFunction<Feeds> feedsOfPartition;
+  private final IntFunction<Optional<Feeds>> feedsOfPartition;
   private final Map<Integer, FeedMarks> awaitedByPartition = new TreeMap<>();
   private final Alarm alarm;
 
   LinearizableLookUps(
-      Host host, Clock clock, QueryTransport.Local owner, IntFunction<Feeds> feedsOfPartition) {
+      Host host,
+      Clock clock,
+      QueryTransport.Local owner,
+      IntFunction<Optional<Feeds>> feedsOfPartition) {
     this.host = host;
     this.clock = clock;
     this.owner = owner;
@@ -62,8 +67,12 @@ final class LinearizableLookUps implements QueryTransport.Local {
 
   private FeedMarks marksOf(int partition) {
     return new FeedMarks(
-        new ThresholdWaiters(() -> feedsOfPartition.apply(partition).completeAsOfMicros()),
-        new ThresholdWaiters(() -> feedsOfPartition.apply(partition).frontier()));
+        new ThresholdWaiters(() -> reached(partition, Feeds::completeAsOfMicros)),
+        new ThresholdWaiters(() -> reached(partition, Feeds::frontier)));
+  }
+
+  private long reached(int partition, Function<Feeds, Long> timeMicros) {
+    return feedsOfPartition.apply(partition).map(timeMicros).orElse(Micros.BEGINNING);
   }
 
   @Override
@@ -150,10 +159,12 @@ final class LinearizableLookUps implements QueryTransport.Local {
 
     /** No copy is saved later than a horizon after {@code sent}, so old ones need no news. */
     private boolean isUpToDate() {
-      Feeds feeds = feedsOfPartition.apply(query.partition());
+
       long horizon = host.layout().settings().horizonMicros();
-      return arrival != null && feeds.completeAsOfMicros() >= arrival.latest()
-          || query.sent() != null && query.sent() < feeds.frontier() - horizon;
+      return arrival != null
+              && reached(query.partition(), Feeds::completeAsOfMicros) >= arrival.latest()
+          || query.sent() != null
+              && query.sent() < reached(query.partition(), Feeds::frontier) - horizon;
     }
 
     @Override

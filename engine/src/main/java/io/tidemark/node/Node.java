@@ -270,13 +270,16 @@ public final class Node implements NodeService {
 
   @Override
   public NodeStatus status() {
-    Feeds feeds = owner.feeds();
+    Optional<Feeds> feeds = owner.feeds();
     Clock.Reading now = clock.read();
     return new NodeStatus(
         name(host.self()),
         copies(),
-        feeds.frontier(),
-        Arrays.stream(feeds.heldBackBy()).mapToObj(this::name).toList(),
+        feeds.map(Feeds::frontier).orElse(Micros.BEGINNING),
+        feeds.stream()
+            .flatMapToInt(open -> IntStream.of(open.heldBackBy()))
+            .mapToObj(this::name)
+            .toList(),
         now == null ? host.clock().read() : now.own(),
         now == null ? null : now.narrowed(),
         checkedClock.jumpMicros(),

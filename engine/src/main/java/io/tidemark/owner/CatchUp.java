@@ -2,8 +2,6 @@ package io.tidemark.owner;
 
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
-import io.tidemark.host.Timing;
-import io.tidemark.owner.state.ShardMemoryUsage;
 import io.tidemark.route.FeedPosition;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
@@ -15,9 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * If no node can give a snapshot, the feeds start where the archive ends, and replay the lanes.
  * Used on the node's loop.
  */
-final class CatchUp {
+final class CatchUp implements ShardGroup.State {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
 
   /**
@@ -56,34 +52,23 @@ final class CatchUp {
 
   private final Host host;
   private final OtherOwners others;
-  private final ShardGroup shardGroup;
-  private final Supplier<ShardMemoryUsage> nodeUsage;
+  private final PartitionGroup group;
   private final Consumer<ShardHandle> openShard;
-  private final BiConsumer<Outcome, FeedPosition> done;
+
   private final long startedAtMicros;
   private final Set<Integer> opened = new HashSet<>();
   private final Map<Integer, SnapshotFetch> fetches = new TreeMap<>();
   private final Cancellable timer;
 
-  /**
-   * {@code done} is told in a later turn where the feeds must start, unless this is closed first.
-   */
-  CatchUp(
-      Host host,
-      OtherOwners others,
-      ShardGroup shardGroup,
-      Supplier<ShardMemoryUsage> nodeUsage,
-      Consumer<ShardHandle> openShard,
-      BiConsumer<Outcome, FeedPosition> done) {
-    this.host = host;
+  /** The group is told in a later turn where its feeds must start, unless this is closed first. */
+  CatchUp(OtherOwners others, PartitionGroup group, Consumer<ShardHandle> openShard) {
+    this.host = group.host;
     this.others = others;
-    this.shardGroup = shardGroup;
-    this.nodeUsage = nodeUsage;
+    this.group = group;
     this.openShard = openShard;
-    this.done = done;
     this.startedAtMicros = host.loop().nowMicros();
     this.timer = host.loop().every(STEP_MICROS, this::step);
-    for (ShardHandle shard : shardGroup.shards()) {
+    for (ShardHandle shard : group.shards()) {
       others.announce(shard.partition(), OtherOwners.OwnerStatus.STARTING);
     }
   }
@@ -94,7 +79,7 @@ final class CatchUp {
 
   /** The lowest frontier among the shards that are open, or {@code NEVER}. */
   long frontierMicros() {
-    return shardGroup.shards().stream()
+    return group.shards().stream()
         .flatMap(shard -> fetch(shard.partition()).stream())
         .mapToLong(fetch -> fetch.position().frontierMicros())
         .min()
@@ -103,19 +88,17 @@ final class CatchUp {
 
   private void step() {
     List<SnapshotFetch> running = new ArrayList<>();
-    for (ShardHandle shard : shardGroup.shards()) {
+    for (ShardHandle shard : group.shards()) {
       step(shard).ifPresent(running::add);
     }
     boolean mismatch =
         running.stream().anyMatch(one -> one.state() == SnapshotFetch.State.MISMATCH);
     if (mismatch) {
-      close();
-      done.accept(Outcome.MISMATCH, FeedPosition.at(Micros.BEGINNING));
-    } else if (running.size() == shardGroup.shards().size()
+      group.catchUpEnded(Outcome.MISMATCH, FeedPosition.at(Micros.BEGINNING));
+    } else if (running.size() == group.shards().size()
         && running.stream().noneMatch(one -> one.state() == SnapshotFetch.State.COPYING)) {
-      close();
-      List<Outcome> outcomes = shardGroup.shards().stream().map(this::conclude).toList();
-      done.accept(
+      List<Outcome> outcomes = group.shards().stream().map(this::conclude).toList();
+      group.catchUpEnded(
           Collections.max(outcomes),
           running.stream()
               .map(SnapshotFetch::position)
@@ -136,7 +119,8 @@ final class CatchUp {
           .computeIfAbsent(
               partition,
               unused ->
-                  new SnapshotFetch(host, others, shard, nodeUsage, shard.openedFrom().getAsLong()))
+                  new SnapshotFetch(
+                      host, others, shard, group::budgetedUsage, shard.openedFrom().getAsLong()))
           .step();
     }
     return fetch(partition);
@@ -166,7 +150,8 @@ final class CatchUp {
     return Outcome.ALONE;
   }
 
-  void close() {
+  @Override
+  public void close() {
     timer.cancel();
   }
 }

@@ -18,16 +18,18 @@ import io.tidemark.owner.SnapshotMessages.DigestRequest;
 import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.archive.ArchiveFolder;
 import io.tidemark.owner.archive.ArchiveGaps;
+import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.state.ShardContext;
 import io.tidemark.owner.state.ShardMemoryUsage;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.route.FeedPosition;
 import io.tidemark.route.Feeds;
+import io.tidemark.route.FrontierFeed;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +42,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,9 +57,6 @@ import org.slf4j.LoggerFactory;
 public final class Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Owner.class);
 
-  /** A partition that others have taken over is computed this much longer, while readers move. */
-  private static final long LINGER_MICROS = Timing.FAILOVER_MICROS + Timing.REFRESH_MICROS;
-
   private final Host host;
   private final Settings settings;
   private final Clock clock;
@@ -69,20 +69,23 @@ public final class Owner {
   private final Map<ArchiveFolder, ShardContext> contexts = new HashMap<>();
   private final List<PartitionGroup> groups = new ArrayList<>();
 
-  /** Since when, in loop time, others have been doing all the work on a partition. */
-  private final Map<Integer, Long> takenOverAt = new TreeMap<>();
+  /** By partition. */
+  private final List<Ownership> ownerships;
+
+  /** Stands in for the groups' feeds on a node that computes nothing. */
+  private final FrontierFeed frontierFeed;
 
   /**
    * The archives of partitions that are no longer computed here, and a time that each ends before.
    */
   private final Map<Integer, Long> formerArchives = new TreeMap<>();
 
-  /**
-   * The partitions that this node should compute, and the versions that this was worked out from.
-   */
-  private PartitionSet placed = PartitionSet.NONE;
+  /** Whether the frontier feed goes on from a group that did not keep the node from being ready. */
+  private boolean wasReady;
 
+  /** The versions that the placement was last worked out from. */
   private int layoutVersion = -1;
+
   private int detectorVersion = -1;
 
   private Owner(
@@ -101,7 +104,12 @@ public final class Owner {
     this.others = new OtherOwners(host, failureDetector);
     this.repair =
         new ArchiveRepair(host, clock, opener, failureDetector, others, throttle, this::context);
-    this.snapshotSource = new SnapshotSource(host, failureDetector, this::shardGroupOf);
+    this.snapshotSource = new SnapshotSource(host, failureDetector, this::groupOf);
+    this.frontierFeed = new FrontierFeed(opener);
+    this.ownerships =
+        IntStream.range(0, host.layout().partitions())
+            .mapToObj(partition -> new Ownership(host, others, partition))
+            .toList();
     this.context = new PartitionGroup.Context(host, clock, opener, progress, others, this::usage);
   }
 
@@ -118,10 +126,7 @@ public final class Owner {
         new Owner(
             host, clock, opener, failureDetector, progress, throttle, mayHaveAgedBeforeMicros);
     owner.startPlacedPartitions(true);
-    if (owner.groups.isEmpty()) {
-      int column = host.self() % host.layout().columns();
-      owner.groups.add(new PartitionGroup(owner.context, column, List.of(), true));
-    }
+    owner.followFrontier();
     owner.findFormerArchives();
     host.loop().every(owner.settings.paced(Timing.REFRESH_MICROS / 4), owner::tick);
     host.loop()
@@ -133,10 +138,11 @@ public final class Owner {
   /** Calls {@code reply} once, in a later turn of the node's loop, unless it is cancelled first. */
   public Cancellable ask(Query query, String token, long waitMicros, Consumer<Answer> reply) {
     Call call = new Call(reply);
-    PartitionGroup group = groupOf(query.partition());
-    if (group == null || query instanceof Query.Locate) {
+    Optional<PartitionGroup> found = groupOf(query.partition());
+    if (found.isEmpty() || query instanceof Query.Locate) {
       host.loop().execute(() -> call.reply(new Answer.Owners(computing(query.partition()))));
     } else {
+      PartitionGroup group = found.get();
       call.asked =
           group.ask(
               query, token, waitMicros, answer -> call.reply(withDirections(query, group, answer)));
@@ -170,7 +176,7 @@ public final class Owner {
   /** The nodes that compute a partition or are about to, as far as this node knows. */
   public List<Integer> computing(int partition) {
     List<Integer> nodes = new ArrayList<>(others.computing(partition));
-    if (groupOf(partition) != null && !nodes.contains(host.self())) {
+    if (groupOf(partition).isPresent() && !nodes.contains(host.self())) {
       nodes.add(host.self());
     }
     return nodes;
@@ -203,7 +209,7 @@ public final class Owner {
           snapshotFetch(partition).ifPresent(to -> to.take(DigestReply.read(in)));
       case ANNOUNCE, STANDING -> {
         others.hear(partition, from, OtherOwners.OwnerStatus.read(in));
-        if (type == ArchiveMessage.ANNOUNCE && groupOf(partition) != null) {
+        if (type == ArchiveMessage.ANNOUNCE && groupOf(partition).isPresent()) {
           host.network()
               .send(from, standing(partition).writeTo(ArchiveMessage.STANDING.about(partition)));
         }
@@ -211,32 +217,35 @@ public final class Owner {
     }
   }
 
-  /** The feeds that are furthest on. They are replaced now and then, so ask again each time. */
-  public Feeds feeds() {
-    return Collections.max(groups, Comparator.comparingLong(group -> group.feeds().frontier()))
-        .feeds();
+  /**
+   * The open feeds that are furthest on. They are replaced now and then, so ask again each time.
+   */
+  public Optional<Feeds> feeds() {
+    return Stream.concat(
+            frontierFeed.feeds().stream(), groups.stream().flatMap(group -> group.feeds().stream()))
+        .max(Comparator.comparingLong(Feeds::frontier));
   }
 
-  /** The feeds of one partition. They know nothing if this node does not compute it. */
-  public Feeds feeds(int partition) {
-    PartitionGroup group = groupOf(partition);
-    return group == null ? UnopenedFeeds.FEEDS : group.feeds();
+  /** The feeds of one partition, if this node computes it and they are open. */
+  public Optional<Feeds> feeds(int partition) {
+    return groupOf(partition).flatMap(PartitionGroup::feeds);
   }
 
   /** Whether it gives finals. A partition that it has taken on since it started does not count. */
   public boolean caughtUp() {
-    return groups.stream().allMatch(group -> group.caughtUp() || !group.isNeededForReady());
+    return groups.stream().noneMatch(PartitionGroup::isAwaited)
+        && (wasReady || frontierFeed.feeds().map(Feeds::caughtUp).orElse(!groups.isEmpty()));
   }
 
   /** In words, the results that this node should have stored and has not. */
   public List<String> missingHistory() {
     List<String> missing = new ArrayList<>();
-    IntStream.concat(IntStream.of(host.layout().partitionsOf(host.self())), placed.stream())
-        .distinct()
+    IntStream.range(0, ownerships.size())
+        .filter(partition -> owns(partition) || ownerships.get(partition).isPlacedHere())
         .filter(repair::fillsAll)
         .forEach(
             partition -> {
-              PartitionGroup group = groupOf(partition);
+              PartitionGroup group = groupOf(partition).orElse(null);
               ArchiveGaps lacking =
                   group == null ? ArchiveGaps.NONE : repair.computable(gaps(partition));
               if (group == null || !group.caughtUp()) {
@@ -270,14 +279,14 @@ public final class Owner {
 
   /** Stops serving earlier windows, and frees the disk of those that nothing needs any more. */
   public void removeBefore(long timeMicros) {
-    groups.forEach(group -> group.shardGroup().tellAll(shard -> shard.removeBefore(timeMicros)));
+    groups.forEach(group -> group.tellAll(shard -> shard.removeBefore(timeMicros)));
     deleteFormerArchives(partition -> formerArchives.get(partition) < timeMicros);
   }
 
   private void tick() {
     others.forgetOldNews();
     startPlacedPartitions(false);
-    for (PartitionGroup group : groups) {
+    for (PartitionGroup group : List.copyOf(groups)) {
       if (group.isFarBehind(
           Math.max(clock.passedMicros() - settings.graceMicros(), context.progress().frontier()))) {
         // The answers tell whether another owner could give a snapshot.
@@ -286,9 +295,8 @@ public final class Owner {
       group.skipAheadIfFarBehind();
       releaseTakenOver(group);
     }
-    if (groups.size() > 1) {
-      regroup();
-    }
+    mergeLevelGroups();
+    followFrontier();
     deleteFormerArchives(others::ownersAreWhole);
     repair.tick(shards());
   }
@@ -300,24 +308,15 @@ public final class Owner {
     }
     layoutVersion = layout.version();
     detectorVersion = failureDetector.version();
-    placed =
-        PartitionSet.of(
-            IntStream.range(0, layout.partitions())
-                .filter(
-                    partition ->
-                        IntStream.of(others.placed(partition))
-                            .anyMatch(node -> node == host.self())));
     Map<Integer, List<ShardContext>> byColumn = new TreeMap<>();
-    placed.stream()
-        .filter(partition -> groupOf(partition) == null)
-        .filter(partition -> owns(partition) || failureDetector.mayStandIn())
-        .forEach(
-            partition -> {
-              formerArchives.remove(partition);
-              byColumn
-                  .computeIfAbsent(layout.columnOfPartition(partition), unused -> new ArrayList<>())
-                  .add(context(ArchiveFolder.finals(partition)));
-            });
+    for (int partition = 0; partition < ownerships.size(); partition++) {
+      if (ownerships.get(partition).place(failureDetector.mayStandIn())) {
+        formerArchives.remove(partition);
+        byColumn
+            .computeIfAbsent(layout.columnOfPartition(partition), unused -> new ArrayList<>())
+            .add(context(ArchiveFolder.finals(partition)));
+      }
+    }
     byColumn.forEach(
         (column, fresh) -> {
           PartitionGroup group = new PartitionGroup(context, column, fresh, atStart);
@@ -329,59 +328,72 @@ public final class Owner {
   }
 
   private void releaseTakenOver(PartitionGroup group) {
-    long now = host.loop().nowMicros();
     List<Integer> released = new ArrayList<>();
     for (int partition : group.partitions()) {
-      if (!placed.contains(partition) && !group.caughtUp() && others.anyCaughtUp(partition)) {
-        // Nobody reads from it yet, and its catch-up would compete with that of the returning
-        // owner.
-        takenOverAt.remove(partition);
-        formerArchives.put(partition, Micros.NEVER);
-        released.add(partition);
-      } else if (placed.contains(partition)
-          || !others.haveTakenOver(partition, group.shardGroup().frontier())) {
-        takenOverAt.remove(partition);
-      } else if (now - takenOverAt.computeIfAbsent(partition, unused -> now)
-          >= settings.paced(LINGER_MICROS)) {
-        takenOverAt.remove(partition);
-        formerArchives.put(partition, group.shardGroup().frontier());
+      if (ownerships.get(partition).handOver(group)) {
+        formerArchives.put(partition, group.caughtUp() ? group.frontier() : Micros.NEVER);
         released.add(partition);
       }
     }
-    if (!released.isEmpty()) {
-      LOG.info("It stops computing partitions {}, which others have taken over.", released);
+    if (released.isEmpty()) {
+      return;
+    }
+    LOG.info("It stops computing partitions {}, which others have taken over.", released);
+    if (released.size() < group.shards().size()) {
       group.release(released);
+      return;
+    }
+    groups.remove(group);
+    if (groups.isEmpty()) {
+      wasReady = !group.isAwaited();
+      group.feeds().ifPresent(open -> frontierFeed.open(group.position()));
+    }
+    group.close();
+  }
+
+  /**
+   * Lets groups share feeds once they are level. A stand-in's group stays apart, so that its end
+   * does not disturb the others.
+   */
+  private void mergeLevelGroups() {
+    for (PartitionGroup group : List.copyOf(groups)) {
+      for (PartitionGroup other : groups) {
+        if (other != group && isOwn(group) && isOwn(other) && other.isLevelWith(group)) {
+          other.absorb(group);
+          groups.remove(group);
+          break;
+        }
+      }
     }
   }
 
   /**
-   * Closes feeds that are no longer needed. A stand-in's group stays apart, so that its end does
-   * not disturb the others.
+   * A node without partitions still needs the frontier, since changes of the members come with it.
+   * It wants no past event, so it starts at the present, and again whenever it is far behind that.
+   * Gossip tells where the present is, in the messages that also check this node's clock.
    */
-  private void regroup() {
-    for (PartitionGroup group : List.copyOf(groups)) {
-      for (PartitionGroup other : groups) {
-        if (other == group) {
-          continue;
-        } else if (group.partitions().isEmpty() && other.caughtUp()) {
-          group.close();
-        } else if (isOwn(group) && isOwn(other) && other.isLevelWith(group)) {
-          other.absorb(group);
-        } else {
-          continue;
-        }
-        groups.remove(group);
-        break;
-      }
+  private void followFrontier() {
+    long present = context.progress().frontier();
+    if (groups.stream().anyMatch(PartitionGroup::caughtUp)) {
+      frontierFeed.close();
+    } else if (clock.passedMicros() > Micros.BEGINNING
+        && frontierFeed
+            .feeds()
+            .map(feeds -> present - Feeds.BACKLOG_MICROS > feeds.position().frontierMicros())
+            .orElse(groups.isEmpty())) {
+      long stored = context.progress().storedBeforeMicros(host.self() % host.layout().columns());
+      frontierFeed.open(
+          FeedPosition.at(
+              Math.max(present, new InfluenceBounds(settings).firstComputedWindow(stored))));
     }
   }
 
   private boolean isOwn(PartitionGroup group) {
-    return !group.partitions().isEmpty() && group.partitions().stream().allMatch(this::owns);
+    return group.partitions().stream().allMatch(this::owns);
   }
 
   private boolean owns(int partition) {
-    return IntStream.of(host.layout().owners(partition)).anyMatch(node -> node == host.self());
+    return ownerships.get(partition).isOwner();
   }
 
   private void announce() {
@@ -402,17 +414,17 @@ public final class Owner {
   }
 
   private OtherOwners.OwnerStatus standing(int partition) {
-    PartitionGroup group = groupOf(partition);
+    PartitionGroup group = groupOf(partition).orElseThrow();
     return new OtherOwners.OwnerStatus(
         true,
         group.caughtUp(),
-        group.shardGroup().frontier(),
-        group.shardGroup().shard(partition).report().syncedBeforeMicros(),
+        group.frontier(),
+        group.shard(partition).report().syncedBeforeMicros(),
         group.caughtUp() && gaps(partition).isEmpty());
   }
 
   private ArchiveGaps gaps(int partition) {
-    Shard.ShardStatus report = groupOf(partition).shardGroup().shard(partition).report();
+    Shard.ShardStatus report = groupOf(partition).orElseThrow().shard(partition).report();
     return report.gaps().within(report.oldestMicros(), Micros.NEVER);
   }
 
@@ -451,34 +463,23 @@ public final class Owner {
                 host, folder, host.ownerLoop(contexts.size()), mayHaveAgedBeforeMicros));
   }
 
-  /** Null if this node does not compute the partition. */
-  private PartitionGroup groupOf(int partition) {
-    for (PartitionGroup group : groups) {
-      if (group.shardGroup().shard(partition) != null) {
-        return group;
-      }
-    }
-    return null;
-  }
-
-  /** Null if this node does not compute the partition. */
-  private ShardGroup shardGroupOf(int partition) {
-    PartitionGroup group = groupOf(partition);
-    return group == null ? null : group.shardGroup();
+  /** Empty if this node does not compute the partition. */
+  private Optional<PartitionGroup> groupOf(int partition) {
+    return groups.stream().filter(group -> group.has(partition)).findFirst();
   }
 
   private Optional<SnapshotFetch> snapshotFetch(int partition) {
-    return Optional.ofNullable(groupOf(partition)).flatMap(group -> group.snapshotFetch(partition));
+    return groupOf(partition).flatMap(group -> group.snapshotFetch(partition));
   }
 
   private List<ShardHandle> shards() {
-    return groups.stream().flatMap(group -> group.shardGroup().shards().stream()).toList();
+    return groups.stream().flatMap(group -> group.shards().stream()).toList();
   }
 
   private ShardMemoryUsage usage() {
     ShardMemoryUsage usage = ShardMemoryUsage.NONE;
     for (PartitionGroup group : groups) {
-      usage = usage.plus(group.shardGroup().usage());
+      usage = usage.plus(group.usage());
     }
     return usage;
   }

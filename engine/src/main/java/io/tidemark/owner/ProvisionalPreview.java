@@ -1,7 +1,6 @@
 package io.tidemark.owner;
 
 import io.tidemark.clock.Clock;
-import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.DamagedException;
@@ -18,30 +17,22 @@ import java.util.List;
  * Keeps provisional results going while a lane is stuck and the exact shards have no room for more.
  * It is a second set of shards that is fed from the present, keeps what fits, and is thrown away.
  */
-final class ProvisionalPreview implements ShardGroup.Policy {
-  private static final long HEAD_START_MICROS = Timing.FAILOVER_MICROS + Timing.REFRESH_MICROS;
+final class ProvisionalPreview extends ShardGroup {
+  private static final long HEAD_START_MICROS = 3 * Micros.SECOND;
 
-  private final Host host;
-  private final Settings settings;
   private final Clock clock;
-  private final long openedFromMicros;
-  private final ShardGroup shardGroup;
+
   private long fromMicros;
   private long nextStepAtMicros;
 
   ProvisionalPreview(Host host, Clock clock, List<ShardContext> contexts, Feeds.Opener opener) {
-    this.host = host;
-    this.settings = host.layout().settings();
+    super(host, opener);
     this.clock = clock;
-    this.openedFromMicros = settings.windowOf(clock.passedMicros() - HEAD_START_MICROS);
+    long openedFromMicros = settings.windowOf(clock.passedMicros() - HEAD_START_MICROS);
     this.fromMicros = openedFromMicros;
     this.nextStepAtMicros = host.loop().nowMicros();
-    this.shardGroup = new ShardGroup(host, opener, this);
-    shardGroup.open(contexts, handle -> handle.tell(shard -> shard.openPreview(openedFromMicros)));
-  }
 
-  ShardGroup shardGroup() {
-    return shardGroup;
+    open(contexts, handle -> handle.tell(shard -> shard.openPreview(openedFromMicros)));
   }
 
   /** Whether it has more of what a query is about than the exact shards' provisional answer. */
@@ -63,14 +54,14 @@ final class ProvisionalPreview implements ShardGroup.Policy {
   }
 
   @Override
-  public ShardMemoryUsage usage() {
-    return shardGroup.usage();
+  ShardMemoryUsage budgetedUsage() {
+    return usage();
   }
 
   /** Gives up the oldest window whenever memory is short, but never the last few seconds. */
   @Override
-  public long frontier(long fedMicros) {
-    ShardMemoryUsage usage = shardGroup.usage();
+  long shardsFrontier() {
+    ShardMemoryUsage usage = usage();
     boolean full = usage.idBytes() + usage.windowBytes() > host.memoryBudget() / 4;
     if (full && host.loop().nowMicros() >= nextStepAtMicros) {
       nextStepAtMicros = host.loop().nowMicros() + Timing.REFRESH_MICROS / 4;
@@ -85,12 +76,12 @@ final class ProvisionalPreview implements ShardGroup.Policy {
   }
 
   @Override
-  public long leadMicros(ShardGroup ignored) {
+  public long leadMicros() {
     return Micros.NEVER;
   }
 
   @Override
-  public void damaged(int partition, DamagedException damage) {
+  void damaged(int partition, DamagedException damage) {
     throw new IllegalStateException("A preview reads no archive.", damage);
   }
 }

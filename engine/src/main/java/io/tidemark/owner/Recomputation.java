@@ -19,14 +19,12 @@ import java.util.function.IntFunction;
  * Computes from the lanes some windows that no archive has. It is an ordinary group of shards that
  * write to scratch archives, from which the windows are then copied as from another node.
  */
-final class Recomputation implements ShardGroup.Policy {
+final class Recomputation extends ShardGroup {
   private static final long MIN_LEAD_MICROS = 2 * Micros.SECOND;
   private static final long MAX_LEAD_MICROS = 40 * Micros.SECOND;
 
-  private final Host host;
   private final InfluenceBounds influence;
   private final CopyThrottle throttle;
-  private final ShardGroup shardGroup;
 
   /** For each partition, the windows that have not been copied out yet. */
   private final Map<Integer, ArchiveGaps.Range> left;
@@ -41,15 +39,15 @@ final class Recomputation implements ShardGroup.Policy {
       CopyThrottle throttle,
       Map<Integer, ArchiveGaps.Range> ranges,
       IntFunction<ShardContext> scratch) {
-    this.host = host;
+    super(host, opener);
     this.influence = new InfluenceBounds(host.layout().settings());
     this.throttle = throttle;
 
     this.left = new TreeMap<>(ranges);
-    this.shardGroup = new ShardGroup(host, opener, this);
+
     List<ShardContext> contexts = left.keySet().stream().map(scratch::apply).toList();
     contexts.forEach(ShardContext::deleteArchive);
-    shardGroup.open(contexts, shard -> shard.tell(opening(shard.partition())));
+    open(contexts, shard -> shard.tell(opening(shard.partition())));
   }
 
   boolean covers(int partition) {
@@ -61,7 +59,7 @@ final class Recomputation implements ShardGroup.Policy {
    * the folder may still hold that of an earlier one, which is waiting to be deleted.
    */
   boolean isReadable(int partition) {
-    return covers(partition) && shardGroup.shard(partition).openedFrom().isPresent();
+    return covers(partition) && shard(partition).openedFrom().isPresent();
   }
 
   /**
@@ -69,8 +67,7 @@ final class Recomputation implements ShardGroup.Policy {
    * BEGINNING}.
    */
   long lacksEventsBefore(int partition) {
-    return shardGroup
-        .shard(partition)
+    return shard(partition)
         .report()
         .gaps()
         .within(left.get(partition).fromMicros(), Micros.NEVER)
@@ -82,7 +79,7 @@ final class Recomputation implements ShardGroup.Policy {
     ArchiveGaps.Range range = left.get(partition);
     return range != null
         && window >= range.fromMicros()
-        && window < Math.min(range.untilMicros(), shardGroup.frontier() + influence.warmUpMicros());
+        && window < Math.min(range.untilMicros(), frontier() + influence.warmUpMicros());
   }
 
   /** Until then it must not give way, or two readers could keep each other waiting for ever. */
@@ -102,87 +99,91 @@ final class Recomputation implements ShardGroup.Policy {
       long from = wanted.firstFrom(range.fromMicros());
       hasDelivered |= from > range.fromMicros();
       left.put(partition, new ArchiveGaps.Range(from, range.untilMicros()));
-      shardGroup
-          .shard(partition)
-          .tell(shard -> shard.removeBefore(from - influence.marginMicros()));
+      shard(partition).tell(shard -> shard.removeBefore(from - influence.marginMicros()));
     }
     return wanted;
   }
 
   /** Whether the scratch archive has all that it will ever have of the partition's windows. */
   boolean hasStoredAll(int partition) {
-    return shardGroup.shard(partition).report().storedBeforeMicros()
-        >= left.get(partition).untilMicros();
+    return shard(partition).report().storedBeforeMicros() >= left.get(partition).untilMicros();
   }
 
   void finish(int partition) {
     if (left.size() == 1 && covers(partition)) {
       close();
     } else if (left.remove(partition) != null) {
-      ShardContext context = shardGroup.shard(partition).context;
-      shardGroup.release(List.of(partition));
+      ShardContext context = shard(partition).context;
+      release(List.of(partition));
       context.deleteArchive();
     }
   }
 
+  @Override
   void close() {
     left.clear();
-    shardGroup.close();
-    shardGroup.contexts().forEach(ShardContext::deleteArchive);
+    super.close();
+    contexts().forEach(ShardContext::deleteArchive);
   }
 
   private Consumer<Shard> opening(int partition) {
     ArchiveGaps.Range range = left.get(partition);
     long idBudget = host.memoryBudget() / 4 / left.size();
-    return shard -> {
-      shard.storeBy(range.untilMicros());
-      shard.openExact(Micros.NEVER, range.fromMicros(), idBudget);
-    };
+    return shard ->
+        shard.openExact(Micros.NEVER, range.fromMicros(), range.untilMicros(), idBudget);
   }
 
   @Override
-  public long leadMicros(ShardGroup ignored) {
+  public long leadMicros() {
     long end =
         left.values().stream()
             .mapToLong(ArchiveGaps.Range::untilMicros)
             .max()
             .orElse(Micros.BEGINNING);
     long needed =
-        usage().unfinishedBytes() > host.memoryBudget() / 4
+        budgetedUsage().unfinishedBytes() > host.memoryBudget() / 4
             ? 0
-            : end + influence.marginMicros() - shardGroup.frontier();
+            : end + influence.marginMicros() - frontier();
     return Math.max(MIN_LEAD_MICROS, Math.min(MAX_LEAD_MICROS, needed));
   }
 
   /** It counts four times, so that the shards spill to the disk at a quarter of the budget. */
   @Override
-  public ShardMemoryUsage usage() {
-    ShardMemoryUsage twice = shardGroup.usage().plus(shardGroup.usage());
+  ShardMemoryUsage budgetedUsage() {
+    ShardMemoryUsage twice = usage().plus(usage());
     return twice.plus(twice);
   }
 
+  /** No reader depends on these shards, so their progress is not the cluster's business. */
   @Override
-  public boolean servesReaders() {
+  public long storedBeforeMicros() {
+    return Micros.BEGINNING;
+  }
+
+  @Override
+  public boolean maySlowIngest() {
     return false;
   }
 
   @Override
-  public void fed(int bytes) {
-    throttle.charge(bytes);
+  public void events(int partition, byte[] bytes, int offset, int length) {
+    super.events(partition, bytes, offset, length);
+    throttle.charge(length);
     if (!throttled) {
       throttled = true;
       throttle.whenAllowed(() -> throttled = false);
     }
   }
 
+  /** While it is throttled, the feeds get no credit. */
   @Override
-  public boolean isThrottled() {
-    return throttled;
+  public long backlogBytes() {
+    return super.backlogBytes() + (throttled ? Integer.MAX_VALUE : 0);
   }
 
   /** The gaps are still there, so another recomputation follows. */
   @Override
-  public void damaged(int partition, DamagedException damage) {
+  void damaged(int partition, DamagedException damage) {
     close();
   }
 }

@@ -65,45 +65,49 @@ final class Shard {
             Micros.BEGINNING);
   }
 
-  /** Called on the shard's loop. */
-  interface Listener {
-    void opened(long fromMicros);
+  /**
+   * A shard is {@code OPENING} while it reads its archive, then {@link Open}, and {@code CLOSED}.
+   */
+  private sealed interface Stage {}
 
-    void took(long bytes);
-
-    void reported(ShardStatus report);
-
-    /** The shard can't go on, and must be made again without the archive from there on. */
-    void damaged(DamagedException damage);
+  private enum Idle implements Stage {
+    OPENING,
+    CLOSED
   }
+
+  /** A preview has no {@code storage}. */
+  private record Open(
+      PartitionState state,
+      Deduplicator deduplicator,
+      PendingQueries queries,
+      Optional<Storage> storage)
+      implements Stage {}
+
+  /** The parts that make windows final, and keep them on disk. */
+  private record Storage(
+      WindowFinalizer finalizer, MemoryEvictor evictor, ArchiveScrubber scrubber) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
 
   private static final int SHORT_RUN_BYTES = 2048;
 
   private final ShardContext context;
-  private final Listener listener;
+  private final ShardHandle handle;
   private final ShardJobs jobs;
   private final ArchiveWriter writer;
   private final long incarnation;
   private final WireWriter shortRuns = new WireWriter();
-  private PartitionState state;
-  private Deduplicator deduplicator;
-  private PendingQueries pendingQueries;
-  private WindowFinalizer finalizer;
-  private MemoryEvictor evictor;
-  private ArchiveScrubber scrubber;
+  private Stage stage = Idle.OPENING;
   private ShardMemoryUsage nodeUsage = ShardMemoryUsage.NONE;
   private long fedBeforeMicros;
-  private long storeByMicros = Micros.BEGINNING;
+
   private boolean current;
   private boolean reportDue;
-  private boolean closed;
 
   /** {@code incarnation} is a random number that tells this shard's tokens from any other's. */
-  Shard(ShardContext context, Listener listener, long incarnation) {
+  Shard(ShardContext context, ShardHandle handle, long incarnation) {
     this.context = context;
-    this.listener = listener;
+    this.handle = handle;
     this.incarnation = incarnation;
     this.jobs = new ShardJobs(context, this::damaged);
     this.writer = new ArchiveWriter(context.host.disk(), context.settings, context.folder);
@@ -111,64 +115,64 @@ final class Shard {
 
   /**
    * Goes on from the archive, without what it holds from {@code damagedFromMicros} on. It may leave
-   * out the windows before {@code neededFromMicros}.
+   * out the windows before {@code neededFromMicros}, and stores those before {@code storeByMicros}
+   * without delay.
    */
-  void openExact(long damagedFromMicros, long neededFromMicros, long idBudget) {
+  void openExact(long damagedFromMicros, long neededFromMicros, long storeByMicros, long idBudget) {
     ShardRecovery recovery = new ShardRecovery(context, writer, idBudget);
     jobs.run(
         ShardJobs.Line.WRITE,
         () -> recovery.run(damagedFromMicros, neededFromMicros),
         recovered -> {
-          finalizer = new WindowFinalizer(recovered, jobs, context.loop, writer, this::advance);
-          evictor = new MemoryEvictor(recovered, jobs, context, writer);
-          scrubber = new ArchiveScrubber(recovered, jobs, context.loop, this::damaged);
-          finalizer.storeBy(storeByMicros);
-          open(recovered, recovered.frontier());
-          scrubber.beginPass();
+          Storage storage =
+              new Storage(
+                  new WindowFinalizer(
+                      recovered, jobs, context.loop, writer, storeByMicros, this::advance),
+                  new MemoryEvictor(recovered, jobs, context, writer),
+                  new ArchiveScrubber(recovered, jobs, context.loop, this::damaged));
+          open(recovered, Optional.of(storage), recovered.frontier());
+          storage.scrubber().beginPass();
         });
   }
 
-  /** Has the windows before {@code timeMicros} stored without delay. Call it before opening. */
-  void storeBy(long timeMicros) {
-    storeByMicros = timeMicros;
-  }
-
   void openPreview(long fromMicros) {
-    open(
-        new PartitionState(context.settings, context.partition, context.host.tableHash()),
-        fromMicros);
+    if (stage == Idle.OPENING) {
+      open(
+          new PartitionState(context.settings, context.partition, context.host.tableHash()),
+          Optional.empty(),
+          fromMicros);
+    }
   }
 
-  private void open(PartitionState opened, long fromMicros) {
-    state = opened;
+  private void open(PartitionState state, Optional<Storage> storage, long fromMicros) {
     fedBeforeMicros = fromMicros;
     Counters counters =
-        finalizer == null || context.folder.isScratch() ? new Counters() : context.host.counters();
-    deduplicator =
+        storage.isEmpty() || context.folder.isScratch() ? new Counters() : context.host.counters();
+    Deduplicator deduplicator =
         new Deduplicator(
             state,
             (reading, done) -> jobs.read(ShardJobs.Line.CONFIRM, reading, done),
             counters,
             this::advance);
-    pendingQueries = new PendingQueries(context, state, jobs, incarnation, this::damaged);
+    PendingQueries queries = new PendingQueries(context, state, jobs, incarnation, this::damaged);
+    stage = new Open(state, deduplicator, queries, storage);
     report();
-    listener.opened(fromMicros);
+    handle.opened(fromMicros);
   }
 
   /** Takes events, after which all before {@code frontier} have come, or in a preview are old. */
   void deliver(List<Run> runs, long frontier, ShardMemoryUsage nodeUsage, boolean current) {
-    if (closed) {
-      return;
+    if (stage instanceof Open open) {
+      take(runs, open.deduplicator());
+      this.nodeUsage = nodeUsage;
+      this.current = current;
+      fedBeforeMicros = Math.max(fedBeforeMicros, frontier);
+      advance();
     }
-    take(runs);
-    this.nodeUsage = nodeUsage;
-    this.current = current;
-    fedBeforeMicros = Math.max(fedBeforeMicros, frontier);
-    advance();
   }
 
   /** Joins short runs first, so that the cache misses of many events can overlap. */
-  private void take(List<Run> runs) {
+  private void take(List<Run> runs, Deduplicator deduplicator) {
     long bytes = 0;
     for (Run run : runs) {
       bytes += run.length();
@@ -176,33 +180,34 @@ final class Shard {
         deduplicator.take(run.bytes(), run.offset(), run.length(), fedBeforeMicros);
       } else if (shortRuns.raw(run.bytes(), run.offset(), run.length()).size()
           > 8 * SHORT_RUN_BYTES) {
-        takeShortRuns();
+        takeShortRuns(deduplicator);
       }
     }
     if (bytes > 0) {
-      takeShortRuns();
+      takeShortRuns(deduplicator);
       context.host.counters().add(Counter.EVENT_BYTES_COMPUTED, bytes);
-      listener.took(bytes);
+      handle.took(bytes);
     }
   }
 
-  private void takeShortRuns() {
+  private void takeShortRuns(Deduplicator deduplicator) {
     deduplicator.take(shortRuns.array(), 0, shortRuns.size(), fedBeforeMicros);
     shortRuns.clear();
   }
 
   private void advance() {
-    if (closed) {
+    if (!(stage instanceof Open open)) {
       return;
     }
+    PartitionState state = open.state();
     long totalsFinalBefore = state.totalsFinalBeforeMicros();
-    if (finalizer == null) {
+    if (open.storage().isEmpty()) {
       state.expireBefore(context.settings.windowOf(fedBeforeMicros));
     } else {
-      state.settleBefore(Math.min(fedBeforeMicros, deduplicator.settledBeforeMicros()));
-      finalizer.advance();
+      state.settleBefore(Math.min(fedBeforeMicros, open.deduplicator().settledBeforeMicros()));
+      open.storage().get().finalizer().advance();
     }
-    pendingQueries.wake();
+    open.queries().wake();
     if (current && state.totalsFinalBeforeMicros() > totalsFinalBefore) {
       context.host.reached(Milestone.COMPUTED, state.totalsFinalBeforeMicros());
     }
@@ -214,41 +219,39 @@ final class Shard {
 
   private void report() {
     reportDue = false;
-    if (closed) {
+    if (!(stage instanceof Open open)) {
       return;
     }
-    boolean exact = finalizer != null;
-    if (exact) {
-      evictor.evict(nodeUsage);
-    }
+    PartitionState state = open.state();
+    open.storage().ifPresent(storage -> storage.evictor().evict(nodeUsage));
+    Optional<WindowFinalizer> finalizer = open.storage().map(Storage::finalizer);
     ShardMemoryUsage usage = MemoryEvictor.usageOf(state);
     boolean behind =
-        exact
-            && finalizer.isBusy()
+        finalizer.filter(WindowFinalizer::isBusy).isPresent()
             && state.totalsFinalBeforeMicros() - state.storedBeforeMicros()
                 > 2 * context.settings.windowMicros();
     long owed =
-        deduplicator.pendingCheckBytes()
+        open.deduplicator().pendingCheckBytes()
             + (behind && nodeUsage.unfinishedBytes() > context.host.memoryBudget() / 4
                 ? usage.unfinishedBytes()
                 : 0);
-    listener.reported(
+    handle.reported(
         new ShardStatus(
             usage,
             owed,
-            exact ? finalizer.workedBeforeMicros() : Micros.NEVER,
+            finalizer.map(WindowFinalizer::workedBeforeMicros).orElse(Micros.NEVER),
             state.storedBeforeMicros(),
-            exact ? finalizer.syncedBeforeMicros() : Micros.BEGINNING,
+            finalizer.map(WindowFinalizer::syncedBeforeMicros).orElse(Micros.BEGINNING),
             state.oldestMicros(),
             state.gaps(),
             state.fillableBeforeMicros()));
   }
 
   void ask(PendingQuery pending) {
-    if (pendingQueries == null || closed) {
-      pending.answer(PendingQueries.CATCHING_UP);
+    if (stage instanceof Open open) {
+      open.queries().take(pending);
     } else {
-      pendingQueries.take(pending);
+      pending.answer(PendingQueries.CATCHING_UP);
     }
   }
 
@@ -257,8 +260,8 @@ final class Shard {
    * outcome empty; the scrubber finds the damage for itself.
    */
   <T> void readSnapshot(long fromMicros, Snapshot.Reading<T> reading, Consumer<Optional<T>> done) {
-    if (!closed) {
-      Snapshot snapshot = new Snapshot(state, incarnation, fromMicros, fedBeforeMicros);
+    if (stage instanceof Open open) {
+      Snapshot snapshot = new Snapshot(open.state(), incarnation, fromMicros, fedBeforeMicros);
       jobs.tryToRead(
           ShardJobs.Line.SNAPSHOT,
           archive -> reading.from(snapshot, archive),
@@ -270,15 +273,16 @@ final class Shard {
 
   /** The lanes no longer have all events before {@code timeMicros}. */
   void missesEventsBefore(long timeMicros) {
-    if (timeMicros > fedBeforeMicros) {
-      state.missEventsBefore(timeMicros);
+    if (stage instanceof Open open && timeMicros > fedBeforeMicros) {
+      open.state().missEventsBefore(timeMicros);
       // This saves the gap, ahead of the seals that would else be taken for damage after a crash.
       report();
     }
   }
 
   void removeBefore(long timeMicros) {
-    if (state != null) {
+    if (stage instanceof Open open) {
+      PartitionState state = open.state();
       state.removeBefore(
           Math.min(context.settings.windowOf(timeMicros), state.storedBeforeMicros()));
     }
@@ -289,13 +293,13 @@ final class Shard {
    * not take them.
    */
   void copyIn(ArchiveChunk chunk, Consumer<ArchiveWriter.Copied> done) {
-    if (!closed) {
+    if (stage instanceof Open open) {
       jobs.run(
           ShardJobs.Line.WRITE,
           () -> writer.copyIn(chunk),
           copied -> {
             if (copied != null) {
-              copied.filled().forEach(state::fill);
+              copied.filled().forEach(open.state()::fill);
             }
             report();
             done.accept(copied);
@@ -307,8 +311,12 @@ final class Shard {
    * Damage to what the partition state still relies on takes a rebuild. Older damage is only a gap.
    */
   private void damaged(DamagedException damage) {
+    if (!(stage instanceof Open open)) {
+      return;
+    }
+    PartitionState state = open.state();
     if (damage.window() >= state.expiredBeforeMicros()) {
-      listener.damaged(damage);
+      handle.damaged(damage);
     } else if (damage.untilMicros() > state.neededFromMicros()
         && !state.gaps().contains(damage.window())) {
       LOG.error("{} It will be copied from another owner, or computed again.", damage.getMessage());
@@ -319,14 +327,12 @@ final class Shard {
   }
 
   void close() {
-    closed = true;
     jobs.close();
-    if (scrubber != null) {
-      scrubber.stop();
+    if (stage instanceof Open open) {
+      open.storage().ifPresent(storage -> storage.scrubber().stop());
+      open.queries().close();
     }
-    if (pendingQueries != null) {
-      pendingQueries.close();
-    }
+    stage = Idle.CLOSED;
     jobs.run(
         ShardJobs.Line.WRITE,
         () -> {

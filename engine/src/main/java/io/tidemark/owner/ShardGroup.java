@@ -17,170 +17,155 @@ import io.tidemark.route.Feeds;
 import io.tidemark.time.Alarm;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /**
- * The shards of some partitions of one column, and the feeds that they share. Used on the node's
- * loop.
+ * The shards of some partitions of one column, and the feeds that they share. It sorts what the
+ * feeds bring by partition, and passes it to the shards' loops in batches. Used on the node's loop.
+ *
+ * <p>There are three kinds: a {@link PartitionGroup} gives finals, a {@link ProvisionalPreview}
+ * gives provisional results in a stall, and a {@link Recomputation} computes lost windows again.
  */
-final class ShardGroup implements FeedSink {
+abstract class ShardGroup implements FeedSink {
   /** Deliveries are passed on together, since waking a thread costs as much as dozens of events. */
   private static final long GATHER_MICROS = 3 * Timing.BATCH_MICROS / 2;
 
-  /** What differs between the shards that give finals, a preview and a recomputation. */
-  interface Policy {
-    /** What the shards are told when the feeds' frontier is {@code fedMicros}. */
-    default long frontier(long fedMicros) {
-      return fedMicros;
-    }
-
-    long leadMicros(ShardGroup shardGroup);
-
-    /** The memory that the shards must keep within the node's budget. */
-    ShardMemoryUsage usage();
-
-    /** Whether readers depend on the shards, so that their progress is the cluster's business. */
-    default boolean servesReaders() {
-      return true;
-    }
-
-    default boolean maySlowIngest() {
-      return servesReaders();
-    }
-
-    default void fed(int bytes) {}
-
-    /** Whether the feeds should get no credit for now. */
-    default boolean isThrottled() {
-      return false;
-    }
-
-    void damaged(int partition, DamagedException damage);
+  /**
+   * Where the shards get their events from. A group is {@code OPENING} or in a {@link CatchUp}, and
+   * then {@link Fed}. It can be closed in any state, and then be opened again with new shards.
+   */
+  sealed interface State permits Idle, CatchUp, Fed {
+    default void close() {}
   }
 
-  private final Host host;
-  private final Feeds.Opener opener;
-  private final Policy policy;
-  private final Int2ObjectMap<ShardHandle> byPartition = new Int2ObjectOpenHashMap<>();
-  private final List<ShardHandle> shards = new ArrayList<>();
-  private Feeds feeds;
-  private long frontier = Micros.BEGINNING;
-  private long passedOnAtMicros;
-  private final Alarm alarm;
-  private boolean replaysFromArchives;
-  private boolean caughtUp;
-  private boolean closed;
+  private enum Idle implements State {
+    /** The shards are reading their archives. The feeds will start where those end. */
+    OPENING,
+    CLOSED
+  }
 
-  ShardGroup(Host host, Feeds.Opener opener, Policy policy) {
+  /** The feeds are open. {@code wasCaughtUp} is about the feeds that they have replaced. */
+  private record Fed(Feeds feeds, boolean wasCaughtUp) implements State {
+    @Override
+    public void close() {
+      feeds.close();
+    }
+  }
+
+  final Host host;
+  final Settings settings;
+
+  private final Feeds.Opener opener;
+  private final Int2ObjectMap<ShardHandle> shards = new Int2ObjectLinkedOpenHashMap<>();
+  private final Alarm alarm;
+  private State state = Idle.CLOSED;
+  private long frontier = Micros.BEGINNING;
+  private long passedOnAtMicros = Micros.BEGINNING;
+
+  ShardGroup(Host host, Feeds.Opener opener) {
     this.host = host;
+    this.settings = host.layout().settings();
     this.opener = opener;
     this.alarm = new Alarm(host.loop(), this::passOn);
-    this.policy = policy;
-    this.passedOnAtMicros = host.loop().nowMicros() - GATHER_MICROS;
   }
 
-  /** Opens the shards, and once they all know where they stand, the feeds from there. */
-  void open(List<ShardContext> contexts, Consumer<ShardHandle> openShard) {
-    replaysFromArchives = true;
-    addShards(contexts);
-    shards.forEach(openShard);
+  /** The use of memory that the shards hold against the node's budget. */
+  abstract ShardMemoryUsage budgetedUsage();
+
+  /** A shard has found its archive damaged, and can't go on. */
+  abstract void damaged(int partition, DamagedException damage);
+
+  /** The frontier that the shards are given. */
+  long shardsFrontier() {
+    return frontier;
   }
 
-  /** The caller opens these shards, and then the feeds. */
-  void addShards(List<ShardContext> contexts) {
-    contexts.forEach(context -> add(new ShardHandle(context, this)));
+  /** Opens new shards, and once they all know where they stand, the feeds from there. */
+  final void open(List<ShardContext> contexts, Consumer<ShardHandle> openShard) {
+    makeShards(contexts);
+    enter(Idle.OPENING);
+    shards().forEach(openShard);
+  }
+
+  /** Gives a closed group new shards. The caller opens them, and then the feeds. */
+  final void makeShards(List<ShardContext> contexts) {
+    shards.clear();
+    contexts.forEach(context -> shards.put(context.partition, new ShardHandle(context, this)));
+    frontier = Micros.BEGINNING;
+    passedOnAtMicros = Micros.BEGINNING;
+  }
+
+  /** The old state is closed last, so that a relay that has no other owner to feed stays. */
+  final void enter(State next) {
+    State old = state;
+    state = next;
+    old.close();
+  }
+
+  final State state() {
+    return state;
   }
 
   /** All shards must be open, and have every event up to that position. */
-  void openFeeds(FeedPosition from) {
-    Feeds old = feeds;
-    caughtUp = caughtUp();
+  final void openFeeds(FeedPosition from) {
+    boolean wasCaughtUp = feedsCaughtUp();
     frontier = from.frontierMicros();
-    feeds =
-        opener.resume(
-            PartitionSet.of(shards.stream().mapToInt(ShardHandle::partition)), from, this);
-    // The new feeds are opened first, so that a relay that has no other owner to feed stays.
-    if (old != null) {
-      old.close();
+    PartitionSet partitions = PartitionSet.of(shards.keySet().intStream());
+    enter(new Fed(opener.open(partitions, from, this), wasCaughtUp));
+  }
+
+  /** How far the feeds have come. They must be open. */
+  final FeedPosition position() {
+    return feeds().orElseThrow().position().withFrontier(frontier);
+  }
+
+  final void shardOpened() {
+    if (state == Idle.OPENING
+        && shards().stream().allMatch(shard -> shard.openedFrom().isPresent())) {
+      openFeeds(FeedPosition.at(lowest(shard -> shard.openedFrom().getAsLong())));
     }
   }
 
-  /** How far the open feeds have come. */
-  FeedPosition position() {
-    return feeds.position().withFrontier(frontier);
-  }
-
-  /** Opens feeds that carry only the frontier, in a later turn. */
-  void openWithoutShards(long fromMicros) {
-    replaysFromArchives = true;
-    frontier = fromMicros;
-    host.loop().execute(this::shardOpened);
-  }
-
-  private void add(ShardHandle shard) {
-    shards.add(shard);
-    byPartition.put(shard.partition(), shard);
-  }
-
-  void shardOpened() {
-    if (replaysFromArchives
-        && !closed
-        && feeds == null
-        && shards.stream().allMatch(shard -> shard.openedFrom().isPresent())) {
-      openFeeds(
-          FeedPosition.at(
-              shards.stream()
-                  .mapToLong(shard -> shard.openedFrom().getAsLong())
-                  .min()
-                  .orElse(frontier)));
-    }
+  private long lowest(ToLongFunction<ShardHandle> timeMicros) {
+    return shards().stream().mapToLong(timeMicros).min().orElse(frontier);
   }
 
   /** Stops computing some partitions. The others go on. */
   void release(Collection<Integer> partitions) {
-    for (int partition : partitions) {
-      ShardHandle shard = byPartition.remove(partition);
-      shards.remove(shard);
-      shard.close();
-    }
-    if (feeds == null) {
-      shardOpened();
-    } else {
+    partitions.forEach(partition -> shards.remove((int) partition).close());
+    if (state instanceof Fed) {
       openFeeds(position());
+    } else {
+      shardOpened();
     }
   }
 
   /** Takes over the shards of another shard group of the column. Both must have open feeds. */
   void absorb(ShardGroup other) {
-    for (ShardHandle shard : other.shards) {
-      shard.moveTo(this);
-      add(shard);
-    }
+    other.shards().forEach(shard -> shard.moveTo(this));
+    shards.putAll(other.shards);
     other.shards.clear();
-    other.byPartition.clear();
     openFeeds(position().earlier(other.position()));
     other.close();
   }
 
   @Override
   public void events(int partition, byte[] bytes, int offset, int length) {
-    ShardHandle shard = byPartition.get(partition);
+    ShardHandle shard = shards.get(partition);
     if (shard != null) {
       shard.gather(new Shard.Run(bytes, offset, length));
-      policy.fed(length);
     }
   }
 
   @Override
   public void frontier(long fedMicros) {
-    Settings settings = host.layout().settings();
-    boolean endsWindow = settings.endsWindow(frontier, fedMicros);
-    if (endsWindow && caughtUp()) {
+    if (settings.endsWindow(frontier, fedMicros) && feedsCaughtUp()) {
       host.reached(Milestone.FED, settings.windowOf(fedMicros));
     }
     boolean stepped = FrontierSteps.passes(host.layout(), frontier, fedMicros);
@@ -199,11 +184,11 @@ final class ShardGroup implements FeedSink {
   private void passOn() {
     alarm.cancel();
     passedOnAtMicros = host.loop().nowMicros();
-    shards.forEach(this::passOn);
+    shards().forEach(this::passOn);
   }
 
   private void passOn(ShardHandle shard) {
-    shard.deliver(policy.frontier(frontier), policy.usage(), caughtUp());
+    shard.deliver(shardsFrontier(), budgetedUsage(), feedsCaughtUp());
   }
 
   @Override
@@ -214,8 +199,8 @@ final class ShardGroup implements FeedSink {
 
   @Override
   public long backlogBytes() {
-    long bytes = policy.isThrottled() ? Integer.MAX_VALUE : 0;
-    for (ShardHandle shard : shards) {
+    long bytes = 0;
+    for (ShardHandle shard : shards()) {
       bytes += shard.backlogBytes();
     }
     return bytes;
@@ -223,30 +208,12 @@ final class ShardGroup implements FeedSink {
 
   @Override
   public long workedBeforeMicros() {
-    return shards.stream()
-        .mapToLong(shard -> shard.report().workedBeforeMicros())
-        .min()
-        .orElse(frontier);
-  }
-
-  @Override
-  public long leadMicros() {
-    return policy.leadMicros(this);
+    return lowest(shard -> shard.report().workedBeforeMicros());
   }
 
   @Override
   public long storedBeforeMicros() {
-    return policy.servesReaders()
-        ? shards.stream()
-            .mapToLong(shard -> shard.report().syncedBeforeMicros())
-            .min()
-            .orElse(frontier)
-        : Micros.BEGINNING;
-  }
-
-  @Override
-  public boolean maySlowIngest() {
-    return policy.maySlowIngest();
+    return lowest(shard -> shard.report().syncedBeforeMicros());
   }
 
   Cancellable ask(
@@ -265,52 +232,54 @@ final class ShardGroup implements FeedSink {
   }
 
   void tellAll(Consumer<Shard> message) {
-    shards.forEach(shard -> shard.tell(message));
+    shards().forEach(shard -> shard.tell(message));
   }
 
-  /** Null if the partition is not one of this shard group's. */
+  /** The partition must be one of this group's. */
   ShardHandle shard(int partition) {
-    return byPartition.get(partition);
+    return shards.get(partition);
   }
 
-  List<ShardHandle> shards() {
-    return shards;
+  boolean has(int partition) {
+    return shards.containsKey(partition);
+  }
+
+  Collection<ShardHandle> shards() {
+    return shards.values();
+  }
+
+  List<Integer> partitions() {
+    return List.copyOf(shards.keySet());
   }
 
   List<ShardContext> contexts() {
-    return shards.stream().map(shard -> shard.context).toList();
+    return shards().stream().map(shard -> shard.context).toList();
   }
 
-  ShardMemoryUsage usage() {
+  final ShardMemoryUsage usage() {
     ShardMemoryUsage usage = ShardMemoryUsage.NONE;
-    for (ShardHandle shard : shards) {
+    for (ShardHandle shard : shards()) {
       usage = usage.plus(shard.report().usage());
     }
     return usage;
   }
 
-  /** Null until all shards are open. */
-  Feeds feeds() {
-    return feeds;
+  /** Empty until all shards are open. */
+  Optional<Feeds> feeds() {
+    return state instanceof Fed fed ? Optional.of(fed.feeds()) : Optional.empty();
   }
 
   long frontier() {
     return frontier;
   }
 
-  boolean caughtUp() {
-    return caughtUp || feeds != null && feeds.caughtUp();
-  }
-
-  void damaged(int partition, DamagedException damage) {
-    policy.damaged(partition, damage);
+  final boolean feedsCaughtUp() {
+    return state instanceof Fed fed && (fed.wasCaughtUp() || fed.feeds().caughtUp());
   }
 
   void close() {
-    closed = true;
-    if (feeds != null) {
-      feeds.close();
-    }
-    shards.forEach(ShardHandle::close);
+    alarm.cancel();
+    enter(Idle.CLOSED);
+    shards().forEach(ShardHandle::close);
   }
 }

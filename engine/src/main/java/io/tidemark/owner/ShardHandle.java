@@ -46,7 +46,7 @@ final class ShardHandle {
     this.context = context;
     this.host = context.host;
     this.shardGroup = shardGroup;
-    this.shard = new Shard(context, new StatusForwarder(), host.random().nextLong());
+    this.shard = new Shard(context, this, host.random().nextLong());
   }
 
   int partition() {
@@ -169,30 +169,26 @@ final class ShardHandle {
             });
   }
 
-  /** Brings what the shard says over to the node's loop. */
-  private final class StatusForwarder implements Shard.Listener {
-    @Override
-    public void opened(long fromMicros) {
-      onNodeLoop(
-          () -> {
-            openedFrom = OptionalLong.of(fromMicros);
-            shardGroup.shardOpened();
-          });
-    }
+  // The shard calls the remaining methods, on its own loop.
 
-    @Override
-    public void took(long bytes) {
-      untakenBytes.addAndGet(-bytes);
-    }
+  void opened(long fromMicros) {
+    onNodeLoop(
+        () -> {
+          openedFrom = OptionalLong.of(fromMicros);
+          shardGroup.shardOpened();
+        });
+  }
 
-    @Override
-    public void reported(Shard.ShardStatus newer) {
-      onNodeLoop(() -> report = newer);
-    }
+  void took(long bytes) {
+    untakenBytes.addAndGet(-bytes);
+  }
 
-    @Override
-    public void damaged(DamagedException damage) {
-      onNodeLoop(() -> shardGroup.damaged(partition(), damage));
-    }
+  void reported(Shard.ShardStatus newer) {
+    onNodeLoop(() -> report = newer);
+  }
+
+  /** The shard can't go on, and must be made again without the archive from there on. */
+  void damaged(DamagedException damage) {
+    onNodeLoop(() -> shardGroup.damaged(partition(), damage));
   }
 }

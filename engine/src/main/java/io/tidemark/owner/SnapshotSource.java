@@ -19,13 +19,15 @@ final class SnapshotSource {
   private final Host host;
   private final FailureDetector failureDetector;
 
-  /** The shard group that computes a partition here, or null. */
-  private final IntFunction<ShardGroup> shardGroups;
+  /** The group that computes a partition here, if its feeds are open. */
+  private final IntFunction<Optional<PartitionGroup>> fedGroupOf;
 
-  SnapshotSource(Host host, FailureDetector failureDetector, IntFunction<ShardGroup> shardGroups) {
+  SnapshotSource(
+      Host host, FailureDetector failureDetector, IntFunction<Optional<PartitionGroup>> groupOf) {
     this.host = host;
     this.failureDetector = failureDetector;
-    this.shardGroups = shardGroups;
+    this.fedGroupOf =
+        partition -> groupOf.apply(partition).filter(group -> group.feeds().isPresent());
   }
 
   void answer(int node, int partition, ChunkRequest request) {
@@ -33,13 +35,13 @@ final class SnapshotSource {
       // The chunk would come too late to be taken, and would only lengthen this node's queue.
       return;
     }
-    ShardGroup shardGroup = shardGroups.apply(partition);
-    if (shardGroup == null || shardGroup.feeds() == null) {
+    Optional<PartitionGroup> group = fedGroupOf.apply(partition);
+    if (group.isEmpty()) {
       host.network().send(node, ChunkReply.refusal(request.id()).toMessage(partition));
       return;
     }
-    ShardHandle shard = shardGroup.flush(partition);
-    FeedPosition position = shardGroup.position();
+    ShardHandle shard = group.get().flush(partition);
+    FeedPosition position = group.get().position();
     long fedBytes = shard.fedBytes();
     shard.readSnapshot(
         request.cursor().completeBeforeMicros(),
@@ -61,13 +63,14 @@ final class SnapshotSource {
   }
 
   void answer(int node, int partition, DigestRequest request) {
-    ShardGroup shardGroup = shardGroups.apply(partition);
-    if (shardGroup == null || shardGroup.feeds() == null) {
+    Optional<PartitionGroup> group = fedGroupOf.apply(partition);
+    if (group.isEmpty()) {
       host.network()
           .send(node, new DigestReply(request.id(), Optional.empty()).toMessage(partition));
       return;
     }
-    shardGroup
+    group
+        .get()
         .flush(partition)
         .readSnapshot(
             request.fromMicros(),

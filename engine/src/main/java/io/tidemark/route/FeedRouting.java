@@ -44,7 +44,7 @@ public final class FeedRouting implements Feeds.Opener {
   private final EventActivity activity;
   private final ChangeLog changes;
   private final List<RowFeeds> feeds = new ArrayList<>();
-  private Feeds changeScan;
+  private final FrontierFeed changeScan = new FrontierFeed(this);
   private int stepsWaited;
 
   public FeedRouting(
@@ -70,12 +70,7 @@ public final class FeedRouting implements Feeds.Opener {
   }
 
   @Override
-  public Feeds open(PartitionSet partitions, long fromMicros, FeedSink sink) {
-    return resume(partitions, FeedPosition.at(fromMicros), sink);
-  }
-
-  @Override
-  public Feeds resume(PartitionSet partitions, FeedPosition position, FeedSink sink) {
+  public Feeds open(PartitionSet partitions, FeedPosition position, FeedSink sink) {
     FeedPosition start =
         changes.resume(position.changes()) ? position : FeedPosition.at(position.frontierMicros());
     int column = columnOf(partitions, host.self());
@@ -101,17 +96,16 @@ public final class FeedRouting implements Feeds.Opener {
    */
   private void scanForChanges() {
     feeds.removeIf(RowFeeds::isClosed);
-    if (feeds.stream().noneMatch(feed -> feed != changeScan && feed.startsAfterKnownChanges())) {
+    if (feeds.stream()
+        .filter(feed -> feed != changeScan.feeds().orElse(null))
+        .noneMatch(RowFeeds::startsAfterKnownChanges)) {
       stepsWaited = 0;
-      if (changeScan != null) {
-        changeScan.close();
-        changeScan = null;
-      }
+      changeScan.close();
       return;
     }
     int[] region = host.layout().nodesIn(host.layout().cluster().region(host.self()));
-    if (changeScan == null && stepsWaited++ > Arrays.binarySearch(region, host.self())) {
-      changeScan = open(PartitionSet.NONE, changes.knownBeforeMicros(), ChangeScan.SINK);
+    if (changeScan.feeds().isEmpty() && stepsWaited++ > Arrays.binarySearch(region, host.self())) {
+      changeScan.open(FeedPosition.at(changes.knownBeforeMicros()));
     }
   }
 

@@ -13,15 +13,10 @@ public interface Feeds {
 
   interface Opener {
     /**
-     * Starts feeding {@code sink} from {@code fromMicros}, which may be {@code Micros.BEGINNING}.
-     * The partitions must lie in one column. Feeds without any partition carry only the frontier.
+     * Starts feeding a sink that has, or does not want, all events up to a position. The partitions
+     * must lie in one column.
      */
-    Feeds open(PartitionSet partitions, long fromMicros, FeedSink sink);
-
-    /** The same for a sink that already has all that some feeds had given at that position. */
-    default Feeds resume(PartitionSet partitions, FeedPosition position, FeedSink sink) {
-      return open(partitions, position.frontierMicros(), sink);
-    }
+    Feeds open(PartitionSet partitions, FeedPosition from, FeedSink sink);
   }
 
   /** The lowest frontier of any lane, as far as its events have arrived here. */
@@ -34,9 +29,6 @@ public interface Feeds {
 
   /** Every event that had been saved by this time, in any lane, has arrived here. */
   long completeAsOfMicros();
-
-  /** The highest frontier of any row. Far above {@link #frontier} when a lane is stuck. */
-  long newestMicros();
 
   /** Whether, at some time since opening, all that could be reached had been delivered. */
   boolean caughtUp();

@@ -149,15 +149,6 @@ final class RowFeeds implements Feeds {
         : rows.stream().mapToLong(row -> row.completeAsOfMicros).min().orElseThrow();
   }
 
-  @Override
-  public long newestMicros() {
-    return rows.stream()
-        .mapToLong(Row::reachedMicros)
-        .filter(time -> time < Micros.NEVER)
-        .max()
-        .orElse(frontier);
-  }
-
   /**
    * Every row must have sent all that it has. A cut-off node must not take its own few lanes for
    * all, so either most rows were hearing from all their lanes, or this node was in touch with most

@@ -16,6 +16,7 @@ import io.tidemark.time.Stamp;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -47,7 +48,7 @@ class WaitingLookUpsTest {
                   clock,
                   (query, token, wait, reply) ->
                       host.loop().schedule(0, () -> reply.accept(new Answer.NotFound())),
-                  partition -> feeds);
+                  partition -> Optional.of(feeds));
           return (from, message) -> {};
         });
     world.runFor(Micros.SECOND);

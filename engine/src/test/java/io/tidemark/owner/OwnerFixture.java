@@ -19,6 +19,7 @@ import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Pair;
 import io.tidemark.result.Result;
 import io.tidemark.result.Stage;
+import io.tidemark.route.FeedPosition;
 import io.tidemark.route.FeedSink;
 import io.tidemark.route.Feeds;
 import io.tidemark.testkit.world.SimulatedMachine;
@@ -214,8 +215,8 @@ final class OwnerFixture implements Clock {
     private final BitSet delivered = new BitSet();
     private long frontier = Micros.BEGINNING;
 
-    Feed(PartitionSet partitions, long from, FeedSink sink) {
-      this.from = from;
+    Feed(PartitionSet partitions, FeedPosition from, FeedSink sink) {
+      this.from = from.frontierMicros();
       this.sink = sink;
       feeds.add(this);
     }
@@ -260,11 +261,6 @@ final class OwnerFixture implements Clock {
 
     @Override
     public long completeAsOfMicros() {
-      return frontier;
-    }
-
-    @Override
-    public long newestMicros() {
       return frontier;
     }
 

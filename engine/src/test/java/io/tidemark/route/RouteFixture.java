@@ -95,7 +95,9 @@ final class RouteFixture {
     sinks[node] = sink;
     sink.feeds =
         routingOf[node].open(
-            PartitionSet.of(IntStream.of(world.layout().partitionsOf(node))), from, sink);
+            PartitionSet.of(IntStream.of(world.layout().partitionsOf(node))),
+            FeedPosition.at(from),
+            sink);
   }
 
   /** Replaces a node's sink with an empty one, which is owed all events from that time on. */

@@ -34,10 +34,18 @@ public final class WindowFinalizer {
   private boolean diskFull;
   private long retryAtMicros = Long.MIN_VALUE;
   private long syncedBeforeMicros;
-  private long storeByMicros = Micros.BEGINNING;
+
+  /** The windows before this are stored as soon as they are final. */
+  private final long storeByMicros;
 
   public WindowFinalizer(
-      PartitionState state, ShardJobs jobs, Loop loop, ArchiveWriter writer, Runnable onProgress) {
+      PartitionState state,
+      ShardJobs jobs,
+      Loop loop,
+      ArchiveWriter writer,
+      long storeByMicros,
+      Runnable onProgress) {
+    this.storeByMicros = storeByMicros;
     this.state = state;
     this.jobs = jobs;
     this.loop = loop;
@@ -110,14 +118,6 @@ public final class WindowFinalizer {
         || isStillToStore(storeByMicros)) {
       store(block(state.finalBeforeMicros - state.settings.windowMicros(), new byte[0]), List.of());
     }
-  }
-
-  /**
-   * Has the windows before {@code timeMicros} stored as soon as they are final, even if they are
-   * empty.
-   */
-  public void storeBy(long timeMicros) {
-    storeByMicros = timeMicros;
   }
 
   private boolean isStillToStore(long timeMicros) {
