@@ -59,7 +59,7 @@ public final class GracefulShutdown {
       QueryTransport queries,
       Runnable done) {
     ingest.shutDown();
-    routing.announceShutdown();
+    routing.streams().announceShutdown();
     new GracefulShutdown(loop, ingest, lanes, queries, done)
         .awaitReceipts(loop.nowMicros() + RECEIPTS_LIMIT_MICROS);
   }

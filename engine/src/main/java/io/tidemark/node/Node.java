@@ -188,7 +188,8 @@ public final class Node implements NodeService {
         case CHANGES -> changes.receive(in);
         case MEMBER_STEPS -> memberSteps.receive(from, in);
         case LANE, LANE_REPAIR -> lanes.receive(topic, from, in);
-        case ROUTE, BACKPRESSURE -> routing.receive(topic, from, in);
+        case ROUTE -> routing.streams().receive(from, in);
+        case BACKPRESSURE -> routing.receiveBackpressure(from, in);
         case GOSSIP -> gossip.receive(from, in);
         case QUERY -> queries.receive(from, in);
         case ARCHIVE -> owner.receive(from, in);
@@ -241,7 +242,7 @@ public final class Node implements NodeService {
    */
   public void connectionLost(int peer) {
     lanes.connectionLost(peer);
-    routing.connectionLost(peer);
+    routing.streams().connectionLost(peer);
   }
 
   @Override

@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** A node's three parts in getting events to their owners: lane holder, relay and owner. */
 public final class FeedRouting implements Feeds.Opener {
@@ -30,18 +31,26 @@ public final class FeedRouting implements Feeds.Opener {
    */
   private static final long SCAN_STEP_MICROS = Timing.RETRY_MICROS;
 
-  private record Crossing(int row, List<Integer> lanes, int column) {}
+  /** What all of a node's relays and feeds share. */
+  record Context(
+      Host host,
+      Clock clock,
+      StreamMultiplexer streams,
+      ClusterProgress progress,
+      FailureDetector failureDetector,
+      EventActivity activity,
+      ChangeLog changes) {}
+
+  /** A relay's place in the grid. */
+  record Crossing(int row, List<Integer> lanes, int column) {}
 
   private final Host host;
-  private final Clock clock;
-  private final ClusterProgress progress;
+  private final Context context;
   private final StreamMultiplexer streams;
   private final BackpressureSignal backpressure;
   private final Map<Integer, LaneFeeds> laneFeeds = new HashMap<>();
   private final Map<Crossing, Relay> relays = new HashMap<>();
 
-  private final FailureDetector failureDetector;
-  private final EventActivity activity;
   private final ChangeLog changes;
   private final List<RowFeeds> feeds = new ArrayList<>();
   private final FrontierFeed changeScan = new FrontierFeed(this);
@@ -58,12 +67,10 @@ public final class FeedRouting implements Feeds.Opener {
     this.changes = changes;
 
     this.host = host;
-    this.clock = clock;
-    this.progress = progress;
-    this.failureDetector = failureDetector;
-    this.activity = activity;
+
     this.backpressure = new BackpressureSignal(host);
     this.streams = new StreamMultiplexer(host, failureDetector::ownDelayMicros, this::serve);
+    this.context = new Context(host, clock, streams, progress, failureDetector, activity, changes);
     host.loop().every(SCAN_STEP_MICROS, this::scanForChanges);
     lanes.onOpen(
         lane -> laneFeeds.put(lane.id(), new LaneFeeds(host, lane, backpressure, activity)));
@@ -74,18 +81,7 @@ public final class FeedRouting implements Feeds.Opener {
     FeedPosition start =
         changes.resume(position.changes()) ? position : FeedPosition.at(position.frontierMicros());
     int column = columnOf(partitions, host.self());
-    RowFeeds opened =
-        new RowFeeds(
-            host,
-            streams,
-            progress,
-            failureDetector,
-            activity,
-            changes,
-            partitions,
-            column,
-            start,
-            sink);
+    RowFeeds opened = new RowFeeds(context, partitions, column, start, sink);
     feeds.add(opened);
     return opened;
   }
@@ -117,12 +113,13 @@ public final class FeedRouting implements Feeds.Opener {
         : layout.columnOfPartition(partitions.first());
   }
 
-  public void receive(MessageTopic topic, int from, WireReader message) {
-    if (topic == MessageTopic.BACKPRESSURE) {
-      backpressure.receive(from, message);
-    } else {
-      streams.receive(from, message);
-    }
+  /** The streams take this node's messages of {@link MessageTopic#ROUTE}. */
+  public StreamMultiplexer streams() {
+    return streams;
+  }
+
+  public void receiveBackpressure(int from, WireReader message) {
+    backpressure.receive(from, message);
   }
 
   /** Notes a message of any topic, as a sign that this node is not cut off. */
@@ -130,51 +127,30 @@ public final class FeedRouting implements Feeds.Opener {
     streams.heardFrom(node);
   }
 
-  /** Takes the hint that a node has probably died, so that other servers are asked at once. */
-  public void connectionLost(int peer) {
-    streams.connectionLost(peer);
-  }
-
-  /** Tells all that follow a stream of this node to find another server. */
-  public void announceShutdown() {
-    streams.announceShutdown();
-  }
-
   /** Whether some owners of this node's events can't keep up, so that it should take in less. */
   public boolean ownersOverloaded() {
     return backpressure.isWanted();
   }
 
-  private StreamSender.Producer serve(StreamRequest request, StreamSender sender) {
+  private Optional<StreamSender.Producer> serve(StreamRequest request, StreamSender sender) {
     if (request.kind() == StreamRequest.Source.LANE) {
-      LaneFeeds lane = laneFeeds.get(request.source());
-      return lane == null ? null : lane.open(request, sender);
+      return Optional.ofNullable(laneFeeds.get(request.source()))
+          .map(lane -> lane.open(request, sender));
     }
     if (request.lanes().stream().anyMatch(lane -> lane >= host.layout().cluster().size())) {
       // This node has not yet heard that the lane exists. The follower asks again.
-      return null;
+      return Optional.empty();
     }
     int column = columnOf(request.partitions(), sender.follower());
     if (request.partitions().end() > host.layout().column(column).end()) {
       throw new MalformedException("A feed's partitions must lie in one column.");
     }
     Crossing crossing = new Crossing(request.source(), request.lanes(), column);
-    return relays
-        .computeIfAbsent(
+    Relay relay =
+        relays.computeIfAbsent(
             crossing,
             at ->
-                new Relay(
-                    host,
-                    clock,
-                    streams,
-                    progress,
-                    failureDetector,
-                    activity,
-                    at.row(),
-                    at.lanes().stream().mapToInt(lane -> lane).toArray(),
-                    at.column(),
-                    request.fromMicros(),
-                    closed -> relays.remove(at, closed)))
-        .serve(request, sender);
+                new Relay(context, at, request.fromMicros(), closed -> relays.remove(at, closed)));
+    return Optional.of(relay.serve(request, sender));
   }
 }

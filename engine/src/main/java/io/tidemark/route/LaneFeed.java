@@ -1,7 +1,9 @@
 package io.tidemark.route;
 
 import io.tidemark.cluster.Proposal;
-import io.tidemark.host.Timing;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Host;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.MissingEntries;
@@ -35,30 +37,40 @@ final class LaneFeed implements StreamSender.Producer {
    */
   private static final int NUMBER_BITS = 48;
 
+  private enum State {
+    /** The copy is still catching up, and would take its own short log for the present. */
+    NOT_STARTED,
+    READY,
+    /** A read is under way. */
+    READING,
+    /** The latest read gave nothing. It is not tried again until the next pump. */
+    REFUSED,
+    CLOSED
+  }
+
+  private final Host host;
   private final LaneFeeds laneFeeds;
   private final Lane lane;
   private final StreamRequest request;
   private final StreamSender sender;
+  private State state = State.NOT_STARTED;
   private int losses;
-  private long position = StreamRequest.NOWHERE;
+  private long position;
   private long frontier = Micros.BEGINNING;
   private long completeAsOfMicros = Micros.BEGINNING;
   private long reachMicros = Micros.BEGINNING;
   private long removedBeforeMicros = Micros.BEGINNING;
-  private boolean reading;
-  private boolean pumping;
 
-  /** Whether the latest read gave nothing. It is not tried again until the next pump. */
-  private boolean refused;
+  /** A read from memory ends at once, and must not start a pump within the pump. */
+  private boolean pumping;
 
   private long refusedAtMicros = Micros.BEGINNING;
 
   /** When this lane feed first asked for the entry that it still lacks, or {@code NEVER}. */
   private long readingSinceMicros = Micros.NEVER;
 
-  private boolean closed;
-
-  LaneFeed(LaneFeeds laneFeeds, Lane lane, StreamRequest request, StreamSender sender) {
+  LaneFeed(Host host, LaneFeeds laneFeeds, Lane lane, StreamRequest request, StreamSender sender) {
+    this.host = host;
     this.laneFeeds = laneFeeds;
     this.lane = lane;
     this.request = request;
@@ -87,39 +99,41 @@ final class LaneFeed implements StreamSender.Producer {
 
   /** Sends all that is committed and allowed. */
   void pump() {
-    // A copy that is still catching up would take its own short log for the present.
-    if (pumping || position == StreamRequest.NOWHERE && !lane.caughtUp()) {
+    if (pumping) {
       return;
     }
-    if (position == StreamRequest.NOWHERE && !closed) {
+    if (state == State.NOT_STARTED && lane.caughtUp()) {
       start();
     }
-    if (!closed && losses != lane.loss().count()) {
+    if (isRunning() && losses != lane.loss().count()) {
       end();
     }
     pumping = true;
-    refused = false;
-    while (!reading
-        && !refused
-        && !closed
+    state = state == State.REFUSED ? State.READY : state;
+    while (state == State.READY
         && position < lane.committed()
         && sender.hasCredit()
         && frontier < sender.credit().limitMicros()) {
-      reading = true;
-      readingSinceMicros = Math.min(readingSinceMicros, laneFeeds.nowMicros());
-      lane.read(position, laneFeeds.readBytes(), this::send);
+      state = State.READING;
+      readingSinceMicros = Math.min(readingSinceMicros, host.loop().nowMicros());
+      lane.read(position, host.tuning().get(SizeLimit.LANE_READ_BYTES), this::send);
     }
     pumping = false;
   }
 
+  private boolean isRunning() {
+    return state != State.NOT_STARTED && state != State.CLOSED;
+  }
+
   /** Tells a relay that gets nothing else whether the lane is still moving. */
   void beat(long quietSinceMicros) {
-    if (position != StreamRequest.NOWHERE && !closed && sender.sentAtMicros() <= quietSinceMicros) {
+    if (isRunning() && sender.sentAtMicros() <= quietSinceMicros) {
       sender.offer(mark());
     }
   }
 
   private void start() {
+    state = State.READY;
     Lane.Start oldest = lane.seek(Micros.BEGINNING);
     losses = lane.loss().count();
     long missedLosses = losses - losses(request.after());
@@ -161,7 +175,7 @@ final class LaneFeed implements StreamSender.Producer {
   }
 
   private void end() {
-    closed = true;
+    state = State.CLOSED;
     sender.end();
   }
 
@@ -189,8 +203,11 @@ final class LaneFeed implements StreamSender.Producer {
   }
 
   private void send(List<LaneEntry> entries) {
-    reading = false;
-    if (closed || losses != lane.loss().count()) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    state = State.READY;
+    if (losses != lane.loss().count()) {
       return;
     }
     if (entries.isEmpty()) {
@@ -202,17 +219,17 @@ final class LaneFeed implements StreamSender.Producer {
       } else if (isAtGap()) {
         end();
       } else {
-        refused = true;
-        refusedAtMicros = laneFeeds.nowMicros();
+        state = State.REFUSED;
+        refusedAtMicros = host.loop().nowMicros();
       }
       return;
     }
-    refused = false;
+
     readingSinceMicros = Micros.NEVER;
     WireWriter out = laneFeeds.scratch();
     Consumer<Proposal> passOn = proposal -> PartitionSections.write(out, proposal);
     for (LaneEntry entry : entries) {
-      laneFeeds.countRead(entry);
+      host.counters().add(Counter.LANE_BYTES_READ, entry.bytes().length);
       PartitionSections sections = entry.sections().onProposal(passOn);
       while (sections.next() && sections.partition() < request.partitions().end()) {
         if (request.partitions().contains(sections.partition())) {
@@ -248,7 +265,7 @@ final class LaneFeed implements StreamSender.Producer {
    * lane commits them. So one good read does not clear a failed one while there is a backlog.
    */
   private boolean readsBadly() {
-    long now = laneFeeds.nowMicros();
+    long now = host.loop().nowMicros();
     return now - readingSinceMicros > SLOW_READ_MICROS
         || position < lane.committed() && refusedAtMicros > now - FAILED_READ_MEMORY_MICROS;
   }
@@ -259,14 +276,14 @@ final class LaneFeed implements StreamSender.Producer {
 
   @Override
   public void credited() {
-    if (position < laneFeeds.pumpedUpTo()) {
+    if (state == State.NOT_STARTED || position < laneFeeds.pumpedUpTo()) {
       pump();
     }
   }
 
   @Override
   public void closed() {
-    closed = true;
+    state = State.CLOSED;
     laneFeeds.remove(this);
   }
 }

@@ -1,10 +1,7 @@
 package io.tidemark.route;
 
-import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
-import io.tidemark.host.SizeLimit;
-import io.tidemark.host.Timing;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.Lane;
@@ -50,7 +47,7 @@ final class LaneFeeds {
   }
 
   LaneFeed open(StreamRequest request, StreamSender sender) {
-    LaneFeed laneFeed = new LaneFeed(this, lane, request, sender);
+    LaneFeed laneFeed = new LaneFeed(host, this, lane, request, sender);
     laneFeeds.add(laneFeed);
     laneFeed.pump();
     alarm.ringBy(host.loop().nowMicros() + Timing.HEARTBEAT_MICROS);
@@ -108,18 +105,6 @@ final class LaneFeeds {
   boolean isStale() {
     return host.loop().nowMicros() - committedAtMicros > 3 * Timing.HEARTBEAT_MICROS / 2
         || lane.lags();
-  }
-
-  long nowMicros() {
-    return host.loop().nowMicros();
-  }
-
-  int readBytes() {
-    return host.tuning().get(SizeLimit.LANE_READ_BYTES);
-  }
-
-  void countRead(LaneEntry entry) {
-    host.counters().add(Counter.LANE_BYTES_READ, entry.bytes().length);
   }
 
   /** The lane's holders, or none if they are those that the layout gives. */

@@ -1,19 +1,14 @@
 package io.tidemark.route;
 
-import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
-import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.SizeLimit;
-import io.tidemark.host.Timing;
-import io.tidemark.lane.EventActivity;
 import io.tidemark.route.stream.StreamConsumer;
 import io.tidemark.route.stream.StreamCredit;
 import io.tidemark.route.stream.StreamMark;
-import io.tidemark.route.stream.StreamMultiplexer;
 import io.tidemark.route.stream.StreamRequest;
 import io.tidemark.route.stream.StreamSender;
 import io.tidemark.time.Micros;
@@ -40,13 +35,9 @@ final class Relay implements RowMerge.Sink {
   private static final long SPREAD_MICROS = Timing.ROUND_TRIP_MICROS;
 
   private final Host host;
-  private final Clock clock;
-  private final StreamMultiplexer streams;
-  private final ClusterProgress progress;
-  private final FailureDetector failureDetector;
-  private final EventActivity activity;
+  private final FeedRouting.Context context;
   private final int row;
-  private final int[] lanes;
+  private final List<Integer> lanes;
   private final int column;
   private final Consumer<Relay> onClose;
   private final long sinceMicros;
@@ -59,31 +50,20 @@ final class Relay implements RowMerge.Sink {
   private boolean overloaded;
 
   Relay(
-      Host host,
-      Clock clock,
-      StreamMultiplexer streams,
-      ClusterProgress progress,
-      FailureDetector failureDetector,
-      EventActivity activity,
-      int row,
-      int[] lanes,
-      int column,
+      FeedRouting.Context context,
+      FeedRouting.Crossing crossing,
       long firstFromMicros,
       Consumer<Relay> onClose) {
-    this.host = host;
-    this.clock = clock;
-    this.streams = streams;
-    this.progress = progress;
-    this.failureDetector = failureDetector;
-    this.activity = activity;
-    this.row = row;
-    this.lanes = lanes;
-    this.column = column;
+    this.host = context.host();
+    this.context = context;
+    this.row = crossing.row();
+    this.lanes = crossing.lanes();
+    this.column = crossing.column();
     this.onClose = onClose;
     backlog =
         new RelayBacklog(
             host.tuning().get(SizeLimit.RELAY_BACKLOG_BYTES), host.random().nextLong());
-    long passed = clock.passedMicros();
+    long passed = context.clock().passedMicros();
     sinceMicros =
         passed == Micros.BEGINNING
             ? Micros.NEVER
@@ -173,7 +153,7 @@ final class Relay implements RowMerge.Sink {
         overloadedOwners.entrySet().stream()
             .anyMatch(owners -> needsBackpressure(owners.getKey(), owners.getValue()));
     if (stored.size() == host.layout().column(column).size()) {
-      progress.columnStored(column, Collections.min(stored.values()));
+      context.progress().columnStored(column, Collections.min(stored.values()));
     }
   }
 
@@ -183,6 +163,7 @@ final class Relay implements RowMerge.Sink {
    */
   private boolean needsBackpressure(int partition, Set<Integer> overloadedOwners) {
     Layout layout = host.layout();
+    FailureDetector failureDetector = context.failureDetector();
     if (overloadedOwners.size() <= layout.cluster().replicas() / 2) {
       return false;
     }
@@ -195,9 +176,8 @@ final class Relay implements RowMerge.Sink {
     return warmAndWell == 0 || warmAndOverloaded > warmAndWell;
   }
 
-  RowMerge merge(PartitionSet partitions, long fromMicros, RowMerge.Sink drain) {
-    return new RowMerge(
-        host, clock, streams, failureDetector, activity, lanes, partitions, fromMicros, drain);
+  RowMerge merge(PartitionSet partitions, long fromMicros, RowMerge.Sink sink) {
+    return new RowMerge(context, lanes, partitions, fromMicros, sink);
   }
 
   void remove(OwnerFeed feed) {

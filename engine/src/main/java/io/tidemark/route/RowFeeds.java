@@ -18,14 +18,17 @@ import io.tidemark.route.stream.StreamRequest;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
  * An owner's feeds: one from each row, of which the slowest sets the frontier. They also bring the
  * proposals to change the cluster, and follow the rows as those changes give them new lanes.
  */
-final class RowFeeds implements Feeds {
+final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
 
   /** Credit takes a round trip, so less of a lead than this could not keep up with the clock. */
   static final long MIN_LEAD_MICROS = 2 * Timing.REFRESH_MICROS;
@@ -35,6 +38,16 @@ final class RowFeeds implements Feeds {
 
   /** Once the network is whole, a lane that can be reached is heard from within this. */
   private static final long LANES_ANSWER_MICROS = Timing.FAILOVER_MICROS;
+
+  /** What a row's feed has shown at some time. */
+  private enum Shown {
+    /** Its relay had sent all that it had. */
+    CURRENT,
+    /** It had, and was hearing from all its lanes. */
+    SOUND,
+    /** It had, and this node had been in touch with most of the cluster for a while. */
+    IN_TOUCH
+  }
 
   private final Host host;
   private final ClusterProgress progress;
@@ -57,22 +70,17 @@ final class RowFeeds implements Feeds {
   private long followedAtFrontier;
 
   RowFeeds(
-      Host host,
-      StreamMultiplexer streams,
-      ClusterProgress progress,
-      FailureDetector failureDetector,
-      EventActivity activity,
-      ChangeLog changes,
+      FeedRouting.Context context,
       PartitionSet partitions,
       int column,
       FeedPosition start,
       FeedSink sink) {
-    this.host = host;
-    this.progress = progress;
-    this.streams = streams;
-    this.failureDetector = failureDetector;
-    this.activity = activity;
-    this.changes = changes;
+    this.host = context.host();
+    this.progress = context.progress();
+    this.streams = context.streams();
+    this.failureDetector = context.failureDetector();
+    this.activity = context.activity();
+    this.changes = context.changes();
     this.column = column;
     this.partitions = partitions;
     this.start = start;
@@ -91,9 +99,9 @@ final class RowFeeds implements Feeds {
       List<Integer> lanes =
           Arrays.stream(followed.row(number, Math.max(fromMicros, frontier))).boxed().toList();
       if (number == rows.size()) {
-        rows.add(new Row(number, lanes, null));
+        rows.add(new Row(number, lanes, Optional.empty()));
       } else if (!rows.get(number).lanes.equals(lanes)) {
-        rows.set(number, new Row(number, lanes, rows.get(number)));
+        rows.set(number, new Row(number, lanes, Optional.of(rows.get(number))));
       }
     }
   }
@@ -158,15 +166,39 @@ final class RowFeeds implements Feeds {
   public boolean caughtUp() {
     caughtUp =
         caughtUp
-            || rows.stream().allMatch(row -> row.wasCurrentInTouch)
-            || rows.stream().allMatch(row -> row.wasCurrent)
-                && 2 * rows.stream().filter(row -> row.wasSound).count() >= rows.size();
+            || rowsThatHave(Shown.IN_TOUCH) == rows.size()
+            || rowsThatHave(Shown.CURRENT) == rows.size()
+                && 2 * rowsThatHave(Shown.SOUND) >= rows.size();
     return caughtUp;
+  }
+
+  private long rowsThatHave(Shown sign) {
+    return rows.stream().filter(row -> row.shown.contains(sign)).count();
   }
 
   @Override
   public int[] heldBackBy() {
     return rows.stream().flatMapToInt(Row::stragglers).sorted().toArray();
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return sink.backlogBytes() < host.tuning().get(SizeLimit.OWNER_BACKLOG_BYTES);
+  }
+
+  @Override
+  public StreamCredit credit(long bytes) {
+    long leadMicros = Math.max(host.layout().settings().paced(MIN_LEAD_MICROS), sink.leadMicros());
+    return new StreamCredit(
+        bytes,
+        Math.max(fromMicros, frontier) + leadMicros,
+        sink.storedBeforeMicros(),
+        overloadDetector.isOverloaded(frontier) && sink.maySlowIngest());
+  }
+
+  @Override
+  public StreamConsumer.Hedging hedging() {
+    return StreamConsumer.Hedging.IN_TURN;
   }
 
   @Override
@@ -186,16 +218,16 @@ final class RowFeeds implements Feeds {
     /** The lanes that the predecessor lacks, or all if there never was one, start here. */
     private long newLanesFromMicros;
 
-    private Row predecessor;
-    private StreamConsumer consumer;
+    /** Empty for a row without lanes. */
+    private final Optional<StreamConsumer> consumer;
+
+    private final Set<Shown> shown = EnumSet.noneOf(Shown.class);
+    private Optional<Row> predecessor;
     private long frontier;
     private long nextBatch;
     private long completeAsOfMicros = Micros.BEGINNING;
-    private boolean wasCurrent;
-    private boolean wasSound;
-    private boolean wasCurrentInTouch;
 
-    Row(int number, List<Integer> lanes, Row predecessor) {
+    Row(int number, List<Integer> lanes, Optional<Row> predecessor) {
       this.number = number;
       this.lanes = lanes;
       this.predecessor = predecessor;
@@ -203,22 +235,25 @@ final class RowFeeds implements Feeds {
       nextBatch = start.row(number, lanes).nextBatch();
       newLanesFromMicros =
           lanes.stream()
-              .filter(lane -> predecessor == null || !predecessor.lanes.contains(lane))
+              .filter(lane -> predecessor.isEmpty() || !predecessor.get().lanes.contains(lane))
               .mapToLong(followed::countedFrom)
               .min()
               .orElse(Micros.NEVER);
-      wasCurrent = lanes.isEmpty() || predecessor != null && predecessor.wasCurrent;
-      wasSound = lanes.isEmpty() || predecessor != null && predecessor.wasSound;
-      wasCurrentInTouch = lanes.isEmpty() || predecessor != null && predecessor.wasCurrentInTouch;
+      predecessor.ifPresent(row -> shown.addAll(row.shown));
       if (lanes.isEmpty()) {
+        shown.addAll(EnumSet.allOf(Shown.class));
+        consumer = Optional.empty();
         finish();
       } else {
         consumer =
-            streams.follow(
-                this,
-                () -> host.layout().relays(number, column, failureDetector.inService()),
-                FeedPacing.windowBytes(host, followed.rows()));
+            Optional.of(
+                streams.follow(this, RowFeeds.this, FeedPacing.windowBytes(host, followed.rows())));
       }
+    }
+
+    @Override
+    public int[] servers() {
+      return host.layout().relays(number, column, failureDetector.inService());
     }
 
     /** All events of these lanes before this have come. */
@@ -227,7 +262,7 @@ final class RowFeeds implements Feeds {
           frontier,
           Math.min(
               newLanesFromMicros,
-              predecessor == null ? Micros.NEVER : predecessor.reachedMicros()));
+              predecessor.isEmpty() ? Micros.NEVER : predecessor.get().reachedMicros()));
     }
 
     FeedPosition.Row position() {
@@ -237,13 +272,15 @@ final class RowFeeds implements Feeds {
     }
 
     IntStream stragglers() {
-      if (predecessor != null) {
-        return predecessor.stragglers();
+      if (predecessor.isPresent()) {
+        return predecessor.get().stragglers();
       } else if (frontier == Micros.NEVER) {
         return IntStream.empty();
       }
-      StreamMark best = consumer.best();
-      return best == null ? lanes.stream().mapToInt(lane -> lane) : IntStream.of(best.stragglers());
+      return consumer
+          .flatMap(StreamConsumer::best)
+          .map(best -> IntStream.of(best.stragglers()))
+          .orElseGet(() -> lanes.stream().mapToInt(lane -> lane));
     }
 
     /** For a row whose lanes are all closed, and have nothing more to give. */
@@ -254,16 +291,14 @@ final class RowFeeds implements Feeds {
     }
 
     void close() {
-      if (consumer != null) {
-        consumer.close();
-      }
+      consumer.ifPresent(StreamConsumer::close);
       closePredecessor();
     }
 
     private void closePredecessor() {
-      if (predecessor != null) {
-        predecessor.close();
-        predecessor = null;
+      if (predecessor.isPresent()) {
+        predecessor.get().close();
+        predecessor = Optional.empty();
         newLanesFromMicros = Micros.BEGINNING;
       }
     }
@@ -277,12 +312,6 @@ final class RowFeeds implements Feeds {
           partitions,
           Math.max(fromMicros, reachedMicros()),
           nextBatch);
-    }
-
-    /** A relay always starts at or before the time that it was asked for. */
-    @Override
-    public boolean starts(StreamMark first) {
-      return true;
     }
 
     @Override
@@ -301,44 +330,30 @@ final class RowFeeds implements Feeds {
       }
       nextBatch = mark.position() > 0 ? mark.position() : nextBatch;
       completeAsOfMicros = Math.max(completeAsOfMicros, mark.completeAsOfMicros());
-      wasCurrent |= mark.current();
-      wasCurrentInTouch |=
-          mark.current()
-              && failureDetector.inTouchMicros()
-                  > host.layout().settings().paced(LANES_ANSWER_MICROS);
-      wasSound |= mark.current() && !mark.stale();
+      if (mark.current()) {
+        noteCurrent(mark);
+      }
       if (mark.frontier() == Micros.NEVER) {
         finish();
       } else if (mark.frontier() > frontier) {
         frontier = mark.frontier();
         progress.rowReached(number, frontier);
       }
-      if (predecessor != null && frontier >= reachedMicros()) {
+      if (predecessor.isPresent() && frontier >= reachedMicros()) {
         closePredecessor();
       }
       advance();
       sink.frontier(RowFeeds.this.frontier);
     }
 
-    @Override
-    public boolean hasRoom() {
-      return sink.backlogBytes() < host.tuning().get(SizeLimit.OWNER_BACKLOG_BYTES);
-    }
-
-    @Override
-    public StreamConsumer.Hedging hedging() {
-      return StreamConsumer.Hedging.IN_TURN;
-    }
-
-    @Override
-    public StreamCredit credit(long bytes) {
-      long all = RowFeeds.this.frontier;
-      return new StreamCredit(
-          bytes,
-          Math.max(fromMicros, all)
-              + Math.max(host.layout().settings().paced(MIN_LEAD_MICROS), sink.leadMicros()),
-          sink.storedBeforeMicros(),
-          overloadDetector.isOverloaded(all) && sink.maySlowIngest());
+    private void noteCurrent(StreamMark mark) {
+      shown.add(Shown.CURRENT);
+      if (!mark.stale()) {
+        shown.add(Shown.SOUND);
+      }
+      if (failureDetector.inTouchMicros() > host.layout().settings().paced(LANES_ANSWER_MICROS)) {
+        shown.add(Shown.IN_TOUCH);
+      }
     }
 
     @Override

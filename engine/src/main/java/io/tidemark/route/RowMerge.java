@@ -13,7 +13,6 @@ import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.route.stream.StreamConsumer;
-import io.tidemark.route.stream.StreamCredit;
 import io.tidemark.route.stream.StreamMark;
 import io.tidemark.route.stream.StreamMultiplexer;
 import io.tidemark.route.stream.StreamRequest;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -40,24 +40,25 @@ final class RowMerge {
   private static final byte[] EMPTY = {};
 
   /** Where the batches go. */
-  interface Sink {
+  interface Sink extends StreamConsumer.FlowControl {
     void take(FeedBatch batch);
-
-    boolean hasRoom();
-
-    StreamConsumer.Hedging hedging();
-
-    StreamCredit credit(long bytes);
 
     /** About how many merges fill the memory that this one does, itself included. */
     int peers();
   }
 
+  /**
+   * Only holders that have removed a lane's next entries have been heard since that time.
+   *
+   * @param leastPosition the earliest position at which any of them would go on
+   */
+  private record OnlyTrimmed(long sinceMicros, long leastPosition) {}
+
   private final Host host;
   private final Clock clock;
   private final PartitionSet partitions;
   private final long fromMicros;
-  private final Sink drain;
+  private final Sink sink;
   private final StreamMultiplexer streams;
   private final FailureDetector failureDetector;
   private final EventActivity activity;
@@ -75,23 +76,19 @@ final class RowMerge {
 
   /** Starts each lane before its first event at or after {@code fromMicros}. */
   RowMerge(
-      Host host,
-      Clock clock,
-      StreamMultiplexer streams,
-      FailureDetector failureDetector,
-      EventActivity activity,
-      int[] lanes,
+      FeedRouting.Context context,
+      List<Integer> lanes,
       PartitionSet partitions,
       long fromMicros,
-      Sink drain) {
-    this.host = host;
-    this.clock = clock;
+      Sink sink) {
+    this.host = context.host();
+    this.clock = context.clock();
+    this.streams = context.streams();
+    this.failureDetector = context.failureDetector();
+    this.activity = context.activity();
     this.partitions = partitions;
     this.fromMicros = fromMicros;
-    this.drain = drain;
-    this.streams = streams;
-    this.failureDetector = failureDetector;
-    this.activity = activity;
+    this.sink = sink;
     pending =
         IntStream.range(partitions.first(), partitions.end())
             .mapToObj(i -> new WireWriter())
@@ -99,14 +96,9 @@ final class RowMerge {
     alarm = new Alarm(host.loop(), this::flushUnlessIsolated);
     openedAtMicros = flushedAtMicros = host.loop().nowMicros();
 
-    for (int lane : lanes) {
-      Source source = new Source(lane);
-      source.consumer =
-          streams.follow(
-              source, source::servers, FeedPacing.windowBytes(host, drain.peers() * lanes.length));
-      sources.add(source);
-    }
-    alarm.ringBy(openedAtMicros + Timing.HEARTBEAT_MICROS);
+    long windowBytes = FeedPacing.windowBytes(host, sink.peers() * lanes.size());
+    lanes.forEach(lane -> sources.add(new Source(lane, windowBytes)));
+    alarm.ringBy(openedAtMicros + Lane.IDLE_PERIOD_MICROS);
   }
 
   private int[] nearestFirst(int[] nodes) {
@@ -122,7 +114,7 @@ final class RowMerge {
   }
 
   boolean isPositioned() {
-    return sources.stream().allMatch(source -> source.position != StreamRequest.NOWHERE);
+    return sources.stream().allMatch(Source::isPositioned);
   }
 
   /** The highest {@code earliest} in the entries from before this merge began. */
@@ -177,8 +169,8 @@ final class RowMerge {
     flushedFrontier = frontier();
     StreamMark mark = mark();
     alarm.cancel();
-    alarm.ringBy(flushedAtMicros + Timing.HEARTBEAT_MICROS + mark.restMicros());
-    drain.take(
+    alarm.ringBy(flushedAtMicros + Lane.IDLE_PERIOD_MICROS + mark.restMicros());
+    sink.take(
         new FeedBatch(
             mark,
             proposals,
@@ -222,9 +214,8 @@ final class RowMerge {
       if (source.isClosed()) {
         continue;
       }
-      boolean silent =
-          !source.consumer.isFed() && (settledIn || source.position != StreamRequest.NOWHERE);
-      current &= source.current || silent && source.position == StreamRequest.NOWHERE;
+      boolean silent = !source.consumer.isFed() && (settledIn || source.isPositioned());
+      current &= source.current || silent && !source.isPositioned();
       stale |= silent;
       completeAsOf = Math.min(completeAsOf, source.completeAsOfMicros);
       rest = Math.min(rest, source.restMicros);
@@ -251,7 +242,7 @@ final class RowMerge {
   /** One lane, from whichever of its holders. */
   private final class Source implements StreamConsumer.Listener {
     private final int lane;
-    private StreamConsumer consumer;
+    private final StreamConsumer consumer;
     private long position = StreamRequest.NOWHERE;
     private long frontier = Micros.BEGINNING;
     private long completeAsOfMicros = Micros.BEGINNING;
@@ -263,20 +254,23 @@ final class RowMerge {
 
     private long holdersAtMicros;
 
-    /** Since when only holders that have removed the next entries are heard; or {@code NEVER}. */
-    private long onlyTrimmedSinceMicros = Micros.NEVER;
+    private Optional<OnlyTrimmed> onlyTrimmed = Optional.empty();
 
-    /** The earliest position at which any of those would go on. */
-    private long leastTrimmed;
-
-    Source(int lane) {
+    Source(int lane, long windowBytes) {
       this.lane = lane;
       holders = host.layout().holders(lane, failureDetector);
       holdersAtMicros = host.loop().nowMicros();
+      consumer = streams.follow(this, sink, windowBytes);
+    }
+
+    /** Whether some holder has told at which entry the merge starts. */
+    boolean isPositioned() {
+      return position != StreamRequest.NOWHERE;
     }
 
     /** If its holders fall silent, the lane has probably moved to where the layout puts it. */
-    int[] servers() {
+    @Override
+    public int[] servers() {
       int[] known = nearestFirst(Layout.orderFeeders(holders));
       if (host.loop().nowMicros() - holdersAtMicros < Timing.SILENCE_MICROS) {
         return known;
@@ -322,7 +316,7 @@ final class RowMerge {
 
     @Override
     public boolean starts(StreamMark first) {
-      if (position == StreamRequest.NOWHERE) {
+      if (!isPositioned()) {
         position = first.position();
         skippedReachMicros = Math.max(skippedReachMicros, first.reachMicros());
       }
@@ -339,7 +333,7 @@ final class RowMerge {
      */
     @Override
     public boolean declines(StreamMark first) {
-      if (position == StreamRequest.NOWHERE && first.stale() && streams.isCutOff()) {
+      if (!isPositioned() && first.stale() && streams.isCutOff()) {
         return true;
       }
       long offered = first.position();
@@ -347,21 +341,21 @@ final class RowMerge {
         return false;
       }
       long now = host.loop().nowMicros();
-      if (onlyTrimmedSinceMicros == Micros.NEVER) {
-        onlyTrimmedSinceMicros = now;
-        leastTrimmed = offered;
+      if (onlyTrimmed.isEmpty()) {
         host.loop().execute(consumer::serversChanged);
       }
-      leastTrimmed = Math.min(leastTrimmed, offered);
+      OnlyTrimmed before = onlyTrimmed.orElse(new OnlyTrimmed(now, offered));
+      long least = Math.min(before.leastPosition(), offered);
+      onlyTrimmed = Optional.of(new OnlyTrimmed(before.sinceMicros(), least));
       long timeout = host.layout().settings().paced(OTHER_HOLDERS_MICROS);
-      return now - onlyTrimmedSinceMicros < (offered == leastTrimmed ? timeout : 2 * timeout);
+      return now - before.sinceMicros() < (offered == least ? timeout : 2 * timeout);
     }
 
     @Override
     public void take(StreamMark mark, PartitionSections events) {
       noteHolders(mark);
       if (!mark.stale()) {
-        onlyTrimmedSinceMicros = Micros.NEVER;
+        onlyTrimmed = Optional.empty();
       }
       if (mark.position() < position) {
         return;
@@ -392,26 +386,6 @@ final class RowMerge {
       } else {
         alarm.ringBy(flushedAtMicros + Timing.HEARTBEAT_MICROS + restMicros);
       }
-    }
-
-    @Override
-    public boolean hasRoom() {
-      return drain.hasRoom();
-    }
-
-    @Override
-    public StreamConsumer.Hedging hedging() {
-      return drain.hedging();
-    }
-
-    @Override
-    public StreamCredit credit(long bytes) {
-      return drain.credit(bytes);
-    }
-
-    @Override
-    public long expectedFrontier() {
-      return Micros.BEGINNING;
     }
   }
 }

@@ -17,6 +17,7 @@ import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -59,8 +60,8 @@ class AcceptedLossTest {
             host -> {
               nodes[2] = Node.open(host);
               StreamMultiplexer streams =
-                  new StreamMultiplexer(host, () -> 0, (request, sender) -> null);
-              streams.follow(reading, () -> new int[] {0, 1, 2}, 1 << 20);
+                  new StreamMultiplexer(host, () -> 0, (request, sender) -> Optional.empty());
+              streams.follow(reading, reading, 1 << 20);
               return (from, message) -> {
                 nodes[2].receive(from, message);
                 WireReader in = new WireReader(message);
@@ -75,7 +76,8 @@ class AcceptedLossTest {
   }
 
   /** Remembers where it has got to in lane 0, as a relay does. */
-  private static final class Reading implements StreamConsumer.Listener {
+  private static final class Reading
+      implements StreamConsumer.Listener, StreamConsumer.FlowControl {
     long position = StreamRequest.NOWHERE;
     long frontier = Micros.BEGINNING;
 
@@ -86,8 +88,8 @@ class AcceptedLossTest {
     }
 
     @Override
-    public boolean starts(StreamMark first) {
-      return true;
+    public int[] servers() {
+      return new int[] {0, 1, 2};
     }
 
     @Override
@@ -111,11 +113,6 @@ class AcceptedLossTest {
     @Override
     public StreamCredit credit(long bytes) {
       return new StreamCredit(bytes, Micros.NEVER, Micros.BEGINNING, false);
-    }
-
-    @Override
-    public long expectedFrontier() {
-      return Micros.BEGINNING;
     }
   }
 }

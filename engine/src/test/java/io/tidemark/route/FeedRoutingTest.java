@@ -101,7 +101,12 @@ class FeedRoutingTest {
             .toArray();
     long calm = fixture.worstLag(3 * SECOND, followers);
 
-    fixture.world.machine(relay).host().loop().execute(fixture.routingOf[relay]::announceShutdown);
+    fixture
+        .world
+        .machine(relay)
+        .host()
+        .loop()
+        .execute(fixture.routingOf[relay].streams()::announceShutdown);
     long announced = fixture.worstLag(SECOND, followers);
     fixture
         .world

@@ -80,7 +80,8 @@ final class RouteFixture {
             MessageTopic topic = MessageTopic.values()[in.int8()];
             routing.heardFrom(from);
             switch (topic) {
-              case ROUTE, BACKPRESSURE -> routing.receive(topic, from, in);
+              case ROUTE -> routing.streams().receive(from, in);
+              case BACKPRESSURE -> routing.receiveBackpressure(from, in);
               case GOSSIP -> gossip.receive(from, in);
               default -> lanes.receive(topic, from, in);
             }

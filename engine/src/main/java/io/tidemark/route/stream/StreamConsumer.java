@@ -8,10 +8,14 @@ import io.tidemark.time.Alarm;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.function.Supplier;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Keeps one source's events coming, from whichever of its servers is on time. When one is late it
@@ -48,18 +52,26 @@ public final class StreamConsumer {
     IN_TURN
   }
 
+  /** The best-ranked stream that does well, and since when it has been that. */
+  private record Primary(StreamReceiver receiver, long sinceMicros) {}
+
   /** The stand-in that was asked last, and how many in a row have answered to no avail. */
   private record Trial(int rank, long sinceMicros, int failures) {
     static final Trial NONE = new Trial(0, Micros.BEGINNING, 0);
   }
 
-  /** What uses the events. */
+  /** What uses the events of one source. */
   public interface Listener {
+    /** The nodes that can serve the source as of now, in order of preference. */
+    int[] servers();
+
     /** What to ask a server for, as of now. */
     StreamRequest request();
 
     /** Looks at a stream's first mark, and says whether the stream joins on without a gap. */
-    boolean starts(StreamMark first);
+    default boolean starts(StreamMark first) {
+      return true;
+    }
 
     /** Whether another server may have more to give. This one is then asked again later. */
     default boolean declines(StreamMark first) {
@@ -68,45 +80,49 @@ public final class StreamConsumer {
 
     void take(StreamMark mark, PartitionSections events);
 
-    boolean hasRoom();
+    /** A frontier that a sound stream should have passed by now, from what others say. */
+    default long expectedFrontier() {
+      return Micros.BEGINNING;
+    }
+  }
 
-    Hedging hedging();
+  /** What decides how much the streams may bring. It is shared by all that fill the same memory. */
+  public interface FlowControl {
+    boolean hasRoom();
 
     StreamCredit credit(long bytes);
 
-    /** A frontier that a sound stream should have passed by now, from what others say. */
-    long expectedFrontier();
+    Hedging hedging();
   }
 
-  private final Host host;
-  private final StreamMultiplexer streams;
-  private final Listener listener;
+  final Host host;
+  final StreamMultiplexer streams;
+  final Listener listener;
+  final FlowControl flow;
+  final long windowBytes;
+
   private final StreamRequest.Source kind;
-  private final Supplier<int[]> preferred;
-  private final long windowBytes;
   private final Alarm overdue;
-  private int[] servers = {};
-  private StreamReceiver[] receivers = {};
-  private boolean[] retried = {};
+
+  /** In order of preference. A server's place in this list is its rank. */
+  private IntList servers = IntList.of();
+
+  /** The open streams, at most one from each server, by rank. Some close during a pass over all. */
+  private final List<StreamReceiver> receivers = new CopyOnWriteArrayList<>();
+
   private long rankedAtMicros;
-  private StreamReceiver primary;
-  private long primarySinceMicros;
+  private Optional<Primary> primary = Optional.empty();
   private Trial trial = Trial.NONE;
   private boolean closed;
 
-  /** {@code preferred} gives the servers as of now, in order of preference. */
   StreamConsumer(
-      Host host,
-      StreamMultiplexer streams,
-      Listener listener,
-      Supplier<int[]> preferred,
-      long windowBytes) {
+      Host host, StreamMultiplexer streams, Listener listener, FlowControl flow, long windowBytes) {
     this.host = host;
     this.streams = streams;
     this.listener = listener;
-    this.kind = listener.request().kind();
-    this.preferred = preferred;
+    this.flow = flow;
     this.windowBytes = windowBytes;
+    this.kind = listener.request().kind();
     overdue = new Alarm(host.loop(), () -> review(host.loop().nowMicros()));
     rankServers(host.loop().nowMicros());
   }
@@ -117,65 +133,50 @@ public final class StreamConsumer {
    */
   private void rankServers(long nowMicros) {
     rankedAtMicros = nowMicros;
-    int[] wanted = preferred.get();
-    if (Arrays.equals(wanted, servers)) {
+    IntList wanted = IntList.of(listener.servers());
+    if (wanted.equals(servers)) {
       return;
     }
-    IntStream inUse =
-        IntStream.range(0, servers.length)
-            .filter(rank -> answers(receivers[rank], nowMicros))
-            .map(rank -> servers[rank]);
-    IntList ranked = IntArrayList.toList(IntStream.concat(IntStream.of(wanted), inUse).distinct());
-    StreamReceiver[] kept = new StreamReceiver[ranked.size()];
-    boolean[] keptRetried = new boolean[ranked.size()];
-    for (int rank = 0; rank < servers.length; rank++) {
-      int newRank = ranked.indexOf(servers[rank]);
-      if (newRank < 0) {
-        close(rank);
-      } else {
-        kept[newRank] = receivers[rank];
-        keptRetried[newRank] = retried[rank];
-      }
-    }
-    servers = ranked.toIntArray();
-    receivers = kept;
-    retried = keptRetried;
-    if (servers.length > 0 && receivers[0] == null) {
-      open(0);
+    IntStream inUse = answering(nowMicros).mapToInt(StreamReceiver::server);
+    servers = IntArrayList.toList(IntStream.concat(wanted.intStream(), inUse).distinct());
+    closeIf(receiver -> !servers.contains(receiver.server()));
+    receivers.sort(Comparator.comparingInt(this::rank));
+    if (!servers.isEmpty() && !isOpen(servers.getInt(0))) {
+      open(servers.getInt(0), false);
     }
   }
 
-  /** The newest mark of the stream that is furthest on, or null if all are silent. */
-  public StreamMark best() {
-    StreamReceiver furthest = furthest(host.loop().nowMicros());
-    return furthest == null ? null : furthest.mark();
+  private int rank(StreamReceiver receiver) {
+    return servers.indexOf(receiver.server());
   }
 
-  private StreamReceiver furthest(long nowMicros) {
-    StreamReceiver furthest = null;
-    for (StreamReceiver receiver : receivers) {
-      if (answers(receiver, nowMicros)
-          && (furthest == null || receiver.mark().frontier() > furthest.mark().frontier())) {
-        furthest = receiver;
-      }
-    }
-    return furthest;
+  private boolean isOpen(int server) {
+    return receivers.stream().anyMatch(receiver -> receiver.server() == server);
+  }
+
+  /** The newest mark of the stream that is furthest on. Empty if all are silent. */
+  public Optional<StreamMark> best() {
+    return furthest(host.loop().nowMicros()).map(StreamReceiver::mark);
+  }
+
+  private Optional<StreamReceiver> furthest(long nowMicros) {
+    return answering(nowMicros)
+        .max(Comparator.comparingLong(receiver -> receiver.mark().frontier()));
+  }
+
+  private Stream<StreamReceiver> answering(long nowMicros) {
+    return receivers.stream().filter(receiver -> answers(receiver, nowMicros));
   }
 
   private static boolean answers(StreamReceiver receiver, long nowMicros) {
-    return receiver != null
-        && receiver.isHeard()
-        && receiver.silenceMicros(nowMicros) <= SILENT_AFTER_MICROS;
+    return receiver.isHeard() && receiver.silenceMicros(nowMicros) <= SILENT_AFTER_MICROS;
   }
 
   /** Whether some server has been heard from, on time and in good health. */
   public boolean isFed() {
     long now = host.loop().nowMicros();
     for (StreamReceiver receiver : receivers) {
-      if (receiver != null
-          && receiver.isHeard()
-          && !receiver.mark().stale()
-          && !isLate(receiver, now)) {
+      if (receiver.isHeard() && !receiver.mark().stale() && !isLate(receiver, now)) {
         return true;
       }
     }
@@ -189,30 +190,23 @@ public final class StreamConsumer {
   public void serversChanged() {
     if (!closed) {
       rankServers(host.loop().nowMicros());
-      primary = null;
+      primary = Optional.empty();
       askAll();
     }
   }
 
   /** The server that would be asked first if the present ones were late. */
   OptionalInt nextStandIn() {
-    return IntStream.range(0, servers.length)
-        .filter(rank -> receivers[rank] == null)
-        .map(rank -> servers[rank])
-        .findFirst();
+    return servers.intStream().filter(server -> !isOpen(server)).findFirst();
   }
 
   public void grant() {
-    for (StreamReceiver receiver : receivers) {
-      if (receiver != null) {
-        receiver.grant();
-      }
-    }
+    receivers.forEach(StreamReceiver::grant);
   }
 
   public void close() {
     closed = true;
-    closeFrom(0);
+    closeIf(receiver -> true);
     streams.forget(this);
   }
 
@@ -220,19 +214,18 @@ public final class StreamConsumer {
     if (closed) {
       return;
     }
-    if (primary == null || nowMicros - rankedAtMicros > Timing.REFRESH_MICROS && !isCatchingUp()) {
+    if (primary.isEmpty()
+        || nowMicros - rankedAtMicros > RANK_PERIOD_MICROS
+            && !isCatchingUp(primary.get().receiver())) {
       rankServers(nowMicros);
     }
     long overdueAt = Micros.BEGINNING;
-    for (int rank = 0; rank < receivers.length; rank++) {
-      StreamReceiver receiver = receivers[rank];
-      if (receiver != null
-          && !isServerLate(receiver, nowMicros)
-          && (receiver.isHeard() || !retried[rank])) {
+    for (StreamReceiver receiver : receivers) {
+      if (!isServerLate(receiver, nowMicros) && (receiver.isHeard() || !receiver.isRetry())) {
         overdueAt = Math.max(overdueAt, receiver.overdueAt(nowMicros) + streams.ownDelayMicros());
       }
-      if (receiver != null && receiver.silenceMicros(nowMicros) > SILENT_AFTER_MICROS) {
-        reviewSilent(rank);
+      if (receiver.silenceMicros(nowMicros) > SILENT_AFTER_MICROS) {
+        reviewSilent(receiver);
       }
     }
     if (nowMicros < overdueAt) {
@@ -241,8 +234,8 @@ public final class StreamConsumer {
         overdue.ringBy(overdueAt);
       }
     } else {
-      primary = null;
-      switch (listener.hedging()) {
+      primary = Optional.empty();
+      switch (flow.hedging()) {
         case ALL_AT_ONCE -> askAll();
         case IN_TURN -> askInTurn(nowMicros);
       }
@@ -250,24 +243,22 @@ public final class StreamConsumer {
   }
 
   /** Silence alone is no reason to ask again: a new stream would queue behind the old one. */
-  private void reviewSilent(int rank) {
-    if (rank > 0 && !receivers[rank].isHeard() && !streams.mayAsk(servers[rank])) {
+  private void reviewSilent(StreamReceiver receiver) {
+    if (rank(receiver) > 0 && !receiver.isHeard() && !streams.mayAsk(receiver.server())) {
       // It was asked before this node saw that it is itself cut off.
-      close(rank);
-    } else if (receivers[rank].isGone()) {
-      reopen(receivers[rank]);
+      close(receiver);
+    } else if (receiver.isGone()) {
+      reopen(receiver);
     }
   }
 
   /** A relay that has what this node missed is kept until then. Another would read it again. */
-  private boolean isCatchingUp() {
-    return kind == StreamRequest.Source.ROW && !primary.mark().current();
+  private boolean isCatchingUp(StreamReceiver receiver) {
+    return kind == StreamRequest.Source.ROW && !receiver.mark().current();
   }
 
   private void askAll() {
-    for (int rank = 1; rank < receivers.length; rank++) {
-      ask(rank);
-    }
+    servers.intStream().skip(1).forEach(this::ask);
   }
 
   /**
@@ -277,25 +268,24 @@ public final class StreamConsumer {
    * that answer, only the furthest and the one on trial are kept.
    */
   private void askInTurn(long nowMicros) {
-    StreamReceiver furthest = furthest(nowMicros);
-    boolean twoAnswer =
-        Arrays.stream(receivers).filter(receiver -> answers(receiver, nowMicros)).count() >= 2;
-    if (!twoAnswer || trial.sinceMicros() < nowMicros - trialMicros(furthest.mark())) {
-      for (int step = 1; step <= receivers.length; step++) {
-        int rank = (trial.rank() + step) % receivers.length;
-        if (ask(rank)) {
+    Optional<StreamReceiver> furthest = furthest(nowMicros);
+    boolean twoAnswer = answering(nowMicros).count() >= 2;
+    if (!twoAnswer
+        || trial.sinceMicros() < nowMicros - trialMicros(furthest.orElseThrow().mark())) {
+      for (int step = 1; step <= servers.size(); step++) {
+        int rank = (trial.rank() + step) % servers.size();
+        if (ask(servers.getInt(rank))) {
           trial = new Trial(rank, nowMicros, trial.failures() + (twoAnswer ? 1 : 0));
           break;
         }
       }
     }
-    for (int rank = 1; rank < receivers.length; rank++) {
-      if (rank != trial.rank()
-          && receivers[rank] != furthest
-          && answers(receivers[rank], nowMicros)) {
-        close(rank);
-      }
-    }
+    closeIf(
+        receiver ->
+            rank(receiver) > 0
+                && rank(receiver) != trial.rank()
+                && answers(receiver, nowMicros)
+                && receiver != furthest.orElseThrow());
   }
 
   /**
@@ -308,10 +298,10 @@ public final class StreamConsumer {
     return MIN_TRIAL_MICROS << (mayBeStalled ? Math.min(trial.failures(), MAX_DOUBLINGS) : 0);
   }
 
-  private boolean ask(int rank) {
-    boolean asks = receivers[rank] == null && streams.mayAsk(servers[rank]);
+  private boolean ask(int server) {
+    boolean asks = !isOpen(server) && streams.mayAsk(server);
     if (asks) {
-      open(rank);
+      open(server, false);
       host.counters().add(Counter.FEED_FAILOVERS, 1);
     }
     return asks;
@@ -323,27 +313,25 @@ public final class StreamConsumer {
    * queues that this builds make more streams late.
    */
   private void settle(long nowMicros) {
-    StreamMark best = best();
-    for (int rank = 0; best != null && rank < receivers.length; rank++) {
-      StreamReceiver receiver = receivers[rank];
-      if (receiver != null
+    Optional<StreamMark> best = best();
+    long nearMicros = host.layout().settings().paced(NEAR_MICROS);
+    for (StreamReceiver receiver : receivers) {
+      if (best.isPresent()
           && receiver.isHeard()
           && !isServerLate(receiver, nowMicros)
-          && receiver.mark().frontier()
-              >= best.frontier() - host.layout().settings().paced(NEAR_MICROS)) {
-        if (receiver != primary) {
-          primary = receiver;
-          primarySinceMicros = nowMicros;
+          && receiver.mark().frontier() >= best.get().frontier() - nearMicros) {
+        if (primary.isEmpty() || primary.get().receiver() != receiver) {
+          primary = Optional.of(new Primary(receiver, nowMicros));
         } else if (receiver.isSendingBacklog(nowMicros)
-            || nowMicros - primarySinceMicros
+            || nowMicros - primary.get().sinceMicros()
                 > PROBATION_MICROS / host.layout().settings().pace()) {
-          closeFrom(rank + 1);
+          closeIf(other -> rank(other) > rank(receiver));
           trial = Trial.NONE;
         }
         return;
       }
     }
-    primary = null;
+    primary = Optional.empty();
   }
 
   /**
@@ -363,31 +351,31 @@ public final class StreamConsumer {
   }
 
   void reopen(StreamReceiver broken) {
-    int rank = Arrays.asList(receivers).indexOf(broken);
-    close(rank);
-    open(rank);
+    close(broken);
     // A server that failed once no longer gets the benefit of the doubt while it is being asked.
-    retried[rank] =
-        !broken.isHeard() || broken.silenceMicros(host.loop().nowMicros()) > TIMEOUT_MICROS;
+    open(
+        broken.server(),
+        !broken.isHeard() || broken.silenceMicros(host.loop().nowMicros()) > TIMEOUT_MICROS);
   }
 
-  private void open(int rank) {
-    retried[rank] = false;
-    receivers[rank] = new StreamReceiver(host, streams, this, listener, servers[rank], windowBytes);
-    streams.add(receivers[rank]);
+  private void open(int server, boolean isRetry) {
+    StreamReceiver receiver = new StreamReceiver(this, server, isRetry);
+    receivers.add(receiver);
+    receivers.sort(Comparator.comparingInt(this::rank));
+    streams.add(receiver);
   }
 
-  private void closeFrom(int first) {
-    for (int rank = first; rank < receivers.length; rank++) {
-      close(rank);
+  private void closeIf(Predicate<StreamReceiver> unwanted) {
+    for (StreamReceiver receiver : receivers) {
+      if (unwanted.test(receiver)) {
+        close(receiver);
+      }
     }
   }
 
-  private void close(int rank) {
-    if (receivers[rank] != null) {
-      streams.remove(receivers[rank]);
-      receivers[rank].close();
-      receivers[rank] = null;
-    }
+  private void close(StreamReceiver receiver) {
+    receivers.remove(receiver);
+    streams.remove(receiver);
+    receiver.close();
   }
 }

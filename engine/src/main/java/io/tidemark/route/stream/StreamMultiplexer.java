@@ -10,9 +10,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -41,15 +41,17 @@ public final class StreamMultiplexer {
 
   /** What a node does when it is asked for a stream. */
   public interface Server {
-    /** Returns what will fill the sender, or null if this node can't serve it now. */
-    StreamSender.Producer serve(StreamRequest request, StreamSender sender);
+    /** Returns what will fill the sender, or nothing if this node can't serve it now. */
+    Optional<StreamSender.Producer> serve(StreamRequest request, StreamSender sender);
   }
+
+  private record Served(StreamSender sender, StreamSender.Producer producer) {}
 
   private final Host host;
   private final LongSupplier ownDelayMicros;
   private final Server server;
   private final Long2ObjectMap<StreamReceiver> receivers = new Long2ObjectOpenHashMap<>();
-  private final Long2ObjectMap<StreamSender> senders = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<Served> served = new Long2ObjectOpenHashMap<>();
   private final Set<StreamConsumer> consumers = new LinkedHashSet<>();
   private final IsolationDetector isolation;
   private long reviewedAtMicros;
@@ -69,8 +71,8 @@ public final class StreamMultiplexer {
 
   /** Follows a source, with at most {@code windowBytes} on the way from each of its servers. */
   public StreamConsumer follow(
-      StreamConsumer.Listener listener, Supplier<int[]> servers, long windowBytes) {
-    StreamConsumer consumer = new StreamConsumer(host, this, listener, servers, windowBytes);
+      StreamConsumer.Listener listener, StreamConsumer.FlowControl flow, long windowBytes) {
+    StreamConsumer consumer = new StreamConsumer(host, this, listener, flow, windowBytes);
     consumers.add(consumer);
     return consumer;
   }
@@ -96,15 +98,16 @@ public final class StreamMultiplexer {
       }
       return;
     }
-    StreamSender sender = senders.get(stream);
-    if (sender == null && type == FOLLOW) {
+    Served known = served.get(stream);
+    if (known == null && type == FOLLOW) {
       open(from, stream, StreamRequest.read(in, host.layout()), StreamCredit.read(in), in.varint());
-    } else if (sender == null && type == CREDIT) {
+    } else if (known == null && type == CREDIT) {
       host.network().send(from, message(GONE, stream));
-    } else if (sender != null && type == CREDIT) {
-      sender.take(StreamCredit.read(in), in.varint());
-    } else if (sender != null && type == CLOSE) {
-      senders.remove(stream).close();
+    } else if (known != null && type == CREDIT) {
+      known.sender().take(StreamCredit.read(in), in.varint());
+      known.producer().credited();
+    } else if (known != null && type == CLOSE) {
+      served.remove(stream).producer().closed();
     }
   }
 
@@ -114,7 +117,7 @@ public final class StreamMultiplexer {
    */
   public void announceShutdown() {
     shuttingDown = true;
-    senders.values().forEach(StreamSender::announceClosing);
+    served.values().forEach(one -> one.sender().announceClosing());
   }
 
   /** Notes a message of any topic, as a sign that this node is not cut off. */
@@ -145,6 +148,7 @@ public final class StreamMultiplexer {
     return isolation.mayAsk(standIn);
   }
 
+  /** Takes the hint that a node has probably died, so that other servers are asked at once. */
   public void connectionLost(int peer) {
     receivers.values().stream()
         .filter(receiver -> receiver.server() == peer)
@@ -161,11 +165,9 @@ public final class StreamMultiplexer {
   private void open(
       int from, long stream, StreamRequest request, StreamCredit credit, long allowedMessages) {
     StreamSender sender = new StreamSender(host, from, stream, credit, allowedMessages);
-    StreamSender.Producer producer = server.serve(request, sender);
-    if (producer != null) {
-      sender.fillBy(producer);
-      senders.put(stream, sender);
-    }
+    server
+        .serve(request, sender)
+        .ifPresent(producer -> served.put(stream, new Served(sender, producer)));
     if (shuttingDown) {
       sender.announceClosing();
     }
@@ -205,9 +207,9 @@ public final class StreamMultiplexer {
   }
 
   private void closeAbandoned(long nowMicros) {
-    List<StreamSender> abandoned = new ArrayList<>();
-    senders.values().removeIf(sender -> sender.isAbandoned(nowMicros) && abandoned.add(sender));
-    abandoned.forEach(StreamSender::close);
+    List<Served> abandoned = new ArrayList<>();
+    served.values().removeIf(one -> one.sender().isAbandoned(nowMicros) && abandoned.add(one));
+    abandoned.forEach(one -> one.producer().closed());
   }
 
   static WireWriter message(int type, long stream) {

@@ -21,21 +21,32 @@ final class StreamReceiver {
   /** A limit is worth a message of its own only once the stream is this close to it. */
   private static final long NEAR_LIMIT_MICROS = Timing.REFRESH_MICROS + Timing.RETRY_MICROS;
 
+  /** From best to worst. A stream never goes back: its consumer opens a new one. */
+  private enum State {
+    OPEN,
+    /** The server is about to stop. Its messages are still taken, but it counts as late. */
+    CLOSING,
+    /** The server has said that it does not know this stream, or can't go on. */
+    GONE,
+    /** The listener wants another server, so nothing is taken from this one. */
+    DECLINED
+  }
+
   private final Host host;
   private final StreamMultiplexer streams;
   private final StreamConsumer consumer;
   private final StreamConsumer.Listener listener;
+  private final StreamConsumer.FlowControl flow;
   private final int server;
   private final long stream;
   private final long windowBytes;
+  private final boolean isRetry;
 
   private final SilenceLimit silenceLimit = new SilenceLimit(Timing.HEARTBEAT_MICROS);
 
   private int opening;
   private long expected;
-  private boolean gone;
-  private boolean declined;
-  private boolean closing;
+  private State state = State.OPEN;
   private long receivedBytes;
   private StreamCredit credit;
 
@@ -53,26 +64,22 @@ final class StreamReceiver {
   private long soundAtMicros;
   private long backlogAtMicros = Micros.BEGINNING;
 
-  StreamReceiver(
-      Host host,
-      StreamMultiplexer streams,
-      StreamConsumer consumer,
-      StreamConsumer.Listener listener,
-      int server,
-      long windowBytes) {
-    this.streams = streams;
-    this.host = host;
+  StreamReceiver(StreamConsumer consumer, int server, boolean isRetry) {
     this.consumer = consumer;
-    this.listener = listener;
+    this.host = consumer.host;
+    this.streams = consumer.streams;
+    this.listener = consumer.listener;
+    this.flow = consumer.flow;
+    this.windowBytes = consumer.windowBytes;
     this.server = server;
-    this.windowBytes = windowBytes;
+    this.isRetry = isRetry;
     stream = host.random().nextLong();
     long openedAt = host.loop().nowMicros();
     creditedAtMicros = openedAt;
     heardAtMicros =
         freshAtMicros =
             soundAtMicros = openedAt + host.layout().cluster().roundTripMicros(host.self(), server);
-    credit = listener.credit(windowBytes);
+    credit = flow.credit(windowBytes);
     WireWriter out = StreamMultiplexer.message(StreamMultiplexer.FOLLOW, stream);
     listener.request().writeTo(out);
     sendCredit(out);
@@ -93,12 +100,11 @@ final class StreamReceiver {
     long number = in.varint();
     long sentAt = in.varint() * Micros.MILLI;
     StreamMark newer = StreamMark.read(in, host.layout().cluster().size());
-    if (number < expected || declined) {
+    if (number < expected || state == State.DECLINED) {
       return;
     }
     if (number == 0 && listener.declines(newer)) {
-      declined = true;
-      gone = true;
+      state = State.DECLINED;
       return;
     }
     if (number > expected
@@ -145,8 +151,7 @@ final class StreamReceiver {
   /** Sends credit if there is news worth a message, or the stream needs keeping alive. */
   void grant() {
     long now = host.loop().nowMicros();
-    StreamCredit next =
-        listener.credit(listener.hasRoom() ? receivedBytes + windowBytes : credit.bytes());
+    StreamCredit next = flow.credit(flow.hasRoom() ? receivedBytes + windowBytes : credit.bytes());
     if (now - creditedAtMicros
             >= (silenceMicros(now) > PROBE_PERIOD_MICROS
                 ? PROBE_PERIOD_MICROS
@@ -169,7 +174,7 @@ final class StreamReceiver {
 
   /** The server does not know this stream. One that it never served is asked for again later. */
   void lost() {
-    gone = true;
+    state = isGone() ? state : State.GONE;
     if (isHeard()) {
       consumer.reopen(this);
     }
@@ -177,7 +182,7 @@ final class StreamReceiver {
 
   /** The server is about to stop. From now on the stream counts as late, so another is opened. */
   void closing() {
-    closing = true;
+    state = isGone() ? state : State.CLOSING;
     consumer.review(host.loop().nowMicros());
   }
 
@@ -201,13 +206,17 @@ final class StreamReceiver {
   }
 
   boolean isGone() {
-    return gone;
+    return state.compareTo(State.GONE) >= 0;
+  }
+
+  /** Whether it replaces a stream on which the same server said nothing, or fell silent. */
+  boolean isRetry() {
+    return isRetry;
   }
 
   /** A server that speaks, but does not hear its own sources, is as late as a silent one. */
   boolean isLate(long nowMicros) {
-    return gone
-        || closing
+    return state != State.OPEN
         || nowMicros - Math.min(freshAtMicros, soundAtMicros) > StreamConsumer.TIMEOUT_MICROS;
   }
 

@@ -25,7 +25,7 @@ public final class StreamSender {
   private final int opening;
 
   private final long openedAtMicros;
-  private Producer producer;
+
   private StreamCredit credit;
   private long allowedMessages;
   private long creditedAtMicros;
@@ -111,22 +111,13 @@ public final class StreamSender {
     host.network().send(follower, StreamMultiplexer.message(StreamMultiplexer.CLOSING, stream));
   }
 
-  void fillBy(Producer producer) {
-    this.producer = producer;
-  }
-
   void take(StreamCredit newer, long allowedMessages) {
     credit = newer;
     this.allowedMessages = allowedMessages;
     creditedAtMicros = host.loop().nowMicros();
-    producer.credited();
   }
 
   boolean isAbandoned(long nowMicros) {
     return ended || nowMicros - creditedAtMicros > Timing.GIVE_UP_MICROS;
-  }
-
-  void close() {
-    producer.closed();
   }
 }
