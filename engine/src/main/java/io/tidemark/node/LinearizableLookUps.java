@@ -68,7 +68,7 @@ final class LinearizableLookUps implements QueryTransport.Local {
   private FeedMarks marksOf(int partition) {
     return new FeedMarks(
         new ThresholdWaiters(() -> reached(partition, Feeds::completeAsOfMicros)),
-        new ThresholdWaiters(() -> reached(partition, Feeds::frontier)));
+        new ThresholdWaiters(() -> reached(partition, feeds -> feeds.frontier().micros())));
   }
 
   private long reached(int partition, Function<Feeds, Long> timeMicros) {
@@ -164,7 +164,8 @@ final class LinearizableLookUps implements QueryTransport.Local {
       return arrival != null
               && reached(query.partition(), Feeds::completeAsOfMicros) >= arrival.latest()
           || query.sent() != null
-              && query.sent() < reached(query.partition(), Feeds::frontier) - horizon;
+              && query.sent()
+                  < reached(query.partition(), feeds -> feeds.frontier().micros()) - horizon;
     }
 
     @Override

@@ -29,6 +29,7 @@ import io.tidemark.host.PacedHost;
 import io.tidemark.host.Timing;
 import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.EventActivity;
+import io.tidemark.lane.Frontier;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
 import io.tidemark.lane.MissingEntries;
@@ -276,7 +277,7 @@ public final class Node implements NodeService {
     return new NodeStatus(
         name(host.self()),
         copies(),
-        feeds.map(Feeds::frontier).orElse(Micros.BEGINNING),
+        feeds.map(Feeds::frontier).orElse(Frontier.UNKNOWN).micros(),
         feeds.stream()
             .flatMapToInt(open -> IntStream.of(open.heldBackBy()))
             .mapToObj(this::name)

@@ -2,6 +2,7 @@ package io.tidemark.owner;
 
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.route.FeedPosition;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
@@ -81,7 +82,7 @@ final class CatchUp implements ShardGroup.State {
   long frontierMicros() {
     return group.shards().stream()
         .flatMap(shard -> fetch(shard.partition()).stream())
-        .mapToLong(fetch -> fetch.position().frontierMicros())
+        .mapToLong(fetch -> fetch.position().frontier().micros())
         .min()
         .orElse(Micros.NEVER);
   }

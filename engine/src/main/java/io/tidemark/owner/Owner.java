@@ -223,7 +223,7 @@ public final class Owner {
   public Optional<Feeds> feeds() {
     return Stream.concat(
             frontierFeed.feeds().stream(), groups.stream().flatMap(group -> group.feeds().stream()))
-        .max(Comparator.comparingLong(Feeds::frontier));
+        .max(Comparator.comparing(Feeds::frontier));
   }
 
   /** The feeds of one partition, if this node computes it and they are open. */
@@ -331,7 +331,7 @@ public final class Owner {
     List<Integer> released = new ArrayList<>();
     for (int partition : group.partitions()) {
       if (ownerships.get(partition).handOver(group)) {
-        formerArchives.put(partition, group.caughtUp() ? group.frontier() : Micros.NEVER);
+        formerArchives.put(partition, group.caughtUp() ? group.frontier().micros() : Micros.NEVER);
         released.add(partition);
       }
     }
@@ -379,7 +379,7 @@ public final class Owner {
     } else if (clock.passedMicros() > Micros.BEGINNING
         && frontierFeed
             .feeds()
-            .map(feeds -> present - Feeds.BACKLOG_MICROS > feeds.position().frontierMicros())
+            .map(feeds -> !feeds.position().frontier().hasReached(present - Feeds.BACKLOG_MICROS))
             .orElse(groups.isEmpty())) {
       long stored = context.progress().storedBeforeMicros(host.self() % host.layout().columns());
       frontierFeed.open(
@@ -418,7 +418,7 @@ public final class Owner {
     return new OtherOwners.OwnerStatus(
         true,
         group.caughtUp(),
-        group.frontier(),
+        group.frontier().micros(),
         group.shard(partition).report().syncedBeforeMicros(),
         group.caughtUp() && gaps(partition).isEmpty());
   }

@@ -1,7 +1,7 @@
 package io.tidemark.owner;
 
 import io.tidemark.host.Host;
-import io.tidemark.time.Micros;
+import io.tidemark.host.Timing;
 import java.util.stream.IntStream;
 
 /**
@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * The last two go back to {@code COMPUTING} if the partition is placed here again.
  */
 final class Ownership {
-  private static final long LINGER_MICROS = 3 * Micros.SECOND;
+  private static final long LINGER_MICROS = Timing.FAILOVER_MICROS + Timing.REFRESH_MICROS;
 
   private enum State {
     /** Other nodes compute it. */
@@ -71,7 +71,7 @@ final class Ownership {
     } else if (!group.caughtUp() && others.anyCaughtUp(partition)) {
       // Nobody reads from it yet, and its catch-up would compete with that of the returning owner.
       state = State.NONE;
-    } else if (!others.haveTakenOver(partition, group.frontier())) {
+    } else if (!others.haveTakenOver(partition, group.frontier().micros())) {
       state = State.HANDING_OVER;
     } else if (state == State.HANDING_OVER) {
       state = State.LINGERING;

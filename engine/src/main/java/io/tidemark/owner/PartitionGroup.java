@@ -5,6 +5,7 @@ import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
+import io.tidemark.lane.Frontier;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.state.ShardContext;
@@ -63,7 +64,7 @@ final class PartitionGroup extends ShardGroup {
   private long snapshotDueAtMicros = Micros.BEGINNING;
 
   private long snapshotBackoffMicros;
-  private long frontierLastSecond = Micros.BEGINNING;
+  private Frontier frontierLastSecond = Frontier.UNKNOWN;
   private boolean stoodStill;
 
   /** {@code neededForReady} is for the partitions that the node owns when it starts. */
@@ -115,7 +116,7 @@ final class PartitionGroup extends ShardGroup {
     if (outcome == CatchUp.Outcome.INSTALLED) {
       // If the frontier is old, then it is stuck, and the shards have the other lanes' events.
       stoodStill = true;
-      frontierLastSecond = position.frontierMicros();
+      frontierLastSecond = position.frontier();
     }
     openFeeds(position);
   }
@@ -171,9 +172,9 @@ final class PartitionGroup extends ShardGroup {
           + Feeds.BACKLOG_MICROS;
     }
     boolean known =
-        frontier() > Micros.BEGINNING
+        frontier().isKnown()
             || host.loop().nowMicros() - startedAtMicros > settings.paced(FIRST_FRONTIER_MICROS);
-    return feeds().isPresent() && known ? frontier() : Micros.NEVER;
+    return feeds().isPresent() && known ? frontier().micros() : Micros.NEVER;
   }
 
   private boolean isFarBehindOtherOwners() {
@@ -182,7 +183,7 @@ final class PartitionGroup extends ShardGroup {
 
   /** Whether feeds are open, and further behind a frontier than the relays' backlogs reach. */
   boolean isFarBehind(long frontierMicros) {
-    return feeds().isPresent() && frontierMicros - Feeds.BACKLOG_MICROS > frontier();
+    return feeds().isPresent() && !frontier().hasReached(frontierMicros - Feeds.BACKLOG_MICROS);
   }
 
   /** The partition's fetch, while it is copying a snapshot. */
@@ -191,17 +192,18 @@ final class PartitionGroup extends ShardGroup {
   }
 
   void everySecond() {
-    long frontier = frontier();
-    boolean heldBack = frontier + leadMicros() < clock.passedMicros() - settings.graceMicros();
-    stoodStill = frontier == frontierLastSecond;
-    boolean stuck = stoodStill && frontier > Micros.BEGINNING;
+    Frontier frontier = frontier();
+    long dueMicros = clock.passedMicros() - settings.graceMicros();
+    boolean heldBack = !frontier.hasReached(dueMicros - leadMicros());
+    stoodStill = frontier.equals(frontierLastSecond);
+    boolean stuck = stoodStill && frontier.isKnown();
     frontierLastSecond = frontier;
     if (preview == null && heldBack && stuck && isShortOfRoom()) {
       LOG.warn(
           "Finals are stuck at {} and memory is short. Newer events wait in the lanes, and give provisional results only.",
-          frontier);
+          frontier.micros());
       preview = new ProvisionalPreview(host, clock, contexts(), context.opener());
-    } else if (frontier + SHORT_LEAD_MICROS >= clock.passedMicros() - settings.graceMicros()) {
+    } else if (frontier.hasReached(dueMicros - Timing.FAILOVER_MICROS)) {
       closePreview();
     }
   }
@@ -254,7 +256,7 @@ final class PartitionGroup extends ShardGroup {
     return column == other.column
         && feedsCaughtUp()
         && other.feedsCaughtUp()
-        && Math.abs(frontier() - other.frontier()) < Micros.SECOND / 2;
+        && Math.abs(frontier().micros() - other.frontier().micros()) < Timing.REFRESH_MICROS / 2;
   }
 
   void absorb(PartitionGroup other) {
@@ -298,7 +300,7 @@ final class PartitionGroup extends ShardGroup {
     } else if (preview != null) {
       return SPARE_LEAD_MICROS;
     }
-    long toPresent = stoodStill ? clock.passedMicros() - frontier() : 0;
+    long toPresent = stoodStill ? clock.passedMicros() - frontier().micros() : 0;
     return Math.max(settings.horizonMicros(), toPresent) + SPARE_LEAD_MICROS;
   }
 

@@ -18,7 +18,7 @@ import java.util.List;
  * It is a second set of shards that is fed from the present, keeps what fits, and is thrown away.
  */
 final class ProvisionalPreview extends ShardGroup {
-  private static final long HEAD_START_MICROS = 3 * Micros.SECOND;
+  private static final long HEAD_START_MICROS = Timing.FAILOVER_MICROS + Timing.REFRESH_MICROS;
 
   private final Clock clock;
 

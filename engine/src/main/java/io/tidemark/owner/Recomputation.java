@@ -79,7 +79,7 @@ final class Recomputation extends ShardGroup {
     ArchiveGaps.Range range = left.get(partition);
     return range != null
         && window >= range.fromMicros()
-        && window < Math.min(range.untilMicros(), frontier() + influence.warmUpMicros());
+        && window < Math.min(range.untilMicros(), frontier().micros() + influence.warmUpMicros());
   }
 
   /** Until then it must not give way, or two readers could keep each other waiting for ever. */
@@ -143,7 +143,7 @@ final class Recomputation extends ShardGroup {
     long needed =
         budgetedUsage().unfinishedBytes() > host.memoryBudget() / 4
             ? 0
-            : end + influence.marginMicros() - frontier();
+            : end + influence.marginMicros() - frontier().micros();
     return Math.max(MIN_LEAD_MICROS, Math.min(MAX_LEAD_MICROS, needed));
   }
 

@@ -5,6 +5,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.Timing;
+import io.tidemark.lane.Frontier;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.state.ShardContext;
@@ -65,7 +66,7 @@ abstract class ShardGroup implements FeedSink {
   private final Int2ObjectMap<ShardHandle> shards = new Int2ObjectLinkedOpenHashMap<>();
   private final Alarm alarm;
   private State state = Idle.CLOSED;
-  private long frontier = Micros.BEGINNING;
+  private Frontier frontier = Frontier.UNKNOWN;
   private long passedOnAtMicros = Micros.BEGINNING;
 
   ShardGroup(Host host, Feeds.Opener opener) {
@@ -83,7 +84,7 @@ abstract class ShardGroup implements FeedSink {
 
   /** The frontier that the shards are given. */
   long shardsFrontier() {
-    return frontier;
+    return frontier.micros();
   }
 
   /** Opens new shards, and once they all know where they stand, the feeds from there. */
@@ -97,7 +98,7 @@ abstract class ShardGroup implements FeedSink {
   final void makeShards(List<ShardContext> contexts) {
     shards.clear();
     contexts.forEach(context -> shards.put(context.partition, new ShardHandle(context, this)));
-    frontier = Micros.BEGINNING;
+    frontier = Frontier.UNKNOWN;
     passedOnAtMicros = Micros.BEGINNING;
   }
 
@@ -115,7 +116,7 @@ abstract class ShardGroup implements FeedSink {
   /** All shards must be open, and have every event up to that position. */
   final void openFeeds(FeedPosition from) {
     boolean wasCaughtUp = feedsCaughtUp();
-    frontier = from.frontierMicros();
+    frontier = from.frontier();
     PartitionSet partitions = PartitionSet.of(shards.keySet().intStream());
     enter(new Fed(opener.open(partitions, from, this), wasCaughtUp));
   }
@@ -133,7 +134,7 @@ abstract class ShardGroup implements FeedSink {
   }
 
   private long lowest(ToLongFunction<ShardHandle> timeMicros) {
-    return shards().stream().mapToLong(timeMicros).min().orElse(frontier);
+    return shards().stream().mapToLong(timeMicros).min().orElse(frontier.micros());
   }
 
   /** Stops computing some partitions. The others go on. */
@@ -164,12 +165,13 @@ abstract class ShardGroup implements FeedSink {
   }
 
   @Override
-  public void frontier(long fedMicros) {
-    if (settings.endsWindow(frontier, fedMicros) && feedsCaughtUp()) {
+  public void frontier(Frontier fed) {
+    long fedMicros = fed.micros();
+    if (settings.endsWindow(frontier.micros(), fedMicros) && feedsCaughtUp()) {
       host.reached(Milestone.FED, settings.windowOf(fedMicros));
     }
-    boolean stepped = FrontierSteps.passes(host.layout(), frontier, fedMicros);
-    frontier = Math.max(frontier, fedMicros);
+    boolean stepped = FrontierSteps.passes(host.layout(), frontier.micros(), fedMicros);
+    frontier = frontier.max(fed);
     long early = passedOnAtMicros + GATHER_MICROS - host.loop().nowMicros();
     // What is gathered just before a window ends would be computed while its finals wait.
     if (stepped
@@ -269,7 +271,7 @@ abstract class ShardGroup implements FeedSink {
     return state instanceof Fed fed ? Optional.of(fed.feeds()) : Optional.empty();
   }
 
-  long frontier() {
+  Frontier frontier() {
     return frontier;
   }
 

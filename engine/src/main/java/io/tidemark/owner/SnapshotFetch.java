@@ -4,6 +4,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
+import io.tidemark.lane.Frontier;
 import io.tidemark.owner.SnapshotMessages.ChunkReply;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
@@ -112,7 +113,7 @@ final class SnapshotFetch {
 
   /** Where the shard's feeds must start. */
   FeedPosition position() {
-    return levelWith.withFrontier(checkedBeforeMicros);
+    return levelWith.withFrontier(new Frontier(checkedBeforeMicros));
   }
 
   /** Sends the requests that are due. How often it is called sets the pace of the copy. */

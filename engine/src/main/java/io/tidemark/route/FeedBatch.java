@@ -1,6 +1,7 @@
 package io.tidemark.route;
 
 import io.tidemark.cluster.PartitionSet;
+import io.tidemark.lane.Frontier;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.route.stream.StreamMark;
 import io.tidemark.wire.WireWriter;
@@ -11,7 +12,7 @@ import java.util.Arrays;
  *
  * @param proposals sections that go to every owner
  * @param events a run for each partition from {@code firstPartition} up to the merge's last
- * @param newestMicros the highest frontier of any lane that is not closed
+ * @param newest the highest frontier of any lane that is not closed
  * @param reachMicros the highest {@code earliest} in this batch and all before it
  */
 record FeedBatch(
@@ -19,7 +20,7 @@ record FeedBatch(
     byte[] proposals,
     int firstPartition,
     byte[][] events,
-    long newestMicros,
+    Frontier newest,
     long reachMicros,
     long madeAtMicros) {
   /** Appends the sections that an owner of these partitions gets, and returns their size. */

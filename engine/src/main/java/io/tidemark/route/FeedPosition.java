@@ -1,5 +1,6 @@
 package io.tidemark.route;
 
+import io.tidemark.lane.Frontier;
 import io.tidemark.membership.ChangeLog;
 import io.tidemark.route.stream.StreamRequest;
 import io.tidemark.time.Micros;
@@ -15,37 +16,37 @@ import java.util.List;
  * <p>The frontier alone would do. But while one lane holds it back, by a hold or in a stall, the
  * others run on, and all that they have saved since would have to be read again.
  *
- * @param frontierMicros all earlier events have come
+ * @param frontier all earlier events have come
  * @param rows by their numbers. Any that are missing start at the frontier
  * @param changes the proposals that came with the events beyond the frontier
  */
-public record FeedPosition(long frontierMicros, List<Row> rows, ChangeLog.Pending changes) {
+public record FeedPosition(Frontier frontier, List<Row> rows, ChangeLog.Pending changes) {
   /**
-   * @param frontierMicros all earlier events of these lanes have come
+   * @param frontier all earlier events of these lanes have come
    * @param nextBatch the first batch of some relay's {@link RelayBacklog} that has not come, or
    *     {@link StreamRequest#NOWHERE}
    */
-  public record Row(List<Integer> lanes, long frontierMicros, long nextBatch) {
-    static final Row UNKNOWN = new Row(List.of(), Micros.BEGINNING, StreamRequest.NOWHERE);
+  public record Row(List<Integer> lanes, Frontier frontier, long nextBatch) {
+    static final Row UNKNOWN = new Row(List.of(), Frontier.UNKNOWN, StreamRequest.NOWHERE);
 
     private Row earlier(Row other) {
       return !lanes.equals(other.lanes)
           ? UNKNOWN
           : new Row(
               lanes,
-              Math.min(frontierMicros, other.frontierMicros),
+              frontier.min(other.frontier),
               RelayBacklog.areOfOneRelay(nextBatch, other.nextBatch)
                   ? Math.min(nextBatch, other.nextBatch)
                   : StreamRequest.NOWHERE);
     }
   }
 
-  public static FeedPosition at(long frontierMicros) {
-    return new FeedPosition(frontierMicros, List.of(), ChangeLog.Pending.NONE);
+  public static FeedPosition at(long timeMicros) {
+    return new FeedPosition(new Frontier(timeMicros), List.of(), ChangeLog.Pending.NONE);
   }
 
-  public FeedPosition withFrontier(long micros) {
-    return new FeedPosition(micros, rows, changes);
+  public FeedPosition withFrontier(Frontier other) {
+    return new FeedPosition(other, rows, changes);
   }
 
   /** A position that is nowhere ahead of this one or the other. Both must be of one column. */
@@ -54,7 +55,7 @@ public record FeedPosition(long frontierMicros, List<Row> rows, ChangeLog.Pendin
     for (int row = 0; row < Math.min(rows.size(), other.rows.size()); row++) {
       both.add(rows.get(row).earlier(other.rows.get(row)));
     }
-    return new FeedPosition(Math.min(frontierMicros, other.frontierMicros), both, changes);
+    return new FeedPosition(frontier.min(other.frontier), both, changes);
   }
 
   /** Where a row with these lanes stands. */
@@ -65,20 +66,23 @@ public record FeedPosition(long frontierMicros, List<Row> rows, ChangeLog.Pendin
   }
 
   public WireWriter writeTo(WireWriter out) {
-    out.int64(frontierMicros)
+    out.int64(frontier.micros())
         .list(
             rows,
             (to, row) ->
                 to.list(row.lanes, (list, lane) -> list.varint(lane))
-                    .int64(row.frontierMicros)
+                    .int64(row.frontier.micros())
                     .int64(row.nextBatch));
     return changes.writeTo(out);
   }
 
   public static FeedPosition read(WireReader in) {
     return new FeedPosition(
-        Micros.read(in),
-        in.list(row -> new Row(row.list(WireReader::natural), Micros.read(row), row.int64())),
+        new Frontier(Micros.read(in)),
+        in.list(
+            row ->
+                new Row(
+                    row.list(WireReader::natural), new Frontier(Micros.read(row)), row.int64())),
         ChangeLog.Pending.read(in));
   }
 }

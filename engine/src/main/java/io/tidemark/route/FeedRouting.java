@@ -79,7 +79,9 @@ public final class FeedRouting implements Feeds.Opener {
   @Override
   public Feeds open(PartitionSet partitions, FeedPosition position, FeedSink sink) {
     FeedPosition start =
-        changes.resume(position.changes()) ? position : FeedPosition.at(position.frontierMicros());
+        changes.resume(position.changes())
+            ? position
+            : FeedPosition.at(position.frontier().micros());
     int column = columnOf(partitions, host.self());
     RowFeeds opened = new RowFeeds(context, partitions, column, start, sink);
     feeds.add(opened);

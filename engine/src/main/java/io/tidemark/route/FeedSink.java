@@ -1,5 +1,7 @@
 package io.tidemark.route;
 
+import io.tidemark.lane.Frontier;
+
 /**
  * Where an owner's feeds end, on the node's loop. Every committed event of its partitions with
  * {@code earliest} at or after the start arrives at least once, in no particular order. Earlier
@@ -11,9 +13,9 @@ public interface FeedSink {
 
   /**
    * Ends a delivery, which makes it the time to pass the events on. Every event from the start up
-   * to, but not including, {@code earliest = frontier} has arrived. It never falls.
+   * to the frontier has arrived. It never falls.
    */
-  void frontier(long frontier);
+  void frontier(Frontier frontier);
 
   /**
    * Events with {@code earliest} before this were removed by {@code keep}, and will not all come.

@@ -2,6 +2,7 @@ package io.tidemark.route;
 
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.host.Timing;
+import io.tidemark.lane.Frontier;
 
 /** An owner's view of all lanes, through one relay in each row. */
 public interface Feeds {
@@ -20,11 +21,11 @@ public interface Feeds {
   }
 
   /** The lowest frontier of any lane, as far as its events have arrived here. */
-  long frontier();
+  Frontier frontier();
 
   /** How far all that has arrived here reaches, beyond the frontier too. */
   default FeedPosition position() {
-    return FeedPosition.at(frontier());
+    return FeedPosition.at(frontier().micros());
   }
 
   /** Every event that had been saved by this time, in any lane, has arrived here. */

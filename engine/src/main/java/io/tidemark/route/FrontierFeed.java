@@ -1,6 +1,7 @@
 package io.tidemark.route;
 
 import io.tidemark.cluster.PartitionSet;
+import io.tidemark.lane.Frontier;
 import io.tidemark.time.Micros;
 import java.util.Optional;
 
@@ -35,7 +36,7 @@ public final class FrontierFeed implements FeedSink {
   public void events(int partition, byte[] bytes, int offset, int length) {}
 
   @Override
-  public void frontier(long frontier) {}
+  public void frontier(Frontier frontier) {}
 
   @Override
   public void removedBefore(long timeMicros) {}

@@ -4,6 +4,8 @@ import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Timing;
+import io.tidemark.lane.Frontier;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.MissingEntries;
@@ -56,7 +58,7 @@ final class LaneFeed implements StreamSender.Producer {
   private State state = State.NOT_STARTED;
   private int losses;
   private long position;
-  private long frontier = Micros.BEGINNING;
+  private Frontier frontier = Frontier.UNKNOWN;
   private long completeAsOfMicros = Micros.BEGINNING;
   private long reachMicros = Micros.BEGINNING;
   private long removedBeforeMicros = Micros.BEGINNING;
@@ -113,7 +115,7 @@ final class LaneFeed implements StreamSender.Producer {
     while (state == State.READY
         && position < lane.committed()
         && sender.hasCredit()
-        && frontier < sender.credit().limitMicros()) {
+        && !frontier.hasReached(sender.credit().limitMicros())) {
       state = State.READING;
       readingSinceMicros = Math.min(readingSinceMicros, host.loop().nowMicros());
       lane.read(position, host.tuning().get(SizeLimit.LANE_READ_BYTES), this::send);
@@ -148,11 +150,11 @@ final class LaneFeed implements StreamSender.Producer {
     boolean stepsBack = lane.has(start.after()) || start.after() > lane.committed();
     position = Math.max(oldest.after(), start.after() - (stepsBack ? 1 : 0));
     reachMicros = start.reachMicros();
-    frontier = oldest.frontier();
+    frontier = new Frontier(oldest.frontier());
     if (!stepsBack) {
       // That entry is not here, but the copy may know its frontier.
       Lane.Start known = position == lane.committed() ? lane.seek(Micros.NEVER) : start;
-      frontier = Math.max(frontier, known.frontier());
+      frontier = frontier.max(new Frontier(known.frontier()));
     }
     if (start.after() < oldest.after()
         || reachMicros >= request.fromMicros() && reachMicros != Micros.BEGINNING) {
@@ -182,7 +184,7 @@ final class LaneFeed implements StreamSender.Producer {
   private void skipTo(Lane.Start oldest) {
     position = Math.max(position, oldest.after());
     reachMicros = Math.max(reachMicros, oldest.reachMicros());
-    frontier = Math.max(frontier, oldest.frontier());
+    frontier = frontier.max(new Frontier(oldest.frontier()));
     removedBeforeMicros = oldest.reachMicros() + 1;
   }
 
@@ -239,7 +241,7 @@ final class LaneFeed implements StreamSender.Producer {
     }
     LaneEntry last = entries.get(entries.size() - 1);
     position += entries.size();
-    frontier = last.frontier();
+    frontier = new Frontier(last.frontier());
     completeAsOfMicros = last.writtenAfterMicros();
     reachMicros = last.reachMicros();
     sender.send(mark(), out);

@@ -2,6 +2,7 @@ package io.tidemark.route;
 
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.Lane;

@@ -4,6 +4,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
+import io.tidemark.lane.Frontier;
 import io.tidemark.route.stream.StreamConsumer;
 import io.tidemark.route.stream.StreamCredit;
 import io.tidemark.route.stream.StreamMark;
@@ -40,7 +41,7 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
   private final StreamRequest request;
   private final StreamSender sender;
   private Source source;
-  private long sentFrontier = Micros.BEGINNING;
+  private Frontier sentFrontier = Frontier.UNKNOWN;
 
   /** What has been sent since a lane of the row passed the owner's limit. */
   private long overshootBytes;
@@ -61,13 +62,13 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
 
   /** The owner has all events before this time, or does not want them. */
   private long neededFromMicros() {
-    return Math.max(request.fromMicros(), sentFrontier);
+    return Math.max(request.fromMicros(), sentFrontier.micros());
   }
 
   /** The relay has added a batch to its backlog. The owner hears something in any case. */
   void batchAdded(FeedBatch batch) {
     if (source instanceof OwnMerge own
-        && batch.newestMicros() < sender.credit().limitMicros()
+        && !isAtLimit(batch.newest())
         && sender.hasCredit()
         && relay.hasAllFrom(neededFromMicros())) {
       own.merge().close();
@@ -113,7 +114,7 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
   /** An owner that is further behind than any backlog gets a moment to turn to a snapshot. */
   private boolean mayTakeSnapshot(Undecided undecided) {
     return host.loop().nowMicros() - undecided.sinceMicros() <= MAX_WAIT_MICROS
-        && backlog.frontier() - Feeds.BACKLOG_MICROS > neededFromMicros();
+        && backlog.frontier().micros() - Feeds.BACKLOG_MICROS > neededFromMicros();
   }
 
   private void openOwnMerge() {
@@ -131,8 +132,7 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
     do {
       batch = backlog.get(next++);
       int bytes = batch.writeTo(out, request.partitions());
-      overshootBytes =
-          batch.newestMicros() < sender.credit().limitMicros() ? 0 : overshootBytes + bytes;
+      overshootBytes = isAtLimit(batch.newest()) ? overshootBytes + bytes : 0;
     } while (next < backlog.end() && out.size() < mostBytes && !hasOvershot());
     source = new Cursor(next);
     StreamMark mark = batch.mark();
@@ -142,17 +142,21 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
             ? mark
             : newest.heldAt(mark.frontier(), mark.completeAsOfMicros(), false);
     // In calm the frontier says all that the batch's number would, in fewer bytes.
-    boolean heldBack = batch.reachMicros() - RowFeeds.MIN_LEAD_MICROS > mark.frontier();
+    boolean heldBack = batch.reachMicros() - RowFeeds.MIN_LEAD_MICROS > mark.frontier().micros();
     send(heldBack ? sent.before(next) : sent, out);
   }
 
   private void send(StreamMark mark, WireWriter sections) {
-    sentFrontier = Math.max(sentFrontier, mark.frontier());
+    sentFrontier = sentFrontier.max(mark.frontier());
     sender.send(mark, sections);
   }
 
   private boolean mayTakeMore() {
-    return sender.hasCredit() && !(hasOvershot() && sentFrontier >= sender.credit().limitMicros());
+    return sender.hasCredit() && !(hasOvershot() && isAtLimit(sentFrontier));
+  }
+
+  private boolean isAtLimit(Frontier frontier) {
+    return frontier.hasReached(sender.credit().limitMicros());
   }
 
   /** Limits travel with a delay, so a little may be sent beyond one. */
@@ -167,8 +171,8 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
   private boolean isTooFarApart(FeedBatch batch) {
     long leadMicros = host.layout().settings().paced(RowFeeds.MIN_LEAD_MICROS);
     return hasOvershot()
-        && batch.newestMicros()
-            >= Math.max(sender.credit().limitMicros(), sentFrontier + leadMicros);
+        && isAtLimit(batch.newest())
+        && batch.newest().hasReached(sentFrontier.micros() + leadMicros);
   }
 
   StreamRequest request() {

@@ -6,6 +6,7 @@ import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Timing;
 import io.tidemark.route.stream.StreamConsumer;
 import io.tidemark.route.stream.StreamCredit;
 import io.tidemark.route.stream.StreamMark;
@@ -114,15 +115,15 @@ final class Relay implements RowMerge.Sink {
    * are.
    */
   private boolean readsForNobody() {
-    long reached = shared.newestMicros() > Micros.BEGINNING ? shared.newestMicros() : sinceMicros;
+    long reached = shared.newest().isKnown() ? shared.newest().micros() : sinceMicros;
     long lookBack = host.layout().settings().paced(LOOK_BACK_MICROS);
     return feeds.stream().allMatch(feed -> feed.request().fromMicros() - lookBack > reached);
   }
 
   private void time(FeedBatch batch) {
-    long windowEnd = host.layout().settings().windowOf(batch.mark().frontier());
+    long windowEnd = host.layout().settings().windowOf(batch.mark().frontier().micros());
     if (windowEnd > timedEndMicros
-        && batch.mark().frontier() < Micros.NEVER
+        && !batch.mark().frontier().isClosed()
         && row < host.layout().rows()) {
       timedEndMicros = windowEnd;
       if (host.layout().relays(row, column)[0] == host.self()) {

@@ -1,5 +1,6 @@
 package io.tidemark.route;
 
+import io.tidemark.lane.Frontier;
 import io.tidemark.time.Micros;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -59,8 +60,8 @@ final class RelayBacklog {
   }
 
   /** That of the newest batch. */
-  long frontier() {
-    return batches.isEmpty() ? Micros.BEGINNING : get(end - 1).mark().frontier();
+  Frontier frontier() {
+    return batches.isEmpty() ? Frontier.UNKNOWN : get(end - 1).mark().frontier();
   }
 
   /** The highest {@code earliest} in the batches that are no longer kept. */

@@ -8,6 +8,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.EventActivity;
+import io.tidemark.lane.Frontier;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.membership.ChangeLog;
 import io.tidemark.route.stream.StreamConsumer;
@@ -62,12 +63,12 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   private final FeedSink sink;
   private final OverloadDetector overloadDetector;
   private final List<Row> rows = new ArrayList<>();
-  private long frontier = Micros.BEGINNING;
+  private Frontier frontier = Frontier.UNKNOWN;
   private long removedBeforeMicros = Micros.BEGINNING;
   private boolean caughtUp;
   private boolean closed;
   private Layout followed;
-  private long followedAtFrontier;
+  private Frontier followedAtFrontier = Frontier.UNKNOWN;
 
   RowFeeds(
       FeedRouting.Context context,
@@ -84,7 +85,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     this.column = column;
     this.partitions = partitions;
     this.start = start;
-    this.fromMicros = start.frontierMicros();
+    this.fromMicros = start.frontier().micros();
     this.sink = sink;
     this.overloadDetector =
         new OverloadDetector(host, sink::workedBeforeMicros, sink::backlogBytes);
@@ -97,7 +98,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     followedAtFrontier = frontier;
     for (int number = 0; number < followed.rows(); number++) {
       List<Integer> lanes =
-          Arrays.stream(followed.row(number, Math.max(fromMicros, frontier))).boxed().toList();
+          Arrays.stream(followed.row(number, neededFromMicros())).boxed().toList();
       if (number == rows.size()) {
         rows.add(new Row(number, lanes, Optional.empty()));
       } else if (!rows.get(number).lanes.equals(lanes)) {
@@ -111,18 +112,30 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
    * another lane, so the rows are looked at again after each.
    */
   private void advance() {
-    long complete;
+    Frontier complete;
     do {
-      if (followed != host.layout() || frontier - followedAtFrontier > Timing.REFRESH_MICROS) {
+      if (followed != host.layout()
+          || frontier.micros() - followedAtFrontier.micros() > Timing.REFRESH_MICROS) {
         followRows();
       }
-      complete = Micros.NEVER;
-      for (Row row : rows) {
-        complete = Math.min(complete, row.reachedMicros());
-      }
-      changes.complete(changes.deliveredFromMicros(fromMicros, removedBeforeMicros), complete);
+      complete = slowestRow();
+      changes.complete(
+          changes.deliveredFromMicros(fromMicros, removedBeforeMicros), complete.micros());
     } while (followed != host.layout());
-    frontier = Math.max(frontier, Math.min(complete, changes.lanesKnownBeforeMicros()));
+    frontier = frontier.max(complete.min(new Frontier(changes.lanesKnownBeforeMicros())));
+  }
+
+  private Frontier slowestRow() {
+    Frontier slowest = Frontier.CLOSED;
+    for (Row row : rows) {
+      slowest = slowest.min(row.reached());
+    }
+    return slowest;
+  }
+
+  /** The sink has all events before this time, or does not want them. */
+  private long neededFromMicros() {
+    return Math.max(fromMicros, frontier.micros());
   }
 
   /** Whether there may be changes from before these feeds' start that this node has not seen. */
@@ -136,23 +149,24 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   }
 
   @Override
-  public long frontier() {
+  public Frontier frontier() {
     return frontier;
   }
 
   @Override
   public FeedPosition position() {
-    long reached = Math.max(fromMicros, frontier);
+    long reached = neededFromMicros();
     return startsAfterKnownChanges()
         ? FeedPosition.at(reached)
-        : new FeedPosition(reached, rows.stream().map(Row::position).toList(), changes.pending());
+        : new FeedPosition(
+            new Frontier(reached), rows.stream().map(Row::position).toList(), changes.pending());
   }
 
   @Override
   public long completeAsOfMicros() {
-    long reached = rows.stream().mapToLong(Row::reachedMicros).min().orElseThrow();
+
     // With a gap in the log of changes, there may be lanes that these feeds do not follow.
-    return changes.lanesKnownBeforeMicros() < reached
+    return changes.lanesKnownBeforeMicros() < slowestRow().micros()
         ? Micros.BEGINNING
         : rows.stream().mapToLong(row -> row.completeAsOfMicros).min().orElseThrow();
   }
@@ -191,9 +205,9 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     long leadMicros = Math.max(host.layout().settings().paced(MIN_LEAD_MICROS), sink.leadMicros());
     return new StreamCredit(
         bytes,
-        Math.max(fromMicros, frontier) + leadMicros,
+        neededFromMicros() + leadMicros,
         sink.storedBeforeMicros(),
-        overloadDetector.isOverloaded(frontier) && sink.maySlowIngest());
+        overloadDetector.isOverloaded(frontier.micros()) && sink.maySlowIngest());
   }
 
   @Override
@@ -216,14 +230,14 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     private final List<Integer> lanes;
 
     /** The lanes that the predecessor lacks, or all if there never was one, start here. */
-    private long newLanesFromMicros;
+    private Frontier newLanesStart;
 
     /** Empty for a row without lanes. */
     private final Optional<StreamConsumer> consumer;
 
     private final Set<Shown> shown = EnumSet.noneOf(Shown.class);
     private Optional<Row> predecessor;
-    private long frontier;
+    private Frontier frontier;
     private long nextBatch;
     private long completeAsOfMicros = Micros.BEGINNING;
 
@@ -231,14 +245,13 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
       this.number = number;
       this.lanes = lanes;
       this.predecessor = predecessor;
-      frontier = start.row(number, lanes).frontierMicros();
+      frontier = start.row(number, lanes).frontier();
       nextBatch = start.row(number, lanes).nextBatch();
-      newLanesFromMicros =
+      newLanesStart =
           lanes.stream()
               .filter(lane -> predecessor.isEmpty() || !predecessor.get().lanes.contains(lane))
-              .mapToLong(followed::countedFrom)
-              .min()
-              .orElse(Micros.NEVER);
+              .map(lane -> new Frontier(followed.countedFrom(lane)))
+              .reduce(Frontier.CLOSED, Frontier::min);
       predecessor.ifPresent(row -> shown.addAll(row.shown));
       if (lanes.isEmpty()) {
         shown.addAll(EnumSet.allOf(Shown.class));
@@ -257,24 +270,20 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     }
 
     /** All events of these lanes before this have come. */
-    long reachedMicros() {
-      return Math.max(
-          frontier,
-          Math.min(
-              newLanesFromMicros,
-              predecessor.isEmpty() ? Micros.NEVER : predecessor.get().reachedMicros()));
+    Frontier reached() {
+      return frontier.max(newLanesStart.min(predecessor.map(Row::reached).orElse(Frontier.CLOSED)));
     }
 
     FeedPosition.Row position() {
-      return reachedMicros() == Micros.NEVER
+      return reached().isClosed()
           ? FeedPosition.Row.UNKNOWN
-          : new FeedPosition.Row(lanes, reachedMicros(), nextBatch);
+          : new FeedPosition.Row(lanes, reached(), nextBatch);
     }
 
     IntStream stragglers() {
       if (predecessor.isPresent()) {
         return predecessor.get().stragglers();
-      } else if (frontier == Micros.NEVER) {
+      } else if (frontier.isClosed()) {
         return IntStream.empty();
       }
       return consumer
@@ -285,7 +294,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
 
     /** For a row whose lanes are all closed, and have nothing more to give. */
     private void finish() {
-      frontier = Micros.NEVER;
+      frontier = Frontier.CLOSED;
       completeAsOfMicros = Micros.NEVER;
       host.loop().execute(this::close);
     }
@@ -299,7 +308,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
       if (predecessor.isPresent()) {
         predecessor.get().close();
         predecessor = Optional.empty();
-        newLanesFromMicros = Micros.BEGINNING;
+        newLanesStart = Frontier.UNKNOWN;
       }
     }
 
@@ -310,7 +319,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
           number,
           lanes,
           partitions,
-          Math.max(fromMicros, reachedMicros()),
+          Math.max(fromMicros, reached().micros()),
           nextBatch);
     }
 
@@ -333,13 +342,13 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
       if (mark.current()) {
         noteCurrent(mark);
       }
-      if (mark.frontier() == Micros.NEVER) {
+      if (mark.frontier().isClosed()) {
         finish();
-      } else if (mark.frontier() > frontier) {
+      } else if (mark.frontier().isAfter(frontier)) {
         frontier = mark.frontier();
-        progress.rowReached(number, frontier);
+        progress.rowReached(number, frontier.micros());
       }
-      if (predecessor.isPresent() && frontier >= reachedMicros()) {
+      if (predecessor.isPresent() && !reached().isAfter(frontier)) {
         closePredecessor();
       }
       advance();
@@ -357,7 +366,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     }
 
     @Override
-    public long expectedFrontier() {
+    public long expectedMicros() {
       return progress.rowFrontier(number) - host.layout().settings().paced(BEHIND_GOSSIP_MICROS);
     }
   }

@@ -10,6 +10,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.EventActivity;
+import io.tidemark.lane.Frontier;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.route.stream.StreamConsumer;
@@ -69,7 +70,7 @@ final class RowMerge {
   private final long openedAtMicros;
   private int pendingBytes;
   private long flushedAtMicros;
-  private long flushedFrontier = Micros.BEGINNING;
+  private Frontier flushedFrontier = Frontier.UNKNOWN;
   private long reachMicros = Micros.BEGINNING;
   private long skippedReachMicros = Micros.BEGINNING;
   private long removedBeforeMicros = Micros.BEGINNING;
@@ -98,7 +99,7 @@ final class RowMerge {
 
     long windowBytes = FeedPacing.windowBytes(host, sink.peers() * lanes.size());
     lanes.forEach(lane -> sources.add(new Source(lane, windowBytes)));
-    alarm.ringBy(openedAtMicros + Lane.IDLE_PERIOD_MICROS);
+    alarm.ringBy(openedAtMicros + Timing.HEARTBEAT_MICROS);
   }
 
   private int[] nearestFirst(int[] nodes) {
@@ -127,10 +128,10 @@ final class RowMerge {
   }
 
   /** The highest frontier of any lane that is not closed. */
-  long newestMicros() {
-    long newest = Micros.BEGINNING;
+  Frontier newest() {
+    Frontier newest = Frontier.UNKNOWN;
     for (Source source : sources) {
-      newest = source.isClosed() ? newest : Math.max(newest, source.frontier);
+      newest = source.frontier.isClosed() ? newest : newest.max(source.frontier);
     }
     return newest;
   }
@@ -169,23 +170,17 @@ final class RowMerge {
     flushedFrontier = frontier();
     StreamMark mark = mark();
     alarm.cancel();
-    alarm.ringBy(flushedAtMicros + Lane.IDLE_PERIOD_MICROS + mark.restMicros());
+    alarm.ringBy(flushedAtMicros + Timing.HEARTBEAT_MICROS + mark.restMicros());
     sink.take(
         new FeedBatch(
-            mark,
-            proposals,
-            partitions.first(),
-            events,
-            newestMicros(),
-            reachMicros,
-            flushedAtMicros));
+            mark, proposals, partitions.first(), events, newest(), reachMicros, flushedAtMicros));
   }
 
   /** Whether the row has reached a step. An idle node sends only those that end a window. */
   private boolean isAtStep() {
     return pendingBytes > 0 || !activity.isIdle()
-        ? FrontierSteps.passes(host.layout(), flushedFrontier, frontier())
-        : host.layout().settings().endsWindow(flushedFrontier, frontier());
+        ? FrontierSteps.passes(host.layout(), flushedFrontier.micros(), frontier().micros())
+        : host.layout().settings().endsWindow(flushedFrontier.micros(), frontier().micros());
   }
 
   private void passOn(Proposal proposal) {
@@ -194,10 +189,10 @@ final class RowMerge {
     pendingBytes += pendingProposals.size() - before;
   }
 
-  private long frontier() {
-    long frontier = Micros.NEVER;
+  private Frontier frontier() {
+    Frontier frontier = Frontier.CLOSED;
     for (Source source : sources) {
-      frontier = Math.min(frontier, source.frontier);
+      frontier = frontier.min(source.frontier);
     }
     return frontier;
   }
@@ -211,7 +206,7 @@ final class RowMerge {
     long rest = FeedPacing.restMicros(host.layout());
     int[] stragglers = StreamMark.NOBODY;
     for (Source source : sources) {
-      if (source.isClosed()) {
+      if (source.frontier.isClosed()) {
         continue;
       }
       boolean silent = !source.consumer.isFed() && (settledIn || source.isPositioned());
@@ -219,9 +214,8 @@ final class RowMerge {
       stale |= silent;
       completeAsOf = Math.min(completeAsOf, source.completeAsOfMicros);
       rest = Math.min(rest, source.restMicros);
-      if (source.frontier
-              < due - host.layout().settings().paced(FAR_BEHIND_MICROS + source.restMicros)
-          && (silent || source.current)) {
+      long slackMicros = host.layout().settings().paced(FAR_BEHIND_MICROS + source.restMicros);
+      if (!source.frontier.hasReached(due - slackMicros) && (silent || source.current)) {
         stragglers = Arrays.copyOf(stragglers, stragglers.length + 1);
         stragglers[stragglers.length - 1] = source.lane;
       }
@@ -244,7 +238,7 @@ final class RowMerge {
     private final int lane;
     private final StreamConsumer consumer;
     private long position = StreamRequest.NOWHERE;
-    private long frontier = Micros.BEGINNING;
+    private Frontier frontier = Frontier.UNKNOWN;
     private long completeAsOfMicros = Micros.BEGINNING;
     private boolean current;
     private long restMicros;
@@ -301,11 +295,6 @@ final class RowMerge {
       int first = nearestFirst(Layout.orderFeeders(before))[0];
       return IntStream.of(holders).noneMatch(node -> node == first)
           || IntStream.of(host.layout().holders(lane)).noneMatch(node -> node == first);
-    }
-
-    /** Whether the lane has promised never to save anything again, and all of it has come. */
-    boolean isClosed() {
-      return frontier == Micros.NEVER;
     }
 
     @Override
@@ -368,15 +357,16 @@ final class RowMerge {
           pendingBytes += events.length();
         }
       }
-      boolean stepped = FrontierSteps.passes(host.layout(), frontier, mark.frontier());
+      boolean stepped =
+          FrontierSteps.passes(host.layout(), frontier.micros(), mark.frontier().micros());
       position = mark.position();
-      frontier = Math.max(frontier, mark.frontier());
+      frontier = frontier.max(mark.frontier());
       completeAsOfMicros = Math.max(completeAsOfMicros, mark.completeAsOfMicros());
       current = mark.current();
       restMicros = mark.restMicros();
       reachMicros = Math.max(reachMicros, mark.reachMicros());
       removedBeforeMicros = Math.max(removedBeforeMicros, mark.removedBeforeMicros());
-      if (isClosed()) {
+      if (frontier.isClosed()) {
         host.loop().execute(consumer::close);
       }
       if (pendingBytes >= host.tuning().get(SizeLimit.RELAY_BATCH_BYTES) || stepped && isAtStep()) {

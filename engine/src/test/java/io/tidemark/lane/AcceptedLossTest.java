@@ -96,7 +96,7 @@ class AcceptedLossTest {
     public void take(StreamMark mark, PartitionSections events) {
       if (mark.position() >= position) {
         position = mark.position();
-        frontier = Math.max(frontier, mark.frontier());
+        frontier = Math.max(frontier, mark.frontier().micros());
       }
     }
 

@@ -6,6 +6,7 @@ import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Kind;
+import io.tidemark.lane.Frontier;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.route.Feeds;
@@ -38,7 +39,7 @@ class WaitingLookUpsTest {
             Feeds.class,
             method -> {
               feedReads++;
-              return method.equals("frontier") ? frontier : completeAsOf;
+              return method.equals("frontier") ? new Frontier(frontier) : completeAsOf;
             });
     world.boot(
         host -> {

@@ -12,6 +12,7 @@ import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.CopyThrottle;
 import io.tidemark.host.Host;
+import io.tidemark.lane.Frontier;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
@@ -216,7 +217,7 @@ final class OwnerFixture implements Clock {
     private long frontier = Micros.BEGINNING;
 
     Feed(PartitionSet partitions, FeedPosition from, FeedSink sink) {
-      this.from = from.frontierMicros();
+      this.from = from.frontier().micros();
       this.sink = sink;
       feeds.add(this);
     }
@@ -242,7 +243,7 @@ final class OwnerFixture implements Clock {
       Collections.shuffle(batch, new Random(random.nextLong()));
       batch.forEach(this::send);
       frontier = Math.max(frontier, promised);
-      sink.frontier(frontier);
+      sink.frontier(frontier());
     }
 
     private void send(Event event) {
@@ -250,13 +251,13 @@ final class OwnerFixture implements Clock {
       run.add(event);
       sink.events(partitionOf(event.key()), run.array(), 0, run.size());
       if (random.nextInt(20) == 0) {
-        sink.frontier(frontier);
+        sink.frontier(frontier());
       }
     }
 
     @Override
-    public long frontier() {
-      return frontier;
+    public Frontier frontier() {
+      return new Frontier(frontier);
     }
 
     @Override

@@ -15,6 +15,7 @@ import io.tidemark.gossip.SlowStart;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.EventActivity;
+import io.tidemark.lane.Frontier;
 import io.tidemark.lane.Lanes;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
@@ -188,7 +189,8 @@ final class RouteFixture {
     }
 
     @Override
-    public void frontier(long newer) {
+    public void frontier(Frontier fed) {
+      long newer = fed.micros();
       if (newer / Micros.SECOND > frontier / Micros.SECOND) {
         PartitionSet owned = PartitionSet.of(IntStream.of(world.layout().partitionsOf(node)));
         saved.stream()

@@ -80,8 +80,8 @@ public final class StreamConsumer {
 
     void take(StreamMark mark, PartitionSections events);
 
-    /** A frontier that a sound stream should have passed by now, from what others say. */
-    default long expectedFrontier() {
+    /** The time that a sound stream's frontier should have reached, from what others say. */
+    default long expectedMicros() {
       return Micros.BEGINNING;
     }
   }
@@ -160,8 +160,7 @@ public final class StreamConsumer {
   }
 
   private Optional<StreamReceiver> furthest(long nowMicros) {
-    return answering(nowMicros)
-        .max(Comparator.comparingLong(receiver -> receiver.mark().frontier()));
+    return answering(nowMicros).max(Comparator.comparing(receiver -> receiver.mark().frontier()));
   }
 
   private Stream<StreamReceiver> answering(long nowMicros) {
@@ -215,7 +214,7 @@ public final class StreamConsumer {
       return;
     }
     if (primary.isEmpty()
-        || nowMicros - rankedAtMicros > RANK_PERIOD_MICROS
+        || nowMicros - rankedAtMicros > Timing.REFRESH_MICROS
             && !isCatchingUp(primary.get().receiver())) {
       rankServers(nowMicros);
     }
@@ -294,7 +293,7 @@ public final class StreamConsumer {
    */
   private long trialMicros(StreamMark best) {
     boolean mayBeStalled =
-        kind == StreamRequest.Source.ROW && best.frontier() >= listener.expectedFrontier();
+        kind == StreamRequest.Source.ROW && best.frontier().hasReached(listener.expectedMicros());
     return MIN_TRIAL_MICROS << (mayBeStalled ? Math.min(trial.failures(), MAX_DOUBLINGS) : 0);
   }
 
@@ -319,7 +318,7 @@ public final class StreamConsumer {
       if (best.isPresent()
           && receiver.isHeard()
           && !isServerLate(receiver, nowMicros)
-          && receiver.mark().frontier() >= best.get().frontier() - nearMicros) {
+          && receiver.mark().frontier().hasReached(best.get().frontier().micros() - nearMicros)) {
         if (primary.isEmpty() || primary.get().receiver() != receiver) {
           primary = Optional.of(new Primary(receiver, nowMicros));
         } else if (receiver.isSendingBacklog(nowMicros)
@@ -347,7 +346,8 @@ public final class StreamConsumer {
     boolean reconnecting =
         kind == StreamRequest.Source.ROW && receiver.server() == host.self() && streams.isCutOff();
     return receiver.isLate(nowMicros) && !reconnecting
-        || receiver.mark().current() && receiver.mark().frontier() < listener.expectedFrontier();
+        || receiver.mark().current()
+            && !receiver.mark().frontier().hasReached(listener.expectedMicros());
   }
 
   void reopen(StreamReceiver broken) {

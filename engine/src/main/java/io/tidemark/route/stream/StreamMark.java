@@ -1,5 +1,6 @@
 package io.tidemark.route.stream;
 
+import io.tidemark.lane.Frontier;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -22,7 +23,7 @@ import java.util.Arrays;
  * @param holders from a lane: its present holders, or none if they are those of the layout
  */
 public record StreamMark(
-    long frontier,
+    Frontier frontier,
     long completeAsOfMicros,
     long position,
     long reachMicros,
@@ -37,7 +38,7 @@ public record StreamMark(
   /** Says only that the sender is there. */
   public static final StreamMark NOTHING_YET =
       new StreamMark(
-          Micros.BEGINNING,
+          Frontier.UNKNOWN,
           Micros.BEGINNING,
           0,
           Micros.BEGINNING,
@@ -55,7 +56,7 @@ public record StreamMark(
   private static final int MOVED = 16;
 
   /** This news of the sender's health, for a stream that has not come as far as the sender. */
-  public StreamMark heldAt(long frontier, long completeAsOfMicros, boolean current) {
+  public StreamMark heldAt(Frontier frontier, long completeAsOfMicros, boolean current) {
     return new StreamMark(
         frontier,
         completeAsOfMicros,
@@ -92,10 +93,10 @@ public record StreamMark(
                 | (position > 0 ? POSITIONED : 0)
                 | (removed ? REMOVED : 0)
                 | (holders.length > 0 ? MOVED : 0))
-        .int64(frontier)
-        .zigzag(completeAsOfMicros - frontier);
+        .int64(frontier.micros())
+        .zigzag(completeAsOfMicros - frontier.micros());
     if (position > 0) {
-      out.varint(position).zigzag(reachMicros - frontier);
+      out.varint(position).zigzag(reachMicros - frontier.micros());
     }
     if (removed) {
       out.int64(removedBeforeMicros);
@@ -123,7 +124,7 @@ public record StreamMark(
     int[] holders = (flags & MOVED) != 0 ? new int[in.count()] : NOBODY;
     Arrays.setAll(holders, i -> in.natural());
     return new StreamMark(
-        frontier,
+        new Frontier(frontier),
         completeAsOf,
         position,
         reach,

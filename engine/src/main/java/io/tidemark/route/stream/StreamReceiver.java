@@ -159,7 +159,7 @@ final class StreamReceiver {
         || next.bytes() - credit.bytes() >= windowBytes / 2
         || isShortOfMessages()
         || next.limitMicros() > credit.limitMicros()
-            && mark.frontier()
+            && mark.frontier().micros()
                 > credit.limitMicros() - host.layout().settings().paced(NEAR_LIMIT_MICROS)
         || next.overloaded() != credit.overloaded()) {
       credit = next;
