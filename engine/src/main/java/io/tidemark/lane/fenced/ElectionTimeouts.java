@@ -1,24 +1,23 @@
 package io.tidemark.lane.fenced;
 
 import io.tidemark.host.Timing;
-import io.tidemark.time.Micros;
 import io.tidemark.time.SilenceLimit;
+import java.util.Optional;
 
 /**
  * A lane's time limits. They stretch while elections are frequent, and shrink again when there are
  * none.
  */
 final class ElectionTimeouts {
-  private static final int NOBODY = -1;
   private static final int FREE_ELECTIONS = 2;
   private static final int MAX_DOUBLINGS = 3;
 
+  private record Heard(int node, long atMicros) {}
+
   private final AwakeClock clock;
   private final SilenceLimit leaderSilence = new SilenceLimit(Timing.HEARTBEAT_MICROS);
-  private int leader = NOBODY;
-  private long leaderHeardAtMicros = Micros.BEGINNING;
-  private int formerLeader = NOBODY;
-  private long formerLeaderHeardAtMicros = Micros.BEGINNING;
+  private Optional<Heard> leader = Optional.empty();
+  private Optional<Heard> formerLeader = Optional.empty();
   private int elections;
   private long changedAtMicros;
 
@@ -45,32 +44,31 @@ final class ElectionTimeouts {
 
   /** Notes entries, or a sign of life, from the lane's leader. */
   void heardLeader(int node) {
-    if (node == leader) {
-      noteSilenceSince(leaderHeardAtMicros);
-    } else {
+    if (!endsSilenceOf(leader, node)) {
       formerLeader = leader;
-      formerLeaderHeardAtMicros = leaderHeardAtMicros;
     }
-    leader = node;
-    leaderHeardAtMicros = clock.nowMicros();
+    leader = Optional.of(new Heard(node, clock.nowMicros()));
   }
 
   /** Notes a report. One from a leader that has just been replaced shows that it was only late. */
   void heardReport(int node, boolean leads) {
-    if (node == formerLeader) {
-      noteSilenceSince(formerLeaderHeardAtMicros);
-      formerLeader = NOBODY;
-    } else if (node == leader && !leads) {
-      noteSilenceSince(leaderHeardAtMicros);
-      leader = NOBODY;
+    if (endsSilenceOf(formerLeader, node)) {
+      formerLeader = Optional.empty();
+    } else if (!leads && endsSilenceOf(leader, node)) {
+      leader = Optional.empty();
     }
   }
 
   /** A silence that no limit would have borne was a real failure, and no reason to wait longer. */
-  private void noteSilenceSince(long heardAtMicros) {
-    if (clock.nowMicros() - heardAtMicros < 2 * silenceTimeoutMicros()) {
-      leaderSilence.heard(clock.nowMicros(), clock.nowMicros() - heardAtMicros);
+  private boolean endsSilenceOf(Optional<Heard> last, int sender) {
+    if (last.isEmpty() || last.get().node() != sender) {
+      return false;
     }
+    long silenceMicros = clock.nowMicros() - last.get().atMicros();
+    if (silenceMicros < 2 * silenceTimeoutMicros()) {
+      leaderSilence.heard(clock.nowMicros(), silenceMicros);
+    }
+    return true;
   }
 
   /** How long a leader may be silent. */

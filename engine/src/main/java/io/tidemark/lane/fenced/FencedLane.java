@@ -122,7 +122,7 @@ final class FencedLane implements Lane {
   private long invitedUntilMicros = Micros.BEGINNING;
   private long leaderSeenAtMicros;
   private long awaitedEntryDueAtMicros = Micros.BEGINNING;
-  private HolderReport announced;
+  private HolderReport announced = HolderReport.NONE;
   private long announcedMembershipAtMicros;
   private List<Integer> storeWasTold = List.of();
   private boolean settleDue;
@@ -191,10 +191,7 @@ final class FencedLane implements Lane {
   public int[] laggingHolders() {
     return holders.otherVoters().stream()
         .filter(
-            peer ->
-                !peer.inTouch(timeouts.commitTimeoutMicros())
-                    || peer.current() == null
-                    || !peer.current().isCaughtUp())
+            peer -> !peer.inTouch(timeouts.commitTimeoutMicros()) || !peer.current().isCaughtUp())
         .mapToInt(peer -> peer.node)
         .toArray();
   }
@@ -262,11 +259,10 @@ final class FencedLane implements Lane {
 
   @Override
   public boolean lags() {
-    LanePeer leader = holders.owner(log.term());
+    long limitMicros = timeouts.contactTimeoutMicros();
     return !ownsTerm()
         && (replica.isBehind()
-            || leader == null
-            || !leader.inTouch(timeouts.contactTimeoutMicros()));
+            || holders.owner(log.term()).filter(peer -> peer.inTouch(limitMicros)).isEmpty());
   }
 
   @Override
@@ -317,8 +313,7 @@ final class FencedLane implements Lane {
     return holders.otherVoters().stream()
         .anyMatch(
             peer ->
-                peer.current() != null
-                    && peer.current().is(HolderReport.DISK_FULL)
+                peer.current().is(HolderReport.DISK_FULL)
                     && peer.inTouch(timeouts.contactTimeoutMicros()));
   }
 
@@ -442,7 +437,7 @@ final class FencedLane implements Lane {
 
   /** The vote follows the last entries down the same way, so the successor can lead on arrival. */
   private boolean handOverIfDue(LaneLeader leader) {
-    int successor = leader.successor(stopping, isWindowEndNear());
+    int successor = leader.successor(stopping, isWindowEndNear()).orElse(-1);
     if (successor >= 0) {
       long limit = holders.peer(successor).roundTripMicros() + timeouts.silenceTimeoutMicros();
       handOver = new HandOver(successor, clock.nowMicros() + limit);
@@ -606,7 +601,7 @@ final class FencedLane implements Lane {
   }
 
   private void onReport(LanePeer from, HolderReport report) {
-    boolean greeting = from.current() == null;
+    boolean greeting = !from.hasReported();
     if (!from.take(report)) {
       return;
     }
@@ -661,7 +656,7 @@ final class FencedLane implements Lane {
   }
 
   private void fence(long term) {
-    if (announced != null && announced.is(HolderReport.LEADERLESS)) {
+    if (announced.is(HolderReport.LEADERLESS)) {
       timeouts.noteElection();
     }
     replica.fence(term);
@@ -735,7 +730,9 @@ final class FencedLane implements Lane {
       leadListeners.forEach(Runnable::run);
     } else if (own.is(HolderReport.LEADERLESS) && holders.isVoter() && mayTakeOver()) {
       int successor =
-          holders.successor(own, timeouts.contactTimeoutMicros() + holders.delayMicros());
+          holders
+              .successor(own, timeouts.contactTimeoutMicros() + holders.delayMicros())
+              .orElse(-1);
       if (successor >= 0) {
         announce(own);
         fence(Terms.next(log.term(), successor, id));
@@ -751,8 +748,8 @@ final class FencedLane implements Lane {
           send(peer, own);
         }
       }
-    } else if (own.synced() > announced.synced() && holders.owner(log.term()) != null) {
-      send(holders.owner(log.term()), own);
+    } else if (own.synced() > announced.synced()) {
+      holders.owner(log.term()).ifPresent(leader -> send(leader, own));
     }
     announced = own;
     announcedMembershipAtMicros = replica.membershipSavedAtMicros();
@@ -769,7 +766,7 @@ final class FencedLane implements Lane {
   private boolean getsReports(LanePeer peer) {
     return holders.configuration().hasVoter(peer.node)
         || peer.sinceHeardMicros() < REPORT_TO_NON_VOTER_MICROS
-            && (holders.isVoter() || leads() || peer == holders.owner(log.term()));
+            && (holders.isVoter() || leads() || peer.node == holders.ownerOf(log.term()));
   }
 
   private boolean takesPart() {

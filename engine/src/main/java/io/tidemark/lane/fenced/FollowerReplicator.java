@@ -68,7 +68,7 @@ final class FollowerReplicator {
    * once, which saves a new leader the round trip in which the follower would report the gap.
    */
   private long firstGuess() {
-    LogPosition end = peer.current() == null ? LogPosition.START : peer.current().end();
+    LogPosition end = peer.current().end();
     boolean nearlyAll =
         end.number() > log.base()
             && end.number() < log.last()
@@ -83,9 +83,7 @@ final class FollowerReplicator {
    */
   long synced() {
     HolderReport report = peer.current();
-    return report != null && report.term() == term && peer.echoedMicros() > openedAtMicros
-        ? report.synced()
-        : 0;
+    return report.term() == term && peer.echoedMicros() > openedAtMicros ? report.synced() : 0;
   }
 
   /** How long the follower has been taking over entries that the leader has. */

@@ -95,7 +95,7 @@ final class HolderPlacement {
     next.removeIf(node -> !present.contains(node) && (isAbsent(node) || !leader.keepsUp(node)));
     if (present.stream().noneMatch(node -> isAbsent(node) || isStopping(node))) {
       next.removeIf(
-          node -> !present.contains(node) && holders.peer(node).reports(HolderReport.DEFERS));
+          node -> !present.contains(node) && holders.peer(node).current().is(HolderReport.DEFERS));
     }
     Cluster cluster = host.layout().cluster();
     List<Integer> regions = next.stream().map(cluster::region).toList();
@@ -150,7 +150,7 @@ final class HolderPlacement {
       return false;
     }
     LanePeer peer = holders.peer(node);
-    return peer.reports(HolderReport.STOPPING)
+    return peer.current().is(HolderReport.STOPPING)
         && peer.sinceHeardMicros() < host.layout().settings().awayAfterMicros();
   }
 

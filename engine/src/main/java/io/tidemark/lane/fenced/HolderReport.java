@@ -50,6 +50,10 @@ record HolderReport(
   /** Flags that can wait for the next report that is sent anyway. */
   private static final int QUIET = GAP | RESPONSIVE | NO_TRUSTED_TIME | DEFERS;
 
+  /** Stands for the report of a node that has sent none. It has no flag, and no log's term. */
+  static final HolderReport NONE =
+      new HolderReport(-1, 0, LogPosition.START, LogPosition.START, 0, 0, 0);
+
   static HolderReport read(WireReader in) {
     return new HolderReport(
         Terms.read(in),
@@ -84,6 +88,6 @@ record HolderReport(
 
   /** Whether it differs in something that every holder should hear at once. */
   boolean isNewsAfter(HolderReport earlier) {
-    return earlier == null || term != earlier.term || (flags | QUIET) != (earlier.flags | QUIET);
+    return term != earlier.term || (flags | QUIET) != (earlier.flags | QUIET);
   }
 }

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -147,8 +148,7 @@ final class LaneHolders {
     if (node == self) {
       return replica.state().blank();
     }
-    HolderReport report = peer(node).lastKnown();
-    return isGone(node) || report != null && report.is(HolderReport.BLANK);
+    return peer(node).lastKnown().is(HolderReport.BLANK) || isGone(node);
   }
 
   /** Whether the lane has ever had a leader, as far as is known here. */
@@ -156,8 +156,7 @@ final class LaneHolders {
     return configuration().hasRun()
         || !mayBeUninitialized()
         || replica.end().number() > 0
-        || otherVoters().stream()
-            .anyMatch(peer -> peer.lastKnown() != null && peer.lastKnown().end().number() > 0);
+        || otherVoters().stream().anyMatch(peer -> peer.lastKnown().end().number() > 0);
   }
 
   /** A change to the members is accepted only once every lane that is counted has run. */
@@ -196,9 +195,9 @@ final class LaneHolders {
     return Terms.ownerOf(term, lane);
   }
 
-  /** The peer that a term belongs to; null if it is this node, or one that was never heard of. */
-  LanePeer owner(long term) {
-    return peers.get(ownerOf(term));
+  /** The peer that a term belongs to, unless it is this node, or one that was never heard of. */
+  Optional<LanePeer> owner(long term) {
+    return Optional.ofNullable(peers.get(ownerOf(term)));
   }
 
   long longestRoundTripMicros() {
@@ -223,8 +222,8 @@ final class LaneHolders {
 
   /** Whether the node that the term belongs to has said that it will not lead in it. */
   boolean ownerGaveUp(long term) {
-    HolderReport report = owner(term) == null ? null : owner(term).current();
-    return report != null && report.term() == term && report.is(HolderReport.LEADERLESS);
+    HolderReport report = owner(term).map(LanePeer::current).orElse(HolderReport.NONE);
+    return report.term() == term && report.is(HolderReport.LEADERLESS);
   }
 
   /** Whether a quorum, this node among them, has fenced at its term and backs its log. */
@@ -232,7 +231,7 @@ final class LaneHolders {
     IntPredicate backs =
         node -> {
           HolderReport report = node == self ? own : peer(node).current();
-          return report != null && report.term() == own.term() && report.backs(own.end());
+          return report.term() == own.term() && report.backs(own.end());
         };
     // A holder that missed a lane's birth would later pass for a lost disk, and use up the slack.
     boolean premature =
@@ -244,22 +243,24 @@ final class LaneHolders {
   }
 
   /**
-   * Who should lead next, or -1 unless a quorum is leaderless: the best log, and among equals the
-   * nearest to home that does not feed the relays. That one learns of a commit half a round trip
-   * sooner as a follower. All who see the same reports choose alike, and vote without being asked.
+   * Who should lead next, if a quorum is leaderless: the best log, and among equals the nearest to
+   * home that does not feed the relays. That one learns of a commit half a round trip sooner as a
+   * follower. All who see the same reports choose alike, and vote without being asked.
    */
-  int successor(HolderReport own, long slackMicros) {
+  Optional<Integer> successor(HolderReport own, long slackMicros) {
     Map<Integer, HolderReport> leaderless = new LinkedHashMap<>();
     for (int node : configuration().voters()) {
       HolderReport report =
-          node == self ? own : peer(node).inTouch(slackMicros) ? peer(node).current() : null;
-      if (report != null && report.term() == own.term() && report.is(HolderReport.LEADERLESS)) {
+          node == self
+              ? own
+              : peer(node).inTouch(slackMicros) ? peer(node).current() : HolderReport.NONE;
+      if (report.term() == own.term() && report.is(HolderReport.LEADERLESS)) {
         leaderless.put(node, report);
       }
     }
     // A forced lane's first leader needs every voter, so the best log of a mere quorum may not do.
     if (configuration().isForced() && !hasHeardAll(leaderless::containsKey)) {
-      return -1;
+      return Optional.empty();
     }
     LogPosition best =
         leaderless.values().stream()
@@ -267,11 +268,10 @@ final class LaneHolders {
             .reduce(LogPosition.START, LogPosition::max);
     leaderless.values().removeIf(report -> !report.backs(best));
     return !configuration().isQuorum(leaderless::containsKey)
-        ? -1
+        ? Optional.empty()
         : leaderless.keySet().stream()
             .filter(node -> leaderless.get(node).end().equals(best))
-            .min(Comparator.comparing(this::feedsRelays))
-            .orElse(-1);
+            .min(Comparator.comparing(this::feedsRelays));
   }
 
   private boolean feedsRelays(int node) {
@@ -279,7 +279,7 @@ final class LaneHolders {
   }
 
   private boolean isInitialized(LanePeer peer) {
-    return isGone(peer.node) || peer.current() != null && !peer.current().is(HolderReport.BLANK);
+    return isGone(peer.node) || peer.hasReported() && !peer.current().is(HolderReport.BLANK);
   }
 
   private void refreshPeers() {

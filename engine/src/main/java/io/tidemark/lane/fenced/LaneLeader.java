@@ -10,6 +10,7 @@ import io.tidemark.time.Micros;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -158,10 +159,9 @@ final class LaneLeader implements LaneRole {
   /** Whether a follower votes or could, and has all but the newest entries. */
   boolean keepsUp(int node) {
     FollowerReplicator replicator = replicators.get(node);
-    HolderReport report = replicator == null ? null : replicator.peer.current();
+    HolderReport report = replicator == null ? HolderReport.NONE : replicator.peer.current();
     // When every disk is slow, that follower's is no worse than this one.
-    return report != null
-        && report.is(HolderReport.VOTES)
+    return report.is(HolderReport.VOTES)
         && !report.is(HolderReport.BLANK)
         && replicator.synced() > inherited
         && replicator.lagMicros()
@@ -185,8 +185,7 @@ final class LaneLeader implements LaneRole {
     boolean deaf = !withQuorum(peer -> peer.silenceMicros() < peer.roundTripMicros() + limit);
     boolean lags =
         !withQuorum(peer -> peer.inTouch(limit))
-            && withoutThisNode(
-                peer -> peer.lastKnown() != null && peer.lastKnown().is(HolderReport.RESPONSIVE));
+            && withoutThisNode(peer -> peer.lastKnown().is(HolderReport.RESPONSIVE));
     return clock.nowMicros() - sinceMicros > limit
         && (deaf || lags || longestWaitMicros > timeouts.commitTimeoutMicros());
   }
@@ -202,19 +201,18 @@ final class LaneLeader implements LaneRole {
         && withoutThisNode(
             peer ->
                 peer.inTouch(timeouts.contactTimeoutMicros())
-                    && peer.current() != null
                     && peer.current().is(HolderReport.VOTES)
                     && !peer.current().is(HolderReport.NO_TRUSTED_TIME));
   }
 
   /**
-   * At every tick: the holder to hand the lane over to now, or -1. That is the preferred leader,
+   * At every tick: the holder to hand the lane over to now, if any. That is the preferred leader,
    * once it has kept up for a while and wants it; or any that keeps up, if this node is stopping or
    * holds the lane no more.
    *
    * @param windowEndIsNear whether a hand-over that can wait should wait
    */
-  int successor(boolean stopping, boolean windowEndIsNear) {
+  Optional<Integer> successor(boolean stopping, boolean windowEndIsNear) {
     int preferred = preferredLeader();
     if (!couldLead(preferred)) {
       preferredWellSinceMicros = clock.nowMicros();
@@ -224,17 +222,16 @@ final class LaneLeader implements LaneRole {
           .filter(node -> couldLead(node) && couldLeadAtOnce(node))
           .min(
               Comparator.comparing(
-                      (Integer node) -> holders.peer(node).reports(HolderReport.DEFERS))
-                  .thenComparing(node -> node != preferred))
-          .orElse(-1);
+                      (Integer node) -> holders.peer(node).current().is(HolderReport.DEFERS))
+                  .thenComparing(node -> node != preferred));
     }
     boolean ready =
         !windowEndIsNear
             && clock.nowMicros() - preferredWellSinceMicros > timeouts.probationMicros()
             && holders.configuration().holders().contains(preferred)
             && couldLeadAtOnce(preferred)
-            && !holders.peer(preferred).reports(HolderReport.DEFERS);
-    return ready ? preferred : -1;
+            && !holders.peer(preferred).current().is(HolderReport.DEFERS);
+    return ready ? Optional.of(preferred) : Optional.empty();
   }
 
   /** Nothing waits for a closed lane, so it is not worth moving. */
@@ -288,7 +285,7 @@ final class LaneLeader implements LaneRole {
       return replica.saved().installed();
     }
     HolderReport report = holders.peer(node).current();
-    return report != null && report.term() == replica.log.term() ? report.installed() : 0;
+    return report.term() == replica.log.term() ? report.installed() : 0;
   }
 
   private boolean withQuorum(Predicate<LanePeer> test) {

@@ -26,8 +26,8 @@ final class LanePeer {
   private long delayMicros;
   private boolean newest;
   private LaneHello helloReply;
-  private HolderReport report;
-  private boolean reportIsCurrent;
+  private HolderReport current = HolderReport.NONE;
+  private HolderReport lastKnown = HolderReport.NONE;
   private LogPosition firstEnd = LogPosition.START;
   private long reportedAtMicros = Micros.BEGINNING;
   private long helloAtMicros = Micros.BEGINNING;
@@ -72,7 +72,7 @@ final class LanePeer {
 
   void endSession() {
     echoedMicros = Micros.BEGINNING;
-    reportIsCurrent = false;
+    current = HolderReport.NONE;
   }
 
   /**
@@ -101,9 +101,9 @@ final class LanePeer {
   /** Takes the report in the message just opened, unless a later message has overtaken it. */
   boolean take(HolderReport received) {
     if (newest) {
-      firstEnd = reportIsCurrent ? firstEnd : received.end();
-      report = received;
-      reportIsCurrent = true;
+      firstEnd = hasReported() ? firstEnd : received.end();
+      current = received;
+      lastKnown = received;
     }
     return newest;
   }
@@ -132,19 +132,18 @@ final class LanePeer {
     return helloReply != null && helloReply.copy() == copy;
   }
 
-  /** Its latest report in this session, or null. */
+  /** Its latest report in this session, or {@code NONE}. */
   HolderReport current() {
-    return reportIsCurrent ? report : null;
+    return current;
   }
 
-  /** Whether its latest report in this session has that flag. */
-  boolean reports(int flag) {
-    return reportIsCurrent && report.is(flag);
+  boolean hasReported() {
+    return !current.equals(HolderReport.NONE);
   }
 
-  /** Its latest report in any session, or null. */
+  /** Its latest report in any session, or {@code NONE}. */
   HolderReport lastKnown() {
-    return report;
+    return lastKnown;
   }
 
   /** Where its log ended when it first reported in that session. */

@@ -109,7 +109,7 @@ final class VoterRecovery {
     }
     if (phase == Phase.CLAIMING
         && holders.maySendReports()
-        && hasHeard(peer -> peer.current() != null)
+        && hasHeard(LanePeer::hasReported)
         && (claim == Claim.AS_VOTER && holders.isVoter()
             || holders.configuration().isForced()
             || guard.mayLearn(holders.own()))) {
@@ -117,7 +117,7 @@ final class VoterRecovery {
       phase = Phase.CATCHING_UP;
     }
     // A voter that was gone may have come back, with its disk or without. Only its report tells.
-    if (phase == Phase.STRANDED && hasHeard(peer -> peer.current() != null)) {
+    if (phase == Phase.STRANDED && hasHeard(LanePeer::hasReported)) {
       takeWitnesses();
       phase = progress();
     } else if (phase == Phase.CATCHING_UP) {
@@ -173,7 +173,7 @@ final class VoterRecovery {
 
   private void takeWitnesses() {
     witnesses.clear();
-    holders.otherVoters().stream().filter(peer -> peer.current() != null).forEach(witnesses::add);
+    holders.otherVoters().stream().filter(LanePeer::hasReported).forEach(witnesses::add);
   }
 
   /** A voter hears from all the others, since its own lost vote could have made any quorum. */
