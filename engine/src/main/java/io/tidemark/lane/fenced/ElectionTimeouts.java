@@ -1,6 +1,7 @@
 package io.tidemark.lane.fenced;
 
 import io.tidemark.host.Timing;
+import io.tidemark.time.Micros;
 import io.tidemark.time.SilenceLimit;
 import java.util.Optional;
 
@@ -18,6 +19,7 @@ final class ElectionTimeouts {
   private final SilenceLimit leaderSilence = new SilenceLimit(Timing.HEARTBEAT_MICROS);
   private Optional<Heard> leader = Optional.empty();
   private Optional<Heard> formerLeader = Optional.empty();
+  private long awaitedEntryDueAtMicros = Micros.BEGINNING;
   private int elections;
   private long changedAtMicros;
 
@@ -40,6 +42,11 @@ final class ElectionTimeouts {
       elections--;
       changedAtMicros = clock.nowMicros();
     }
+  }
+
+  /** Notes when the next entry that finals wait for is due. */
+  void expectAwaitedEntryIn(long micros) {
+    awaitedEntryDueAtMicros = clock.nowMicros() + micros;
   }
 
   /** Notes entries, or a sign of life, from the lane's leader. */
@@ -81,7 +88,7 @@ final class ElectionTimeouts {
    * that finals wait for is due, so only then is a shorter one enough, for a leader that has been
    * punctual.
    */
-  long leaderDeadlineMicros(long awaitedEntryDueAtMicros) {
+  long leaderDeadlineMicros() {
     long now = clock.nowMicros();
     long overdueAt = awaitedEntryDueAtMicros + stretched(Timing.HEARTBEAT_MICROS);
     return overdueAt < now || elections > FREE_ELECTIONS

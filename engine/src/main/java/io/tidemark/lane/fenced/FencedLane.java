@@ -2,12 +2,9 @@ package io.tidemark.lane.fenced;
 
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.MemberState;
-import io.tidemark.cluster.Settings;
-import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.ReplacedException;
 import io.tidemark.host.Timing;
-import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.MissingEntries;
@@ -30,27 +27,12 @@ import org.slf4j.LoggerFactory;
  * One node's part in one lane, as {@code docs/lane-protocol.md} describes it. The node is a voter
  * while the configuration names it, a learner while the leader invites it, and otherwise a former
  * holder that only answers hellos.
+ *
+ * <p>This class takes the messages, and applies the rules for membership and terms that hold in
+ * every role. Its {@link LaneRole} does the rest.
  */
 final class FencedLane implements Lane {
   private static final Logger LOG = LoggerFactory.getLogger(FencedLane.class);
-  private static final long REPORT_PERIOD_MICROS = Timing.ROUND_TRIP_MICROS / 2;
-
-  /** A learner stays one for this long after the leader's last message. */
-  private static final long INVITED_FOR_MICROS = Timing.FAILOVER_MICROS;
-
-  /** A node that is no voter gets reports for this long after its own last message. */
-  private static final long REPORT_TO_NON_VOTER_MICROS = Timing.REFRESH_MICROS;
-
-  /**
-   * A follower reports that it is leaderless up to this early, so that the report arrives in time.
-   */
-  private static final long MAX_NOTICE_MICROS = 4 * Timing.BATCH_MICROS;
-
-  /** Changes that can wait do not begin while the frontier is this close to a window's end. */
-  private static final long BEFORE_WINDOW_END_MICROS =
-      Timing.ROUND_TRIP_MICROS + Timing.HEARTBEAT_MICROS;
-
-  private static final long AFTER_WINDOW_END_MICROS = Timing.ROUND_TRIP_MICROS - Timing.TICK_MICROS;
 
   /** What all of a node's lanes have in common. */
   record Shared(
@@ -87,49 +69,26 @@ final class FencedLane implements Lane {
     }
   }
 
-  /**
-   * Until the successor has its term, no other is told, or the news could overtake the last
-   * entries.
-   */
-  private record HandOver(int successor, long quietUntilMicros) {}
-
+  final Shared shared;
+  final LaneReplica replica;
+  final LaneHolders holders;
+  final VoterRecovery recovery;
+  final ElectionTimeouts timeouts;
+  final HolderReporter reporter;
+  final UncommittedAppends uncommitted;
   final ForcedChange forcedChange;
-  private final Shared shared;
   private final Host host;
   private final AwakeClock clock;
   private final int id;
-  private final ElectionTimeouts timeouts;
-  private final LaneReplica replica;
   private final LaneLog log;
-  private final LaneHolders holders;
-  private final VoterRecovery recovery;
   private final HolderDiscovery discovery;
-  private final HolderPlacement placement;
-  private final UncommittedAppends unconfirmed;
   private final List<Runnable> leadListeners = new ArrayList<>();
   private final List<Runnable> holdersListeners = new ArrayList<>();
-  private LaneRole role = LaneRole.Starting.STARTING;
-  private HandOver handOver = new HandOver(-1, Micros.BEGINNING);
-
-  /** This node may have led in any term up to this one, and never leads twice in a term. */
-  private long spentTerm;
-
-  /**
-   * Until then this node starts no election, even if a quorum has reported that it is leaderless.
-   */
-  private long takeOverAtMicros = Micros.BEGINNING;
-
+  private LaneRole role;
   private long invitedUntilMicros = Micros.BEGINNING;
   private long leaderSeenAtMicros;
-  private long awaitedEntryDueAtMicros = Micros.BEGINNING;
-  private HolderReport announced = HolderReport.NONE;
-  private long announcedMembershipAtMicros;
   private List<Integer> storeWasTold = List.of();
   private boolean settleDue;
-  private boolean prompt;
-  private boolean timeless = true;
-  private boolean deferring;
-  private boolean stopping;
   private long warnAtMicros;
 
   /**
@@ -154,11 +113,12 @@ final class FencedLane implements Lane {
             .orElse(VoterRecovery.Guard.NONE);
     recovery = new VoterRecovery(holders, replica, guard);
     discovery = new HolderDiscovery(host, holders, shared.available());
-    placement = new HolderPlacement(host, holders, timeouts, shared.available());
+    reporter = new HolderReporter(this);
+    role = new LaneRole.Starting(this);
     forcedChange = new ForcedChange(host, holders, replica, shared.polls());
-    unconfirmed = new UncommittedAppends(clock);
-    deferring = shared.defers().test(id);
-    replica.onCommit(() -> unconfirmed.confirm(log));
+    uncommitted = new UncommittedAppends(clock);
+    reporter.hint(HolderReport.DEFERS, shared.defers().test(id));
+    replica.onCommit(() -> uncommitted.confirm(log));
     leaderSeenAtMicros = clock.nowMicros();
     tellStore();
     host.loop().execute(this::discover);
@@ -228,7 +188,7 @@ final class FencedLane implements Lane {
 
   @Override
   public long promisedMicros() {
-    return Math.max(log.frontierAt(log.last()), loss().resumeAtMicros());
+    return Math.max(replica.frontier(), loss().resumeAtMicros());
   }
 
   @Override
@@ -238,7 +198,7 @@ final class FencedLane implements Lane {
 
   @Override
   public void append(LaneEntry entry, Consumer<Boolean> committed) {
-    unconfirmed.add(new LogPosition(log.term(), log.last() + 1), committed);
+    uncommitted.add(new LogPosition(log.term(), log.last() + 1), committed);
     ((LaneLeader) role).append(entry);
   }
 
@@ -260,7 +220,7 @@ final class FencedLane implements Lane {
   @Override
   public boolean lags() {
     long limitMicros = timeouts.contactTimeoutMicros();
-    return !ownsTerm()
+    return !holders.ownsTerm()
         && (replica.isBehind()
             || holders.owner(log.term()).filter(peer -> peer.inTouch(limitMicros)).isEmpty());
   }
@@ -268,7 +228,7 @@ final class FencedLane implements Lane {
   @Override
   public boolean isCutOff() {
     return role instanceof LaneLeader leader
-        && !leader.hearsQuorum(REPORT_PERIOD_MICROS + Timing.TICK_MICROS);
+        && !leader.hearsQuorum(HolderReporter.PERIOD_MICROS + Timing.TICK_MICROS);
   }
 
   @Override
@@ -317,22 +277,20 @@ final class FencedLane implements Lane {
                     && peer.inTouch(timeouts.contactTimeoutMicros()));
   }
 
-  /**
-   * If the hint is wrong, the leader's next message undoes this, unless a quorum has had it too.
-   */
   void connectionLost(int peer) {
     if (holders.ownerOf(log.term()) == peer) {
-      takeOverAtMicros = clock.nowMicros();
-      waitForLeaderUntil(takeOverAtMicros);
+      if (role instanceof LaneFollower follower) {
+        follower.suspectLeader();
+      }
       settle();
     }
   }
 
   /** From now on this node leads only while no other can. */
   void prepareToStop() {
-    stopping = true;
+    reporter.hint(HolderReport.STOPPING, true);
     if (role instanceof LaneLeader leader) {
-      handOverIfDue(leader);
+      leader.handOverIfDue();
     }
     settle();
   }
@@ -341,8 +299,8 @@ final class FencedLane implements Lane {
   boolean isHandedOver() {
     return !leads()
         && (!takesPart()
-            || handOver.successor() < 0
-            || !ownsTerm() && log.termAt(log.committed()) == log.term());
+            || !reporter.hasHandedOver()
+            || !holders.ownsTerm() && log.termAt(log.committed()) == log.term());
   }
 
   void receive(LaneMessageHeader address, int hop, WireReader in) {
@@ -356,95 +314,32 @@ final class FencedLane implements Lane {
     discover();
     tellStore();
     if (!leads()
-        && unconfirmed.longestWaitMicros()
+        && uncommitted.longestWaitMicros()
             > timeouts.contactTimeoutMicros() + holders.longestRoundTripMicros()) {
-      unconfirmed.abandon();
+      uncommitted.abandon();
     }
     forcedChange.tick(shared.passedMicros().getAsLong()).ifPresent(this::force);
-    deferring = shared.defers().test(id);
+    reporter.hint(HolderReport.DEFERS, shared.defers().test(id));
     if (!takesPart()) {
       return;
     }
     long delay = holders.delayMicros();
     timeouts.tick(delay);
-    prompt = delay < timeouts.contactTimeoutMicros() / 2;
-    timeless = timeless && shared.passedMicros().getAsLong() == Micros.BEGINNING;
+    reporter.hint(HolderReport.RESPONSIVE, delay < timeouts.contactTimeoutMicros() / 2);
+    if (reporter.hints(HolderReport.NO_TRUSTED_TIME)) {
+      reporter.hint(
+          HolderReport.NO_TRUSTED_TIME, shared.passedMicros().getAsLong() == Micros.BEGINNING);
+    }
     if (role instanceof LaneLeader leader) {
-      tickAsLeader(leader);
-    }
-    settle();
-    for (LanePeer peer : holders.peers()) {
-      if (peer.sinceOwnReportMicros() >= REPORT_PERIOD_MICROS && getsReports(peer)) {
-        send(peer, announced);
-      }
-    }
-    warnIfStranded();
-    if (role instanceof LaneRole.Follower follower) {
-      settleAt(follower.leaderlessAtMicros());
-      settleAt(takeOverAtMicros);
-    }
-  }
-
-  /** A takeover does not wait for the next tick. */
-  private void settleAt(long timeMicros) {
-    long left = timeMicros - clock.nowMicros();
-    if (left > 0 && left < Timing.TICK_MICROS) {
-      host.loop().schedule(left, this::settle);
-    }
-  }
-
-  private void tickAsLeader(LaneLeader leader) {
-    leaderSeenAtMicros = clock.nowMicros();
-    if (leader.isFailing(unconfirmed.longestWaitMicros()) || timeless && leader.couldHandOver()) {
-      LOG.warn("Lane {} can't go on from here. This node stops leading it.", name());
-      // Its log is the longest, so it would be chosen again.
-      role =
-          new LaneRole.Follower(
-              clock.nowMicros(), clock.nowMicros() + timeouts.contactTimeoutMicros());
-      // It may well be, and under overload it must then be more patient than this time.
-      timeouts.noteElection();
-      unconfirmed.abandon();
-    } else if (!handOverIfDue(leader)) {
-      placement.select(leader, isWindowEndNear());
-      for (int node : leader.learners()) {
-        LanePeer learner = holders.peer(node);
-        if (!learner.inTouch(timeouts.homeLagMicros())
-            && learner.sinceOwnHelloMicros() >= REPORT_PERIOD_MICROS) {
-          learner.sendHello(LaneMessageHeader.Kind.INVITATION);
-        }
-      }
+      leaderSeenAtMicros = clock.nowMicros();
       leader.tick();
     }
-  }
-
-  /**
-   * A change of leader or of holders holds up commits for a round trip or two, which delays no
-   * final in the middle of a window. No moment is better than another if windows are too short to
-   * have such a middle, or if the frontier does not keep pace with real time.
-   */
-  private boolean isWindowEndNear() {
-    Settings settings = host.layout().settings();
-    long frontier = log.frontierAt(log.last());
-    long behind = shared.passedMicros().getAsLong() - settings.graceMicros() - frontier;
-    long before = settings.paced(BEFORE_WINDOW_END_MICROS);
-    long after = settings.paced(AFTER_WINDOW_END_MICROS);
-    if (Math.abs(behind) > before || settings.windowMicros() < before + 2 * after) {
-      return false;
+    settle();
+    reporter.tick();
+    warnIfStranded();
+    if (role instanceof LaneFollower follower) {
+      follower.wakeAtDeadlines();
     }
-    long offset = frontier - settings.windowOf(frontier);
-    return offset < after || offset > settings.windowMicros() - before;
-  }
-
-  /** The vote follows the last entries down the same way, so the successor can lead on arrival. */
-  private boolean handOverIfDue(LaneLeader leader) {
-    int successor = leader.successor(stopping, isWindowEndNear()).orElse(-1);
-    if (successor >= 0) {
-      long limit = holders.peer(successor).roundTripMicros() + timeouts.silenceTimeoutMicros();
-      handOver = new HandOver(successor, clock.nowMicros() + limit);
-      invitedUntilMicros = clock.nowMicros() + INVITED_FOR_MICROS;
-      fence(Terms.next(log.term(), successor, id));
-    }
-    return successor >= 0;
   }
 
   private void discover() {
@@ -459,7 +354,7 @@ final class FencedLane implements Lane {
     }
     if (!recovery.hasDiscovered()) {
       discovery.foundIfNew(shared.blankCopy());
-      discovery.askUnanswered(REPORT_PERIOD_MICROS);
+      discovery.askUnanswered();
     }
     if (clock.nowMicros() - leaderSeenAtMicros > Timing.REFRESH_MICROS) {
       discovery.search();
@@ -509,7 +404,7 @@ final class FencedLane implements Lane {
       holders.peer(address.sender()).noteHelloReply(hello);
     }
     if (address.kind() == LaneMessageHeader.Kind.INVITATION) {
-      invitedUntilMicros = clock.nowMicros() + INVITED_FOR_MICROS;
+      noteInvitation();
     }
     discover();
     settle();
@@ -526,7 +421,7 @@ final class FencedLane implements Lane {
     }
     boolean replaced = !envelope.sender().equals(replica.membership().incarnationOf(sender));
     if (!replaced && address.kind() == LaneMessageHeader.Kind.APPEND) {
-      invitedUntilMicros = clock.nowMicros() + INVITED_FOR_MICROS;
+      noteInvitation();
     }
     if (replaced || !takesPart()) {
       // The sender is out of date. This tells it that it was replaced, or who holds the lane now.
@@ -556,7 +451,7 @@ final class FencedLane implements Lane {
         haltAsReplaced(newest);
         return false;
       }
-      role = LaneRole.Starting.STARTING;
+      become(new LaneRole.Starting(this));
       if (newest.isGone()) {
         recovery.claimAbove(newest);
       } else {
@@ -583,11 +478,11 @@ final class FencedLane implements Lane {
     }
     if (now.isForced() && !before.isForced()) {
       // Entries of the last generation may still be on their way.
-      fence(Terms.next(log.term(), now.holders().get(0), id));
+      fenceFor(now.holders().get(0));
     } else if (now.term() > log.term()) {
       fence(now.term());
-    } else if (leads()) {
-      role = new LaneRole.Follower(clock.nowMicros(), clock.nowMicros());
+    } else if (role instanceof LaneLeader leader) {
+      leader.stepDown(0);
     }
     tellStore();
   }
@@ -606,9 +501,7 @@ final class FencedLane implements Lane {
       return;
     }
     timeouts.heardReport(from.node, from.node == holders.ownerOf(log.term()));
-    if (from.node == handOver.successor() && report.term() >= log.term()) {
-      handOver = new HandOver(from.node, Micros.BEGINNING);
-    }
+    reporter.onReport(from.node, report);
     if (report.term() > log.term()) {
       fence(report.term());
     } else if (role instanceof LaneLeader leader) {
@@ -616,7 +509,7 @@ final class FencedLane implements Lane {
     }
     settle();
     if (greeting) {
-      send(from, announced);
+      reporter.send(from, reporter.announced());
     }
   }
 
@@ -627,60 +520,34 @@ final class FencedLane implements Lane {
     if (append.term() > log.term()) {
       fence(append.term());
     }
-    leaderSeenAtMicros = clock.nowMicros();
-    long frontier = log.frontierAt(log.last());
-    replica.accept(append);
-    noteFrontier(frontier, log.frontierAt(log.last()));
-    timeouts.heardLeader(from.node);
-    takeOverAtMicros = timeouts.leaderDeadlineMicros(awaitedEntryDueAtMicros);
-    waitForLeaderUntil(
-        takeOverAtMicros - Math.min(MAX_NOTICE_MICROS, holders.oneWayToFollowerMicros(from)));
-    replica.commitWithLeader();
-    recovery.review();
-    if (replica.hasGap()) {
-      send(from, report());
+    if (role instanceof LaneFollower follower) {
+      leaderSeenAtMicros = clock.nowMicros();
+      follower.onAppend(from, append);
     }
   }
 
-  /**
-   * A frontier that moves keeps pace with real time, and the leader appends as it ends a window.
-   */
-  private void noteFrontier(long beforeMicros, long nowMicros) {
-    Settings settings = host.layout().settings();
-    if (nowMicros > beforeMicros && nowMicros < Micros.NEVER) {
-      awaitedEntryDueAtMicros =
-          clock.nowMicros()
-              + (FrontierSteps.nextAwaitedMicros(host.layout(), nowMicros) - nowMicros)
-                  / settings.pace();
-    }
+  /** Moves to that node's next term, which is this node's vote for it. */
+  void fenceFor(int successor) {
+    fence(Terms.next(log.term(), successor, id));
   }
 
   private void fence(long term) {
-    if (announced.is(HolderReport.LEADERLESS)) {
+    if (reporter.announced().is(HolderReport.LEADERLESS)) {
       timeouts.noteElection();
     }
     replica.fence(term);
-    takeOverAtMicros = Micros.BEGINNING;
-    if (leads()) {
-      role = new LaneRole.Follower(clock.nowMicros(), clock.nowMicros());
-    }
-    awaitLeader();
+    role.onNewTerm();
   }
 
-  /**
-   * Where links are slow, so is an election. Each one that is given up too soon leaves entries that
-   * the next leader must copy before it can commit any.
-   */
-  private void awaitLeader() {
-    long election =
-        holders.longestRoundTripMicros() + replica.syncTimeMicros() + 2 * holders.delayMicros();
-    waitForLeaderUntil(clock.nowMicros() + timeouts.silenceTimeoutMicros() + election);
+  <R extends LaneRole> R become(R next) {
+    role = next;
+    return next;
   }
 
-  private void waitForLeaderUntil(long timeMicros) {
-    if (role instanceof LaneRole.Follower follower) {
-      role = follower.waitingUntil(timeMicros);
-    }
+  void becomeLeader() {
+    uncommitted.abandon();
+    become(new LaneLeader(this)).sealIfClosed();
+    leadListeners.forEach(Runnable::run);
   }
 
   /** One sync ends many waits, and is acknowledged once. */
@@ -697,76 +564,17 @@ final class FencedLane implements Lane {
   }
 
   /** Does whatever the present state calls for, and tells those who need to know. */
-  private void settle() {
-    if (!takesPart() || isAheadOfLayout()) {
-      return;
-    }
-    recovery.review();
-    if (role == LaneRole.Starting.STARTING && recovery.admitted()) {
-      spentTerm = log.term();
-      role = new LaneRole.Follower(clock.nowMicros(), clock.nowMicros());
-      awaitLeader();
-    }
-    if (role instanceof LaneLeader leader) {
-      leader.commit();
-    } else if (replica.saved().term() < log.term()) {
-      awaitLeader();
-    } else {
-      replica.commitWithLeader();
-      seekLeader(report());
-    }
-    announce(report());
-  }
-
-  private void seekLeader(HolderReport own) {
-    if (ownsTerm() && log.term() > spentTerm && holders.elect(own)) {
-      spentTerm = log.term();
-      unconfirmed.abandon();
-      LaneLeader leader = new LaneLeader(host, replica, holders, clock, timeouts);
-      role = leader;
-      host.counters().add(Counter.LANE_TAKEOVERS, 1);
-      LOG.debug("This node leads lane {} in term {}.", name(), Terms.text(spentTerm));
-      leader.sealIfClosed();
-      leadListeners.forEach(Runnable::run);
-    } else if (own.is(HolderReport.LEADERLESS) && holders.isVoter() && mayTakeOver()) {
-      int successor =
-          holders
-              .successor(own, timeouts.contactTimeoutMicros() + holders.delayMicros())
-              .orElse(-1);
-      if (successor >= 0) {
-        announce(own);
-        fence(Terms.next(log.term(), successor, id));
-      }
+  void settle() {
+    if (takesPart() && !isAheadOfLayout()) {
+      recovery.review();
+      role.step();
+      reporter.announce(role.report());
     }
   }
 
-  private void announce(HolderReport own) {
-    if (own.isNewsAfter(announced)
-        || announcedMembershipAtMicros != replica.membershipSavedAtMicros()) {
-      for (LanePeer peer : holders.peers()) {
-        if (getsReports(peer)) {
-          send(peer, own);
-        }
-      }
-    } else if (own.synced() > announced.synced()) {
-      holders.owner(log.term()).ifPresent(leader -> send(leader, own));
-    }
-    announced = own;
-    announcedMembershipAtMicros = replica.membershipSavedAtMicros();
-  }
-
-  private void send(LanePeer peer, HolderReport own) {
-    if (holders.maySendReports()
-        && (peer.node == handOver.successor()
-            || clock.nowMicros() >= handOver.quietUntilMicros())) {
-      peer.send(own);
-    }
-  }
-
-  private boolean getsReports(LanePeer peer) {
-    return holders.configuration().hasVoter(peer.node)
-        || peer.sinceHeardMicros() < REPORT_TO_NON_VOTER_MICROS
-            && (holders.isVoter() || leads() || peer.node == holders.ownerOf(log.term()));
+  /** A node that is no voter stays a learner until the lane has had time to find another leader. */
+  void noteInvitation() {
+    invitedUntilMicros = clock.nowMicros() + Timing.FAILOVER_MICROS;
   }
 
   private boolean takesPart() {
@@ -783,49 +591,6 @@ final class FencedLane implements Lane {
    */
   private boolean mustClaimUninvited() {
     return id == host.self() && !recovery.admitted() && holders.configuration().exists();
-  }
-
-  private HolderReport report() {
-    LaneReplica.State saved = replica.saved();
-    boolean fenced = saved.term() == log.term();
-    boolean abstains =
-        role instanceof LaneRole.Follower one && clock.nowMicros() < one.abstainUntilMicros();
-    boolean votes = recovery.votes() && role != LaneRole.Starting.STARTING;
-    int flags =
-        (votes && !abstains ? HolderReport.VOTES : 0)
-            | (votes && fenced && isLeaderless() ? HolderReport.LEADERLESS : 0)
-            | (fenced && replica.hasGap() ? HolderReport.GAP : 0)
-            | (prompt ? HolderReport.RESPONSIVE : 0)
-            | (timeless ? HolderReport.NO_TRUSTED_TIME : 0)
-            | (deferring ? HolderReport.DEFERS : 0)
-            | (stopping ? HolderReport.STOPPING : 0)
-            | (saved.blank() ? HolderReport.BLANK : 0)
-            | (shared.store().diskFull() ? HolderReport.DISK_FULL : 0);
-    return new HolderReport(
-        saved.term(),
-        flags,
-        replica.end(),
-        recovery.floor(),
-        saved.matched(),
-        replica.state().matched(),
-        saved.installed());
-  }
-
-  private boolean isLeaderless() {
-    return role instanceof LaneRole.Follower follower
-        && (isTermAbandoned() || clock.nowMicros() >= follower.leaderlessAtMicros());
-  }
-
-  private boolean mayTakeOver() {
-    return isTermAbandoned() || clock.nowMicros() >= takeOverAtMicros;
-  }
-
-  private boolean isTermAbandoned() {
-    return ownsTerm() ? log.term() <= spentTerm : holders.ownerGaveUp(log.term());
-  }
-
-  private boolean ownsTerm() {
-    return holders.ownerOf(log.term()) == host.self();
   }
 
   /** The store copies history to and from the holders, and frees a copy that is not one of them. */
@@ -852,7 +617,7 @@ final class FencedLane implements Lane {
     }
   }
 
-  private String name() {
+  String name() {
     return host.layout().cluster().name(id);
   }
 }

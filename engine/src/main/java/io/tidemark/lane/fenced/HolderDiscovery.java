@@ -21,10 +21,10 @@ final class HolderDiscovery {
   }
 
   /** For a process that is starting: asks those that must answer before it can go on. */
-  void askUnanswered(long periodMicros) {
+  void askUnanswered() {
     List<Integer> nodes =
         holders.configuration().exists() ? holders.configuration().voters() : likelyHolders();
-    ask(nodes.stream().filter(node -> !hasAnswered(node)), periodMicros);
+    ask(nodes.stream().filter(node -> !hasAnswered(node)), HolderReporter.PERIOD_MICROS);
   }
 
   /** For one that hears from no leader: the lane may have moved on without it. */

@@ -195,6 +195,10 @@ final class LaneHolders {
     return Terms.ownerOf(term, lane);
   }
 
+  boolean ownsTerm() {
+    return ownerOf(replica.log.term()) == self;
+  }
+
   /** The peer that a term belongs to, unless it is this node, or one that was never heard of. */
   Optional<LanePeer> owner(long term) {
     return Optional.ofNullable(peers.get(ownerOf(term)));

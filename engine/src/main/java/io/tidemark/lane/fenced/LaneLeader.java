@@ -1,7 +1,7 @@
 package io.tidemark.lane.fenced;
 
 import io.tidemark.cluster.Settings;
-import io.tidemark.host.Host;
+import io.tidemark.host.Counter;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.FrontierSteps;
@@ -13,17 +13,24 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One term of leading: appends, counts acknowledgements, changes holders, knows when to stop. */
-final class LaneLeader implements LaneRole {
+final class LaneLeader extends LaneRole {
+  private static final Logger LOG = LoggerFactory.getLogger(LaneLeader.class);
+
   /** An entry that came this long after the last is likely to be left alone for as long. */
   private static final long IDLE_GAP_MICROS = Timing.HEARTBEAT_MICROS / 2;
 
-  private final Host host;
-  private final LaneReplica replica;
-  private final LaneHolders holders;
-  private final AwakeClock clock;
-  private final ElectionTimeouts timeouts;
+  /** Changes that can wait do not begin while the frontier is this close to a window's end. */
+  private static final long BEFORE_WINDOW_END_MICROS =
+      Timing.ROUND_TRIP_MICROS + Timing.HEARTBEAT_MICROS;
+
+  private static final long AFTER_WINDOW_END_MICROS = Timing.ROUND_TRIP_MICROS - Timing.TICK_MICROS;
+
+  private final long term;
+  private final HolderPlacement placement;
   private final Map<Integer, FollowerReplicator> replicators = new TreeMap<>();
   private final long inherited;
   private final long sinceMicros;
@@ -42,26 +49,35 @@ final class LaneLeader implements LaneRole {
 
   private long urgentWindowEndMicros;
 
-  LaneLeader(
-      Host host,
-      LaneReplica replica,
-      LaneHolders holders,
-      AwakeClock clock,
-      ElectionTimeouts timeouts) {
-    this.host = host;
-    this.replica = replica;
-    this.holders = holders;
-    this.clock = clock;
-    this.timeouts = timeouts;
+  LaneLeader(FencedLane lane) {
+    super(lane);
+    term = replica.log.term();
+    placement = new HolderPlacement(host, holders, timeouts, lane.shared.available());
     inherited = replica.log.last();
     sinceMicros = clock.nowMicros();
     preferredWellSinceMicros = sinceMicros;
-    install(holders.configuration().adoptedIn(replica.log.term()));
+    install(holders.configuration().adoptedIn(term));
+    host.counters().add(Counter.LANE_TAKEOVERS, 1);
+    LOG.debug("This node leads lane {} in term {}.", lane.name(), Terms.text(term));
+  }
+
+  @Override
+  void onNewTerm() {
+    stepDown(0).onNewTerm();
+  }
+
+  @Override
+  HolderReport report() {
+    return lane.reporter.report(lane.recovery.votes() ? HolderReport.VOTES : 0);
+  }
+
+  LaneFollower stepDown(long abstainMicros) {
+    return lane.become(new LaneFollower(lane, term, abstainMicros));
   }
 
   void append(LaneEntry entry) {
     Settings settings = host.layout().settings();
-    long before = replica.log.frontierAt(replica.log.last());
+    long before = replica.frontier();
     replica.append(entry);
     replicators.values().forEach(FollowerReplicator::pump);
     if (settings.endsWindow(before, entry.frontier())) {
@@ -111,11 +127,62 @@ final class LaneLeader implements LaneRole {
   }
 
   void tick() {
-    replicators.values().forEach(FollowerReplicator::tick);
+    if (isFailing(lane.uncommitted.longestWaitMicros())
+        || lane.reporter.hints(HolderReport.NO_TRUSTED_TIME) && couldHandOver()) {
+      LOG.warn("Lane {} can't go on from here. This node stops leading it.", lane.name());
+      // Its log is the longest, so it would be chosen again.
+      stepDown(timeouts.contactTimeoutMicros());
+      // It may well be, and under overload it must then be more patient than this time.
+      timeouts.noteElection();
+      lane.uncommitted.abandon();
+    } else if (!handOverIfDue()) {
+      placement.select(this, isWindowEndNear());
+      for (int node : learners) {
+        LanePeer learner = holders.peer(node);
+        if (!learner.inTouch(timeouts.homeLagMicros())
+            && learner.sinceOwnHelloMicros() >= HolderReporter.PERIOD_MICROS) {
+          learner.sendHello(LaneMessageHeader.Kind.INVITATION);
+        }
+      }
+      replicators.values().forEach(FollowerReplicator::tick);
+    }
+  }
+
+  /** The vote follows the last entries down the same way, so the successor can lead on arrival. */
+  boolean handOverIfDue() {
+    Optional<Integer> successor =
+        successor(lane.reporter.hints(HolderReport.STOPPING), isWindowEndNear());
+    successor.ifPresent(
+        node -> {
+          long limitMicros = holders.peer(node).roundTripMicros() + timeouts.silenceTimeoutMicros();
+          lane.reporter.noteHandOver(node, clock.nowMicros() + limitMicros);
+          lane.noteInvitation();
+          lane.fenceFor(node);
+        });
+    return successor.isPresent();
+  }
+
+  /**
+   * A change of leader or of holders holds up commits for a round trip or two, which delays no
+   * final in the middle of a window. No moment is better than another if windows are too short to
+   * have such a middle, or if the frontier does not keep pace with real time.
+   */
+  private boolean isWindowEndNear() {
+    Settings settings = host.layout().settings();
+    long frontier = replica.frontier();
+    long behind = lane.shared.passedMicros().getAsLong() - settings.graceMicros() - frontier;
+    long before = settings.paced(BEFORE_WINDOW_END_MICROS);
+    long after = settings.paced(AFTER_WINDOW_END_MICROS);
+    if (Math.abs(behind) > before || settings.windowMicros() < before + 2 * after) {
+      return false;
+    }
+    long offset = frontier - settings.windowOf(frontier);
+    return offset < after || offset > settings.windowMicros() - before;
   }
 
   /** Commits what a quorum has synced. The leader's own disk is just one of them. */
-  void commit() {
+  @Override
+  void step() {
     if (urgent > 0 && replica.saved().matched() >= urgent) {
       announceSync();
     }
@@ -152,10 +219,6 @@ final class LaneLeader implements LaneRole {
     }
   }
 
-  List<Integer> learners() {
-    return learners;
-  }
-
   /** Whether a follower votes or could, and has all but the newest entries. */
   boolean keepsUp(int node) {
     FollowerReplicator replicator = replicators.get(node);
@@ -175,7 +238,7 @@ final class LaneLeader implements LaneRole {
    * lag, the cause is load, and an election would only add to it. If the others lack a quorum of
    * their own, nobody else could be elected, so it bears with them for as long as with a commit.
    */
-  boolean isFailing(long longestWaitMicros) {
+  private boolean isFailing(long longestWaitMicros) {
     boolean replaceable =
         withoutThisNode(
             peer ->
@@ -196,7 +259,7 @@ final class LaneLeader implements LaneRole {
   }
 
   /** Whether it has led for long, and a quorum of others would know the time. */
-  boolean couldHandOver() {
+  private boolean couldHandOver() {
     return clock.nowMicros() - sinceMicros > timeouts.commitTimeoutMicros()
         && withoutThisNode(
             peer ->
@@ -212,7 +275,7 @@ final class LaneLeader implements LaneRole {
    *
    * @param windowEndIsNear whether a hand-over that can wait should wait
    */
-  Optional<Integer> successor(boolean stopping, boolean windowEndIsNear) {
+  private Optional<Integer> successor(boolean stopping, boolean windowEndIsNear) {
     int preferred = preferredLeader();
     if (!couldLead(preferred)) {
       preferredWellSinceMicros = clock.nowMicros();
@@ -236,7 +299,7 @@ final class LaneLeader implements LaneRole {
 
   /** Nothing waits for a closed lane, so it is not worth moving. */
   private int preferredLeader() {
-    boolean closed = replica.log.frontierAt(replica.log.last()) >= Micros.NEVER;
+    boolean closed = replica.frontier() >= Micros.NEVER;
     return closed
         ? holders.lane
         : host.layout().preferredLeader(holders.lane, holders.configuration().holders());
@@ -285,7 +348,7 @@ final class LaneLeader implements LaneRole {
       return replica.saved().installed();
     }
     HolderReport report = holders.peer(node).current();
-    return report.term() == replica.log.term() ? report.installed() : 0;
+    return report.term() == term ? report.installed() : 0;
   }
 
   private boolean withQuorum(Predicate<LanePeer> test) {

@@ -62,6 +62,11 @@ final class LaneReplica {
     return new LogPosition(log.termAt(log.last()), log.last());
   }
 
+  /** The frontier after the last entry, which may not be committed. */
+  long frontier() {
+    return log.frontierAt(log.last());
+  }
+
   State state() {
     return new State(log.term(), log.votedFor() == BLANK, matched, caughtUp, membership);
   }

@@ -1,0 +1,129 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.host.Timing;
+import io.tidemark.lane.FrontierSteps;
+import io.tidemark.time.Micros;
+import java.util.Optional;
+
+/**
+ * Takes entries from the term's leader, and helps to choose another when that falls silent. It
+ * votes if the configuration names it, and is a learner otherwise.
+ */
+final class LaneFollower extends LaneRole {
+  /** It reports that it is leaderless up to this early, so that the report arrives in time. */
+  private static final long MAX_NOTICE_MICROS = 4 * Timing.BATCH_MICROS;
+
+  private final long spentTerm;
+  private final long abstainUntilMicros;
+
+  /** When it reports that it has no leader, unless it hears from one again. */
+  private long leaderlessAtMicros;
+
+  /** Until then it starts no election, even if a quorum has reported that it is leaderless. */
+  private long takeOverAtMicros = Micros.BEGINNING;
+
+  /**
+   * @param spentTerm this node may have led in any term up to this one, and never leads twice in
+   *     one
+   * @param abstainMicros for how long it must not be chosen, having stepped down as unfit
+   */
+  LaneFollower(FencedLane lane, long spentTerm, long abstainMicros) {
+    super(lane);
+    this.spentTerm = spentTerm;
+    leaderlessAtMicros = clock.nowMicros();
+    abstainUntilMicros = leaderlessAtMicros + abstainMicros;
+  }
+
+  @Override
+  void step() {
+    long term = replica.log.term();
+    if (replica.saved().term() < term) {
+      awaitLeader();
+      return;
+    }
+    replica.commitWithLeader();
+    HolderReport own = report();
+    if (holders.ownsTerm() && term > spentTerm && holders.elect(own)) {
+      lane.becomeLeader();
+    } else if (own.is(HolderReport.LEADERLESS) && holders.isVoter() && givesUp(takeOverAtMicros)) {
+      long slackMicros = timeouts.contactTimeoutMicros() + holders.delayMicros();
+      Optional<Integer> successor = holders.successor(own, slackMicros);
+      if (successor.isPresent()) {
+        lane.reporter.announce(own);
+        lane.fenceFor(successor.get());
+      }
+    }
+  }
+
+  @Override
+  void onNewTerm() {
+    takeOverAtMicros = Micros.BEGINNING;
+    awaitLeader();
+  }
+
+  @Override
+  HolderReport report() {
+    boolean votes = lane.recovery.votes();
+    boolean fenced = replica.saved().term() == replica.log.term();
+    return lane.reporter.report(
+        (votes && clock.nowMicros() >= abstainUntilMicros ? HolderReport.VOTES : 0)
+            | (votes && fenced && givesUp(leaderlessAtMicros) ? HolderReport.LEADERLESS : 0));
+  }
+
+  /** Takes a message of the present term's leader. */
+  void onAppend(LanePeer leader, AppendEntries append) {
+    long before = replica.frontier();
+    replica.accept(append);
+    long after = replica.frontier();
+    if (after > before && after < Micros.NEVER) {
+      // A frontier that moves keeps pace with real time, and the leader appends as it ends a
+      // window.
+      long aheadMicros = FrontierSteps.nextAwaitedMicros(host.layout(), after) - after;
+      timeouts.expectAwaitedEntryIn(aheadMicros / host.layout().settings().pace());
+    }
+    timeouts.heardLeader(leader.node);
+    takeOverAtMicros = timeouts.leaderDeadlineMicros();
+    leaderlessAtMicros =
+        takeOverAtMicros - Math.min(MAX_NOTICE_MICROS, holders.oneWayToFollowerMicros(leader));
+    replica.commitWithLeader();
+    lane.recovery.review();
+    if (replica.hasGap()) {
+      lane.reporter.send(leader, report());
+    }
+  }
+
+  /**
+   * If the hint is wrong, the leader's next message undoes this, unless a quorum has had it too.
+   */
+  void suspectLeader() {
+    takeOverAtMicros = clock.nowMicros();
+    leaderlessAtMicros = takeOverAtMicros;
+  }
+
+  /**
+   * Where links are slow, so is an election. Each one that is given up too soon leaves entries that
+   * the next leader must copy before it can commit any.
+   */
+  void awaitLeader() {
+    long electionMicros =
+        holders.longestRoundTripMicros() + replica.syncTimeMicros() + 2 * holders.delayMicros();
+    leaderlessAtMicros = clock.nowMicros() + timeouts.silenceTimeoutMicros() + electionMicros;
+  }
+
+  /** A takeover does not wait for the next tick. */
+  void wakeAtDeadlines() {
+    for (long deadlineMicros : new long[] {leaderlessAtMicros, takeOverAtMicros}) {
+      long leftMicros = deadlineMicros - clock.nowMicros();
+      if (leftMicros > 0 && leftMicros < Timing.TICK_MICROS) {
+        host.loop().schedule(leftMicros, lane::settle);
+      }
+    }
+  }
+
+  /** Whether the term's owner will not lead in it, or has been waited for until that deadline. */
+  private boolean givesUp(long deadlineMicros) {
+    long term = replica.log.term();
+    return (holders.ownsTerm() ? term <= spentTerm : holders.ownerGaveUp(term))
+        || clock.nowMicros() >= deadlineMicros;
+  }
+}
