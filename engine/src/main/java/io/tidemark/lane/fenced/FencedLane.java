@@ -51,22 +51,6 @@ final class FencedLane implements Lane {
       }
       return store.hasSetAsideData() ? LaneHello.Copy.UNREADABLE : LaneHello.Copy.BLANK;
     }
-
-    /** What this node answers about a lane. Its log may know less than the directory does. */
-    LaneHello reply(
-        long nonce,
-        int lane,
-        LaneMembership inLog,
-        boolean blank,
-        long committed,
-        boolean admitted) {
-      return new LaneHello(
-          nonce,
-          inLog.merge(directory.get(lane)),
-          blank ? blankCopy() : LaneHello.Copy.PRESENT,
-          committed,
-          admitted);
-    }
   }
 
   final Shared shared;
@@ -86,7 +70,6 @@ final class FencedLane implements Lane {
   private final List<Runnable> holdersListeners = new ArrayList<>();
   private LaneRole role;
   private long invitedUntilMicros = Micros.BEGINNING;
-  private long leaderSeenAtMicros;
   private List<Integer> storeWasTold = List.of();
   private boolean settleDue;
   private long warnAtMicros;
@@ -105,21 +88,16 @@ final class FencedLane implements Lane {
     Incarnation onOwnDisk = replica.membership().incarnationOf(host.self());
     catchUpWith(shared.directory().get(id));
     holders = new LaneHolders(host, clock, replica, id);
-    VoterRecovery.Guard guard =
-        home.<VoterRecovery.Guard>map(
-                own ->
-                    new ReplacementCheck(
-                        shared.polls(), own.holders, own.recovery, onOwnDisk, this::settleSoon))
-            .orElse(VoterRecovery.Guard.NONE);
-    recovery = new VoterRecovery(holders, replica, guard);
-    discovery = new HolderDiscovery(host, holders, shared.available());
+    Optional<ReplacementCheck> check =
+        home.map(own -> new ReplacementCheck(own, onOwnDisk, this::settleSoon));
+    recovery = new VoterRecovery(holders, replica, check);
+    discovery = new HolderDiscovery(shared, holders);
     reporter = new HolderReporter(this);
     role = new LaneRole.Starting(this);
     forcedChange = new ForcedChange(host, holders, replica, shared.polls());
     uncommitted = new UncommittedAppends(clock);
     reporter.hint(HolderReport.DEFERS, shared.defers().test(id));
     replica.onCommit(() -> uncommitted.confirm(log));
-    leaderSeenAtMicros = clock.nowMicros();
     tellStore();
     host.loop().execute(this::discover);
     settleSoon();
@@ -331,7 +309,7 @@ final class FencedLane implements Lane {
           HolderReport.NO_TRUSTED_TIME, shared.passedMicros().getAsLong() == Micros.BEGINNING);
     }
     if (role instanceof LaneLeader leader) {
-      leaderSeenAtMicros = clock.nowMicros();
+      discovery.noteLeader();
       leader.tick();
     }
     settle();
@@ -346,18 +324,10 @@ final class FencedLane implements Lane {
     if (isAheadOfLayout()) {
       return;
     }
-    if (!takesPart() && !isHeld()) {
-      if (!recovery.hasDiscovered() || log.last() > log.removed()) {
-        discovery.keepTrack();
-      }
-      return;
-    }
-    if (!recovery.hasDiscovered()) {
-      discovery.foundIfNew(shared.blankCopy());
-      discovery.askUnanswered();
-    }
-    if (clock.nowMicros() - leaderSeenAtMicros > Timing.REFRESH_MICROS) {
-      discovery.search();
+    if (takesPart() || isHeld()) {
+      discovery.look(recovery.hasDiscovered());
+    } else if (!recovery.hasDiscovered() || log.last() > log.removed()) {
+      discovery.keepTrack();
     }
   }
 
@@ -369,22 +339,11 @@ final class FencedLane implements Lane {
     learn(LaneMembership.NONE.with(forced));
   }
 
-  boolean isAdmitted() {
-    return recovery.admitted();
-  }
-
-  Incarnation ownIncarnation() {
-    return holders.own();
-  }
-
+  /** The log may know less than the directory does. */
   private LaneHello reply(long nonce) {
-    return shared.reply(
-        nonce,
-        id,
-        replica.saved().membership(),
-        replica.saved().blank(),
-        log.committed(),
-        recovery.admitted());
+    LaneMembership known = replica.saved().membership().merge(shared.directory().get(id));
+    LaneHello.Copy copy = replica.saved().blank() ? shared.blankCopy() : LaneHello.Copy.PRESENT;
+    return new LaneHello(nonce, known, copy, log.committed(), recovery.admitted());
   }
 
   Optional<byte[]> incarnationNotice(int node) {
@@ -521,7 +480,7 @@ final class FencedLane implements Lane {
       fence(append.term());
     }
     if (role instanceof LaneFollower follower) {
-      leaderSeenAtMicros = clock.nowMicros();
+      discovery.noteLeader();
       follower.onAppend(from, append);
     }
   }

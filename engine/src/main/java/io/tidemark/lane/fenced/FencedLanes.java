@@ -119,10 +119,7 @@ public final class FencedLanes implements Lanes {
     } else if (byNumber.containsKey(address.lane()) || concernsThisNode(address, message)) {
       open(address.lane()).receive(address, from, message);
     } else {
-      shared
-          .reply(
-              LaneHello.read(message).nonce(), address.lane(), LaneMembership.NONE, true, 0, false)
-          .replyTo(address, from, host);
+      blankReply(LaneHello.read(message), address.lane()).replyTo(address, from, host);
     }
   }
 
@@ -227,6 +224,10 @@ public final class FencedLanes implements Lanes {
         || peekHello(message).membership().configuration().hasVoter(host.self());
   }
 
+  private LaneHello blankReply(LaneHello asked, int lane) {
+    return new LaneHello(asked.nonce(), shared.directory().get(lane), shared.blankCopy(), 0, false);
+  }
+
   private static LaneHello peekHello(WireReader message) {
     return LaneHello.read(new WireReader(message.array(), message.position(), message.remaining()));
   }
@@ -298,13 +299,13 @@ public final class FencedLanes implements Lanes {
 
     @Override
     public Incarnation own(int lane) {
-      return byNumber.containsKey(lane) ? byNumber.get(lane).ownIncarnation() : Incarnation.NONE;
+      return byNumber.containsKey(lane) ? byNumber.get(lane).holders.own() : Incarnation.NONE;
     }
 
     /** A node that is leaving may have left its own lane already, and becomes a learner nowhere. */
     @Override
     public boolean isKnownAtHome() {
-      return home.isAdmitted() || host.layout().state(host.self()) == MemberState.LEAVING;
+      return home.recovery.admitted() || host.layout().state(host.self()) == MemberState.LEAVING;
     }
 
     /** This is how a stand-in whose disk was emptied finds out that a lane misses it. */

@@ -122,18 +122,13 @@ final class ForcedChange {
     }
     IntPredicate gone =
         node -> !answers(poll, node) && (accepted.named().contains(node) || holders.isGone(node));
-    if (!needsForce(gone, blank)) {
+    boolean heardAll = unheard(accepted).isEmpty();
+    if (!needsForce(gone, blank) || heardAll && !accepted.covered().containsAll(lost)) {
       lapse();
       return Optional.empty();
     }
     List<Integer> next = nextVoters(poll);
-    if (unheard(accepted).isEmpty() && !accepted.covered().containsAll(lost)) {
-      lapse();
-      return Optional.empty();
-    }
-    if (!unheard(accepted).isEmpty()
-        || next.size() < holders.usual().size()
-        || passedMicros == Micros.BEGINNING) {
+    if (!heardAll || next.size() < holders.usual().size() || passedMicros == Micros.BEGINNING) {
       return Optional.empty();
     }
     lapse();
@@ -143,27 +138,19 @@ final class ForcedChange {
 
   /** What an accepted loss still waits for, in words for an operator. */
   Optional<String> blocker() {
-    return acceptance
-        .filter(accepted -> accepted.poll().ageMicros() > 2 * RUNNING_MICROS)
-        .flatMap(
-            accepted -> {
-              List<String> unheard = unheard(accepted).stream().map(this::name).toList();
-              int lacking = holders.usual().size() - nextVoters(accepted.poll()).size();
-              String start =
-                  name(holders.lane) + "'s lane can go on without its lost disks only once ";
-              if (!unheard.isEmpty()) {
-                return Optional.of(
-                    start
-                        + "every other member has answered. Start %s, or name them as gone too."
-                            .formatted(String.join(", ", unheard)));
-              }
-              return lacking > 0
-                  ? Optional.of(
-                      start
-                          + "it has %d holders. Start %d more of the named nodes, with empty disks."
-                              .formatted(holders.usual().size(), lacking))
-                  : Optional.empty();
-            });
+    if (acceptance.isEmpty() || acceptance.get().poll().ageMicros() <= 2 * RUNNING_MICROS) {
+      return Optional.empty();
+    }
+    String start = name(holders.lane) + "'s lane can go on without its lost disks only once ";
+    List<String> unheard = unheard(acceptance.get()).stream().map(this::name).toList();
+    if (!unheard.isEmpty()) {
+      String rest = "every other member has answered. Start %s, or name them as gone too.";
+      return Optional.of(start + rest.formatted(String.join(", ", unheard)));
+    }
+    int seats = holders.usual().size();
+    int lacking = seats - nextVoters(acceptance.get().poll()).size();
+    String rest = "it has %d holders. Start %d more of the named nodes, with empty disks.";
+    return lacking > 0 ? Optional.of(start + rest.formatted(seats, lacking)) : Optional.empty();
   }
 
   /**

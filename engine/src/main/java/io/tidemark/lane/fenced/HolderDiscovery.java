@@ -1,6 +1,5 @@
 package io.tidemark.lane.fenced;
 
-import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
@@ -10,26 +9,36 @@ import java.util.stream.Stream;
 /** Finds out, by hellos, which nodes hold a lane; and founds the lane if none ever did. */
 final class HolderDiscovery {
 
+  private final FencedLane.Shared shared;
   private final Host host;
   private final LaneHolders holders;
-  private final Availability available;
+  private long leaderSeenAtMicros;
 
-  HolderDiscovery(Host host, LaneHolders holders, Availability available) {
-    this.host = host;
+  HolderDiscovery(FencedLane.Shared shared, LaneHolders holders) {
+    this.shared = shared;
     this.holders = holders;
-    this.available = available;
+    host = shared.host();
+    leaderSeenAtMicros = shared.clock().nowMicros();
   }
 
-  /** For a process that is starting: asks those that must answer before it can go on. */
-  void askUnanswered() {
-    List<Integer> nodes =
-        holders.configuration().exists() ? holders.configuration().voters() : likelyHolders();
-    ask(nodes.stream().filter(node -> !hasAnswered(node)), HolderReporter.PERIOD_MICROS);
+  void noteLeader() {
+    leaderSeenAtMicros = shared.clock().nowMicros();
   }
 
-  /** For one that hears from no leader: the lane may have moved on without it. */
-  void search() {
-    ask(everyLead(), Timing.REFRESH_MICROS);
+  /**
+   * A starting process asks those that must answer before it can go on. One that hears from no
+   * leader asks more widely, since the lane may have moved on without it.
+   */
+  void look(boolean hasDiscovered) {
+    if (!hasDiscovered) {
+      foundIfNew(shared.blankCopy());
+      List<Integer> nodes =
+          holders.configuration().exists() ? holders.configuration().voters() : likelyHolders();
+      ask(nodes.stream().filter(node -> !hasAnswered(node)), HolderReporter.PERIOD_MICROS);
+    }
+    if (shared.clock().nowMicros() - leaderSeenAtMicros > Timing.REFRESH_MICROS) {
+      ask(everyLead(), Timing.REFRESH_MICROS);
+    }
   }
 
   /** For a former holder, which keeps its copy until the present holders have all of it. */
@@ -43,7 +52,7 @@ final class HolderDiscovery {
    *
    * @param own why this node has no copy
    */
-  void foundIfNew(LaneHello.Copy own) {
+  private void foundIfNew(LaneHello.Copy own) {
     // A joining node's lane has saved no event, so nothing of it can be in unreadable data.
     boolean joining = host.layout().state(holders.lane) == MemberState.JOINING;
     boolean mayBeNew = joining || holders.mayBeUninitialized() && !mayBeInUnreadableData(own);
@@ -74,7 +83,7 @@ final class HolderDiscovery {
 
   private List<Integer> likelyHolders() {
     List<Integer> standIns = holders.self == holders.lane ? holders.firstStandIns() : List.of();
-    return Stream.of(holders.usual(), holders.placed(available), standIns)
+    return Stream.of(holders.usual(), holders.placed(shared.available()), standIns)
         .flatMap(List::stream)
         .toList();
   }

@@ -127,8 +127,7 @@ final class LaneLeader extends LaneRole {
   }
 
   void tick() {
-    if (isFailing(lane.uncommitted.longestWaitMicros())
-        || lane.reporter.hints(HolderReport.NO_TRUSTED_TIME) && couldHandOver()) {
+    if (isFailing() || lane.reporter.hints(HolderReport.NO_TRUSTED_TIME) && couldHandOver()) {
       LOG.warn("Lane {} can't go on from here. This node stops leading it.", lane.name());
       // Its log is the longest, so it would be chosen again.
       stepDown(timeouts.contactTimeoutMicros());
@@ -150,8 +149,7 @@ final class LaneLeader extends LaneRole {
 
   /** The vote follows the last entries down the same way, so the successor can lead on arrival. */
   boolean handOverIfDue() {
-    Optional<Integer> successor =
-        successor(lane.reporter.hints(HolderReport.STOPPING), isWindowEndNear());
+    Optional<Integer> successor = successor();
     successor.ifPresent(
         node -> {
           long limitMicros = holders.peer(node).roundTripMicros() + timeouts.silenceTimeoutMicros();
@@ -186,7 +184,7 @@ final class LaneLeader extends LaneRole {
     if (urgent > 0 && replica.saved().matched() >= urgent) {
       announceSync();
     }
-    long number = syncedByQuorum();
+    long number = holders.configuration().reachedByQuorum(this::syncedOn);
     // An inherited entry could still lose to a later term's, until one of this term seals it.
     if (number > inherited) {
       replica.commit(number);
@@ -238,7 +236,7 @@ final class LaneLeader extends LaneRole {
    * lag, the cause is load, and an election would only add to it. If the others lack a quorum of
    * their own, nobody else could be elected, so it bears with them for as long as with a commit.
    */
-  private boolean isFailing(long longestWaitMicros) {
+  private boolean isFailing() {
     boolean replaceable =
         withoutThisNode(
             peer ->
@@ -250,7 +248,7 @@ final class LaneLeader extends LaneRole {
         !withQuorum(peer -> peer.inTouch(limit))
             && withoutThisNode(peer -> peer.lastKnown().is(HolderReport.RESPONSIVE));
     return clock.nowMicros() - sinceMicros > limit
-        && (deaf || lags || longestWaitMicros > timeouts.commitTimeoutMicros());
+        && (deaf || lags || lane.uncommitted.longestWaitMicros() > timeouts.commitTimeoutMicros());
   }
 
   /** Whether a quorum has answered within that time. */
@@ -272,15 +270,14 @@ final class LaneLeader extends LaneRole {
    * At every tick: the holder to hand the lane over to now, if any. That is the preferred leader,
    * once it has kept up for a while and wants it; or any that keeps up, if this node is stopping or
    * holds the lane no more.
-   *
-   * @param windowEndIsNear whether a hand-over that can wait should wait
    */
-  private Optional<Integer> successor(boolean stopping, boolean windowEndIsNear) {
+  private Optional<Integer> successor() {
+    boolean windowEndIsNear = isWindowEndNear();
     int preferred = preferredLeader();
     if (!couldLead(preferred)) {
       preferredWellSinceMicros = clock.nowMicros();
     }
-    if (stopping && !windowEndIsNear || !holders.isVoter()) {
+    if (lane.reporter.hints(HolderReport.STOPPING) && !windowEndIsNear || !holders.isVoter()) {
       return holders.configuration().voters().stream()
           .filter(node -> couldLead(node) && couldLeadAtOnce(node))
           .min(
@@ -333,10 +330,6 @@ final class LaneLeader extends LaneRole {
   private void openReplicator(LanePeer peer) {
     replicators.computeIfAbsent(
         peer.node, node -> new FollowerReplicator(peer, replica, holders, clock, host.tuning()));
-  }
-
-  private long syncedByQuorum() {
-    return holders.configuration().reachedByQuorum(this::syncedOn);
   }
 
   private long syncedOn(int node) {

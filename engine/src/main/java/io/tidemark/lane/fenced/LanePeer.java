@@ -4,6 +4,7 @@ import io.tidemark.host.Timing;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Another node that takes part in one lane, and the session with it. A session is between two
@@ -25,7 +26,7 @@ final class LanePeer {
   private long heardAtMicros = Micros.BEGINNING;
   private long delayMicros;
   private boolean newest;
-  private LaneHello helloReply;
+  private @Nullable LaneHello helloReply;
   private HolderReport current = HolderReport.NONE;
   private HolderReport lastKnown = HolderReport.NONE;
   private LogPosition firstEnd = LogPosition.START;

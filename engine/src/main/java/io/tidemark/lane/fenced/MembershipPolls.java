@@ -5,6 +5,7 @@ import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Asks other nodes what they know of a lane, for a decision that must rest on answers given after
@@ -90,9 +91,9 @@ final class MembershipPolls {
       return answers.containsKey(node);
     }
 
-    /** That node's latest answer, or null. */
+    /** That node's latest answer. There must be one. */
     LaneHello answer(int node) {
-      return answers.get(node);
+      return Objects.requireNonNull(answers.get(node));
     }
 
     /** All that the answers have told. */

@@ -2,6 +2,7 @@ package io.tidemark.lane.fenced;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
@@ -35,7 +36,9 @@ final class VoterRecovery {
 
   private final LaneHolders holders;
   private final LaneReplica replica;
-  private final Guard guard;
+
+  /** Empty in the node's own lane, which needs none, since every process takes part in it. */
+  private final Optional<ReplacementCheck> replacementCheck;
 
   /** The voters whose reports admitted this process. */
   private final List<LanePeer> witnesses = new ArrayList<>();
@@ -53,24 +56,9 @@ final class VoterRecovery {
   /** The last forced change that this process saw before it had a leader, or 0. */
   private int forcedGeneration;
 
-  /** Keeps a process that has been replaced out of lanes in which its replacement has no part. */
-  interface Guard {
-    /** The node's own lane needs none, since every process takes part in it. */
-    Guard NONE = new Guard() {};
-
-    /** Whether this process may now claim above that incarnation of its node. */
-    default boolean mayOvertake(Incarnation rival) {
-      return true;
-    }
-
-    /** Whether it may now be admitted as a learner, whose claim a quorum has saved. */
-    default boolean mayLearn(Incarnation own) {
-      return true;
-    }
-  }
-
-  VoterRecovery(LaneHolders holders, LaneReplica replica, Guard guard) {
-    this.guard = guard;
+  VoterRecovery(
+      LaneHolders holders, LaneReplica replica, Optional<ReplacementCheck> replacementCheck) {
+    this.replacementCheck = replacementCheck;
     this.holders = holders;
     this.replica = replica;
     setAside =
@@ -103,16 +91,14 @@ final class VoterRecovery {
     }
     if (phase == Phase.DISCOVERING
         && hasDiscovered()
-        && (holders.configuration().isForced()
-            || guard.mayOvertake(replica.membership().incarnationOf(holders.self)))) {
+        && passes(check -> check.mayOvertake(replica.membership().incarnationOf(holders.self)))) {
       claimAbove(Incarnation.NONE);
     }
     if (phase == Phase.CLAIMING
         && holders.maySendReports()
         && hasHeard(LanePeer::hasReported)
         && (claim == Claim.AS_VOTER && holders.isVoter()
-            || holders.configuration().isForced()
-            || guard.mayLearn(holders.own()))) {
+            || passes(check -> check.mayLearn(holders.own())))) {
       takeWitnesses();
       phase = Phase.CATCHING_UP;
     }
@@ -169,6 +155,10 @@ final class VoterRecovery {
       floor = holders.isGone(peer.node) ? floor : floor.max(peer.firstEnd());
     }
     return floor;
+  }
+
+  private boolean passes(Predicate<ReplacementCheck> check) {
+    return holders.configuration().isForced() || replacementCheck.map(check::test).orElse(true);
   }
 
   private void takeWitnesses() {
