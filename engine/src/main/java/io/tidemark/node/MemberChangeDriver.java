@@ -80,30 +80,20 @@ final class MemberChangeDriver {
 
   void receive(int from, WireReader in) {
     int type = in.below(LOST_HISTORY + 1);
-    int sender = in.natural();
-    int receiver = in.natural();
     long itsRound = in.int64();
-    if (!host.layout().isMember(sender) || !host.layout().isMember(receiver)) {
-      return;
-    }
-    if (receiver != host.self()) {
-      if (from == sender) {
-        host.network().send(receiver, in.array(), 0);
-      }
-    } else if (type == ASK) {
-      answer(sender, from, itsRound);
+    if (type == ASK) {
+      answer(from, itsRound);
     } else if (type == LOST_HISTORY) {
       lostHistory.addAll(LostHistory.read(in));
     } else if (itsRound == round && in.natural() == askedAtVersion) {
-      reports.put(sender, new PeerReport(in.bool(), in.bool()));
+      reports.put(from, new PeerReport(in.bool(), in.bool()));
       for (int left = in.count(); left > 0; left--) {
         closedReach.put(in.natural(), in.int64());
       }
     }
   }
 
-  /** The answer goes directly, and also by the way that the question came. */
-  private void answer(int to, int hop, long itsRound) {
+  private void answer(int to, long itsRound) {
     Layout layout = host.layout();
     Lane own = lanes.get(host.self());
     List<Lane> closed =
@@ -111,16 +101,13 @@ final class MemberChangeDriver {
             .filter(lane -> layout.state(lane.id()) == MemberState.LEAVING)
             .filter(lane -> lane.seek(Micros.NEVER).frontier() == Micros.NEVER)
             .toList();
-    WireWriter out = message(ANSWER, to, itsRound).varint(layout.version());
+    WireWriter out = message(ANSWER, itsRound).varint(layout.version());
     out.bool(own != null && own.leads() && own.seek(Micros.NEVER).frontier() > Micros.BEGINNING);
     out.bool(whole.getAsBoolean());
     out.list(
         closed,
         (list, lane) -> list.varint(lane.id()).int64(lane.seek(Micros.NEVER).reachMicros()));
     host.network().send(to, out);
-    if (hop != to) {
-      host.network().send(hop, out);
-    }
   }
 
   private void step() {
@@ -136,16 +123,7 @@ final class MemberChangeDriver {
       round = host.random().nextLong();
       askedAtVersion = layout.version();
       for (int node : leaving.length > 0 ? layout.members() : joining) {
-        host.network().send(node, message(ASK, node, round));
-        // In case a link is broken, one that did not answer is also asked through each other node
-        // in turn.
-        int hop = layout.members()[(int) (roundsUnfinished % layout.members().length)];
-        if (!reports.containsKey(node)
-            && roundsUnfinished > 1
-            && hop != node
-            && hop != host.self()) {
-          host.network().send(hop, message(ASK, node, round));
-        }
+        host.network().send(node, message(ASK, round));
       }
     }
     reports.clear();
@@ -158,7 +136,7 @@ final class MemberChangeDriver {
     if (!lostHistory.isEmpty()) {
       int[] members = layout.members();
       int node = members[host.random().nextInt(members.length)];
-      host.network().send(node, lostHistory.writeTo(message(LOST_HISTORY, node, 0)));
+      host.network().send(node, lostHistory.writeTo(message(LOST_HISTORY, 0)));
     }
   }
 
@@ -217,12 +195,7 @@ final class MemberChangeDriver {
     proposer.accept(change, outcome -> proposing = false);
   }
 
-  private WireWriter message(int type, int to, long round) {
-    return MessageTopic.MEMBER_STEPS
-        .message()
-        .varint(type)
-        .varint(host.self())
-        .varint(to)
-        .int64(round);
+  private WireWriter message(int type, long round) {
+    return MessageTopic.MEMBER_STEPS.message().varint(type).int64(round);
   }
 }

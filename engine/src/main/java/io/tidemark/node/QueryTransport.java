@@ -4,6 +4,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Network;
 import io.tidemark.host.OpenQueries;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.query.Answer;
 import io.tidemark.query.AnswerCodec;
 import io.tidemark.query.Query;
@@ -38,10 +39,8 @@ public final class QueryTransport implements QuerySender {
   /** Stands in for a token's name in the queries that nodes make for themselves. */
   private static final String NODES = "";
 
-  /** An answer beyond the first size is not added to a link's backlog beyond the second. */
+  /** A larger answer is not added to a link that is backed up. */
   private static final int LARGE_ANSWER_BYTES = 16 << 10;
-
-  private static final long MAX_BACKLOG_BYTES = 16 << 20;
 
   private static final int MAX_OPEN = 100_000;
   private static final long MAX_WAIT_MICROS = 60 * Micros.SECOND;
@@ -187,7 +186,8 @@ public final class QueryTransport implements QuerySender {
   private void answer(Origin origin, Answer answer) {
     int capacity = AnswerCodec.capacityFor(answer);
     if (capacity > LARGE_ANSWER_BYTES
-        && host.network().backlogBytes(origin.node()) > MAX_BACKLOG_BYTES) {
+        && host.network().backlogBytes(origin.node())
+            > host.tuning().get(SizeLimit.LINK_BACKLOG_BYTES)) {
       // A full link drops messages, and lanes and feeds share it.
       answer(origin, new Answer.Unavailable("The link from this owner is busy. Ask another."));
       return;

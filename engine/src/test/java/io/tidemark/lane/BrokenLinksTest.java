@@ -111,8 +111,7 @@ class BrokenLinksTest {
       world.network().cutOneWay(3, 2);
       world
           .network()
-          .drop(
-              (from, to, message) -> from == 3 && to == 0 && LaneFixture.receiverOf(message) == 2);
+          .drop((from, to, message) -> from == 3 && to == 0 && LaneFixture.isOnDetour(message));
       assertThat(world.runUntil(fixture.lane(2, 2)::leads, 5 * SECOND)).isTrue();
       world.machine(2).pause();
       world.runFor(1500 * MILLI);

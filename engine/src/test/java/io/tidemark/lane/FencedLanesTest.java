@@ -252,9 +252,7 @@ class FencedLanesTest {
     young
         .world
         .network()
-        .drop(
-            (from, to, message) ->
-                to == 1 && LaneFixture.isReport(message) && LaneFixture.senderOf(message) == 2);
+        .drop((from, to, message) -> to == 1 && LaneFixture.isReport(message) && from == 2);
     young.world.runFor(3 * SECOND);
     young.world.machine(1).kill();
     young.world.network().heal();

@@ -113,7 +113,7 @@ class ForcedChangeTest {
                 (from, to, message) ->
                     LaneFixture.isReport(message)
                         && LaneFixture.isAbout(0, message)
-                        && LaneFixture.senderOf(message) == learner);
+                        && from == learner);
     world.runFor(500 * MILLI);
     IntStream.of(0, second).mapToObj(world::machine).forEach(SimulatedMachine::crash);
     unheard.cancel();
@@ -204,9 +204,7 @@ class ForcedChangeTest {
 
     world
         .network()
-        .drop(
-            (from, to, message) ->
-                to == 1 && LaneFixture.isReport(message) && LaneFixture.senderOf(message) == 2);
+        .drop((from, to, message) -> to == 1 && LaneFixture.isReport(message) && from == 2);
     world.machine(2).start();
     assertThat(fixture.confirmsWithin(0, 5 * SECOND)).isFalse();
   }

@@ -77,29 +77,25 @@ final class LaneFixture {
     world.boot(this::open);
   }
 
-  /** In a small cluster, the topic, lane, sender and receiver take a byte each. */
+  /** In a small cluster, the topic and the lane take a byte each. */
   static boolean isAppend(byte[] message) {
-    return message[0] == MessageTopic.LANE.ordinal() && message[4] == 1;
+    return message[0] == MessageTopic.LANE.ordinal() && message[2] == 1;
   }
 
   static boolean isReport(byte[] message) {
-    return message[0] == MessageTopic.LANE.ordinal() && message[4] == 0;
+    return message[0] == MessageTopic.LANE.ordinal() && message[2] == 0;
   }
 
   static boolean isHelloReply(byte[] message) {
-    return message[0] == MessageTopic.LANE.ordinal() && message[4] == 4;
+    return message[0] == MessageTopic.LANE.ordinal() && message[2] == 4;
   }
 
   static boolean isAbout(int lane, byte[] message) {
     return message[0] == MessageTopic.LANE.ordinal() && message[1] == lane;
   }
 
-  static int receiverOf(byte[] message) {
-    return message[3];
-  }
-
-  static int senderOf(byte[] message) {
-    return message[2];
+  static boolean isOnDetour(byte[] message) {
+    return message[0] == MessageTopic.LINK.ordinal();
   }
 
   Lane lane(int node, int lane) {

@@ -41,9 +41,7 @@ class OldConfigurationTest {
         .network()
         .drop(
             (from, to, message) ->
-                to == standIn
-                    && LaneFixture.isAbout(0, message)
-                    && LaneFixture.senderOf(message) != third);
+                to == standIn && LaneFixture.isAbout(0, message) && from != third);
     wipeAndStart(standIn);
     world.runFor(10 * SECOND);
     assertThat(fixture.lanes(standIn).all()).allMatch(Lane::caughtUp);

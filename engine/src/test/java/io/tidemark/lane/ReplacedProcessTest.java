@@ -68,7 +68,7 @@ class ReplacedProcessTest {
     world.machine(2).disk().wipe();
     replaced.wakeReplaced(other -> other == 2);
     Cancellable noDetours =
-        world.network().drop((from, to, message) -> LaneFixture.senderOf(message) != from);
+        world.network().drop((from, to, message) -> LaneFixture.isOnDetour(message));
     // What the new process has already sent must not reach it either.
     world.runFor(200 * MILLI);
     world.machine(2).start();

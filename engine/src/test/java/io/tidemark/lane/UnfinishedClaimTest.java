@@ -17,11 +17,7 @@ class UnfinishedClaimTest {
   UnfinishedClaimTest() {
     fixture.assertRecovers();
     Cancellable noReports =
-        world
-            .network()
-            .drop(
-                (from, to, message) ->
-                    LaneFixture.isReport(message) && LaneFixture.receiverOf(message) == 1);
+        world.network().drop((from, to, message) -> LaneFixture.isReport(message) && to == 1);
     machine.crash();
     machine.start();
     world.runFor(SECOND);
@@ -34,7 +30,7 @@ class UnfinishedClaimTest {
   @Test
   void itDoesNotOustItsReplacementOnTheWordOfOneHolder() {
     Cancellable noDetours =
-        world.network().drop((from, to, message) -> LaneFixture.senderOf(message) != from);
+        world.network().drop((from, to, message) -> LaneFixture.isOnDetour(message));
     machine.wakeReplaced(other -> other == 2);
     world.runFor(2 * SECOND);
     machine.endReplaced();

@@ -28,6 +28,7 @@ public final class Fuzz {
           new Listed("archive", 30, DataFolder::archive),
           new Listed("peer-port", 100, PeerPort::new),
           new Listed("history", 100, HistoryDecoders::new),
+          new Listed("link-messages", 30, LinkMessages::new),
           new Listed("cluster-file", 50, ClusterFiles::new),
           new Listed("workload", 50, Codecs::workload),
           new Listed("directory", 100, Codecs::directory),

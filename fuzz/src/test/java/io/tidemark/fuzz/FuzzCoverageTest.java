@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -30,7 +31,7 @@ class FuzzCoverageTest {
           seen.add(MessageTopic.values()[message[0]]);
           return message;
         });
-    assertThat(seen).containsExactlyInAnyOrder(MessageTopic.values());
+    assertThat(seen).isEqualTo(EnumSet.complementOf(EnumSet.of(MessageTopic.LINK)));
   }
 
   @Test

@@ -19,7 +19,9 @@ import java.util.stream.Stream;
  * start, a crash, a takeover, a join and a return with a damaged log.
  */
 final class PeerMessages implements FuzzTarget {
-  private static final int TOPICS = MessageTopic.values().length;
+  /** The last topic never reaches a node. {@link LinkMessages} covers it. */
+  private static final int TOPICS = MessageTopic.LINK.ordinal();
+
   private static final int FETCH = 2;
 
   @Override

@@ -16,7 +16,17 @@ public enum MessageTopic {
   BACKPRESSURE,
   RETENTION,
   CLOCK,
-  HISTORY;
+  HISTORY,
+  /** For the network itself, which pings peers and forwards messages round broken links. */
+  LINK;
+
+  /**
+   * Whether a message may go round a broken link. A feed turns to a stand-in instead, and a clock
+   * can be narrowed only over a short round trip.
+   */
+  public static boolean takesDetours(byte[] message) {
+    return message.length > 0 && message[0] != ROUTE.ordinal() && message[0] != CLOCK.ordinal();
+  }
 
   public WireWriter message() {
     return message(64);

@@ -4,6 +4,11 @@ import io.tidemark.wire.WireWriter;
 
 /** Messages between nodes. Any may be lost, late, repeated or out of order, but none is altered. */
 public interface Network {
+  /** Takes the messages that arrive, each with its topic's byte first. */
+  interface Receiver {
+    void receive(int from, byte[] message);
+  }
+
   int MAX_MESSAGE_BYTES = 128 << 20;
 
   /**
@@ -16,6 +21,11 @@ public interface Network {
 
   /** How much of what was sent to a node has not left yet; 0 if the network cannot tell. */
   default long backlogBytes(int to) {
+    return 0;
+  }
+
+  /** How much longer a round trip to a node takes now, because it goes round a broken link. */
+  default long detourMicros(int to) {
     return 0;
   }
 

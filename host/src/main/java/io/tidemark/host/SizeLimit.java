@@ -53,6 +53,8 @@ public enum SizeLimit {
 
   /** However many streams a node reads, each gets this much credit. */
   MIN_STREAM_CREDIT_BYTES(512 << 10),
+  /** While this much waits on a link, messages that can do without it are not added. */
+  LINK_BACKLOG_BYTES(16 << 20),
   /** While a lane is stuck the frontier stands still, and an owner's queue shows only in bytes. */
   LONG_OWNER_QUEUE_BYTES(12 << 20),
   /** Recent entries do not wait for the node's throttle, but no lane's come faster than this. */

@@ -281,10 +281,10 @@ final class FencedLane implements Lane {
             || !holders.ownsTerm() && log.termAt(log.committed()) == log.term());
   }
 
-  void receive(LaneMessageHeader address, int hop, WireReader in) {
-    switch (address.kind()) {
-      case REPORT, APPEND -> onSessionMessage(address, hop, SessionHeader.read(in), in);
-      case HELLO, INVITATION, HELLO_REPLY -> onHello(address, hop, LaneHello.read(in));
+  void receive(LaneMessageHeader.Kind kind, int sender, WireReader in) {
+    switch (kind) {
+      case REPORT, APPEND -> onSessionMessage(kind, sender, SessionHeader.read(in), in);
+      case HELLO, INVITATION, HELLO_REPLY -> onHello(kind, sender, LaneHello.read(in));
     }
   }
 
@@ -350,19 +350,19 @@ final class FencedLane implements Lane {
     LaneMembership saved = replica.saved().membership();
     return saved.incarnationOf(node).number() == 0
         ? Optional.empty()
-        : Optional.of(reply(0).toBytes(holders.address(node, LaneMessageHeader.Kind.HELLO_REPLY)));
+        : Optional.of(reply(0).toReply(id));
   }
 
-  private void onHello(LaneMessageHeader address, int hop, LaneHello hello) {
+  private void onHello(LaneMessageHeader.Kind kind, int sender, LaneHello hello) {
     if (!learn(hello.membership())) {
       return;
     }
-    if (address.kind() != LaneMessageHeader.Kind.HELLO_REPLY) {
-      reply(hello.nonce()).replyTo(address, hop, host);
+    if (kind != LaneMessageHeader.Kind.HELLO_REPLY) {
+      host.network().send(sender, reply(hello.nonce()).toReply(id), 0);
     } else if (holders.answers(hello)) {
-      holders.peer(address.sender()).noteHelloReply(hello);
+      holders.peer(sender).noteHelloReply(hello);
     }
-    if (address.kind() == LaneMessageHeader.Kind.INVITATION) {
+    if (kind == LaneMessageHeader.Kind.INVITATION) {
       noteInvitation();
     }
     discover();
@@ -370,8 +370,7 @@ final class FencedLane implements Lane {
   }
 
   private void onSessionMessage(
-      LaneMessageHeader address, int hop, SessionHeader envelope, WireReader in) {
-    int sender = address.sender();
+      LaneMessageHeader.Kind kind, int sender, SessionHeader envelope, WireReader in) {
     boolean nothingNew =
         envelope.membership() == LaneMembership.NONE
             && envelope.sender().equals(replica.membership().incarnationOf(sender));
@@ -379,18 +378,18 @@ final class FencedLane implements Lane {
       return;
     }
     boolean replaced = !envelope.sender().equals(replica.membership().incarnationOf(sender));
-    if (!replaced && address.kind() == LaneMessageHeader.Kind.APPEND) {
+    if (!replaced && kind == LaneMessageHeader.Kind.APPEND) {
       noteInvitation();
     }
     if (replaced || !takesPart()) {
       // The sender is out of date. This tells it that it was replaced, or who holds the lane now.
-      reply(0).replyTo(address, hop, host);
+      host.network().send(sender, reply(0).toReply(id), 0);
       return;
     }
     LanePeer peer = holders.peer(sender);
-    if (!peer.open(hop, envelope)) {
+    if (!peer.open(envelope)) {
       settle();
-    } else if (address.kind() == LaneMessageHeader.Kind.REPORT) {
+    } else if (kind == LaneMessageHeader.Kind.REPORT) {
       onReport(peer, HolderReport.read(in));
     } else {
       onAppend(peer, AppendEntries.read(in));

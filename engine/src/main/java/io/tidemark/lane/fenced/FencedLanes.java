@@ -3,7 +3,6 @@ package io.tidemark.lane.fenced;
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
-import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
@@ -12,7 +11,6 @@ import io.tidemark.lane.Lanes;
 import io.tidemark.lane.store.LaneStore;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
-import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,27 +97,26 @@ public final class FencedLanes implements Lanes {
     }
     LaneMessageHeader address = LaneMessageHeader.read(message);
     Layout layout = host.layout();
-    if (address.namesNodeBeyond(layout.cluster().size())
-        || !layout.isMember(address.sender())
+    if (address.lane() >= layout.cluster().size()
+        || !layout.isMember(from)
         || isAbandoned(address.lane())) {
       return;
     }
-    if (address.sender() == host.self()) {
-      throw new MalformedException("Node " + from + " sent a message in this node's name.");
+    if (from == host.self()) {
+      throw new MalformedException("A node sends itself no message about a lane.");
     }
-    if (address.receiver() != host.self()) {
-      passOn(from, address, message);
-    } else if (address.kind() == LaneMessageHeader.Kind.HELLO_REPLY) {
+    if (address.kind() == LaneMessageHeader.Kind.HELLO_REPLY) {
       LaneHello reply = peekHello(message);
       // The lane comes first: it halts a process that has been replaced before a poll can end.
       if (byNumber.containsKey(address.lane())) {
-        byNumber.get(address.lane()).receive(address, from, message);
+        byNumber.get(address.lane()).receive(address.kind(), from, message);
       }
-      shared.polls().take(address, reply);
+      shared.polls().take(address.lane(), from, reply);
     } else if (byNumber.containsKey(address.lane()) || concernsThisNode(address, message)) {
-      open(address.lane()).receive(address, from, message);
+      open(address.lane()).receive(address.kind(), from, message);
     } else {
-      blankReply(LaneHello.read(message), address.lane()).replyTo(address, from, host);
+      LaneHello reply = blankReply(LaneHello.read(message), address.lane());
+      host.network().send(from, reply.toReply(address.lane()), 0);
     }
   }
 
@@ -264,18 +261,6 @@ public final class FencedLanes implements Lanes {
           .filter(lane -> lane < layout.cluster().size())
           .forEach(this::open);
     }
-  }
-
-  /** For two holders that can't reach each other: see {@link HolderRoutes}. */
-  private void passOn(int from, LaneMessageHeader address, WireReader rest) {
-    if (from != address.sender()) {
-      throw new MalformedException("Node " + from + " passed on a message to the wrong node.");
-    }
-    int length = rest.remaining();
-    WireWriter out = address.message(length + 32).raw(rest.array(), rest.position(), length);
-    int payloadBytes = address.kind() == LaneMessageHeader.Kind.APPEND ? length : 0;
-    host.network().send(address.receiver(), out.toBytes(), payloadBytes);
-    host.counters().add(Counter.LANE_MESSAGES_FORWARDED, 1);
   }
 
   private void tick() {

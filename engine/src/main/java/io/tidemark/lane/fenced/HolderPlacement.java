@@ -132,7 +132,7 @@ final class HolderPlacement {
             node -> holders.configuration().hasVoter(node) || available.hasRoomToStandIn(node)));
   }
 
-  /** Gossip takes no detours, so the leader also finds out for itself whether a node is back. */
+  /** The leader finds out for itself whether a node is back, since gossip may long distrust it. */
   private void probe(List<Integer> usual) {
     for (int node : usual) {
       if (!holders.configuration().hasVoter(node)

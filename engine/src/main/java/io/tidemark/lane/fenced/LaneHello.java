@@ -1,6 +1,5 @@
 package io.tidemark.lane.fenced;
 
-import io.tidemark.host.Host;
 import io.tidemark.wire.WireReader;
 
 /**
@@ -44,15 +43,7 @@ record LaneHello(
         .toBytes();
   }
 
-  /** Sends this as the reply to a message, both directly and by the way that the message came. */
-  void replyTo(LaneMessageHeader asked, int hop, Host host) {
-    byte[] message =
-        toBytes(
-            new LaneMessageHeader(
-                asked.lane(), host.self(), asked.sender(), LaneMessageHeader.Kind.HELLO_REPLY));
-    host.network().send(asked.sender(), message, 0);
-    if (hop != asked.sender()) {
-      host.network().send(hop, message, 0);
-    }
+  byte[] toReply(int lane) {
+    return toBytes(new LaneMessageHeader(lane, LaneMessageHeader.Kind.HELLO_REPLY));
   }
 }

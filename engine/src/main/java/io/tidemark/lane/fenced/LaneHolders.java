@@ -1,7 +1,6 @@
 package io.tidemark.lane.fenced;
 
 import io.tidemark.cluster.Availability;
-import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Host;
 import io.tidemark.time.Micros;
@@ -14,8 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The nodes that take part in a lane, as this node sees them, and the rules for who may lead.
@@ -99,7 +96,7 @@ final class LaneHolders {
   LanePeer peer(int node) {
     LanePeer peer = peers.get(node);
     if (peer == null) {
-      peer = new LanePeer(this, new HolderRoutes(host, clock, node, this::goBetweens), clock, node);
+      peer = new LanePeer(host, this, clock, node);
       peer.expect(replica.membership().incarnationOf(node));
       peers.put(node, peer);
     }
@@ -185,10 +182,6 @@ final class LaneHolders {
 
   boolean answers(LaneHello reply) {
     return reply.nonce() == helloNonce;
-  }
-
-  LaneMessageHeader address(int to, LaneMessageHeader.Kind kind) {
-    return new LaneMessageHeader(lane, self, to, kind);
   }
 
   int ownerOf(long term) {
@@ -289,14 +282,5 @@ final class LaneHolders {
   private void refreshPeers() {
     otherVoters();
     peers.values().forEach(peer -> peer.expect(replica.membership().incarnationOf(peer.node)));
-  }
-
-  private List<Integer> goBetweens() {
-    Layout layout = host.layout();
-    return Stream.concat(
-            configuration().voters().stream(), IntStream.of(layout.goBetweens(lane)).boxed())
-        .distinct()
-        .filter(layout::isMember)
-        .toList();
   }
 }

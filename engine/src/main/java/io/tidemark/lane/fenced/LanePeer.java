@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.time.Micros;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class LanePeer {
 
   final int node;
+  private final Host host;
   private final LaneHolders holders;
-  private final HolderRoutes routes;
   private final AwakeClock clock;
   private Incarnation incarnation = Incarnation.NONE;
   private long theirStamp;
@@ -33,9 +34,9 @@ final class LanePeer {
   private long reportedAtMicros = Micros.BEGINNING;
   private long helloAtMicros = Micros.BEGINNING;
 
-  LanePeer(LaneHolders holders, HolderRoutes routes, AwakeClock clock, int node) {
+  LanePeer(Host host, LaneHolders holders, AwakeClock clock, int node) {
+    this.host = host;
     this.holders = holders;
-    this.routes = routes;
     this.clock = clock;
     this.node = node;
     answeredAtMicros = clock.nowMicros();
@@ -45,13 +46,14 @@ final class LanePeer {
   void sendHello(LaneMessageHeader.Kind kind) {
     noteAsked();
     helloAtMicros = clock.nowMicros();
-    routes.probe(holders.hello().toBytes(holders.address(node, kind)));
+    host.network()
+        .send(node, holders.hello().toBytes(new LaneMessageHeader(holders.lane, kind)), 0);
   }
 
   void send(HolderReport own) {
     noteAsked();
     reportedAtMicros = clock.nowMicros();
-    routes.probe(own.writeTo(envelope(LaneMessageHeader.Kind.REPORT, 96)).toBytes());
+    host.network().send(node, own.writeTo(envelope(LaneMessageHeader.Kind.REPORT, 96)));
   }
 
   void send(AppendEntries append) {
@@ -59,7 +61,7 @@ final class LanePeer {
     int count = append.entries().size();
     WireWriter out =
         append.writeTo(envelope(LaneMessageHeader.Kind.APPEND, 160 + bytes + 20 * count));
-    routes.send(out.toBytes(), bytes - count * LaneEntry.HEADER_BYTES);
+    host.network().send(node, out.toBytes(), bytes - count * LaneEntry.HEADER_BYTES);
   }
 
   /** Starts a new session if that is not the incarnation that this one is with. */
@@ -77,16 +79,14 @@ final class LanePeer {
   }
 
   /**
-   * Takes the envelope of a message that came from {@code hop}, from the expected incarnation.
-   * Returns whether the message belongs to this session.
+   * Takes the envelope of a message from the expected incarnation. Returns whether the message
+   * belongs to this session.
    */
-  boolean open(int hop, SessionHeader envelope) {
-    routes.arrivedFrom(hop);
+  boolean open(SessionHeader envelope) {
     heardAtMicros = clock.nowMicros();
     newest = envelope.stamp() > theirStamp;
     if (newest) {
       theirStamp = envelope.stamp();
-      routes.setOutward(envelope.heardBy());
     }
     if (!envelope.receiver().equals(holders.own())) {
       return false;
@@ -165,7 +165,8 @@ final class LanePeer {
   }
 
   long roundTripMicros() {
-    return routes.roundTripMicros();
+    return host.layout().cluster().roundTripMicros(holders.self, node)
+        + host.network().detourMicros(node);
   }
 
   /** How much longer than the round trip the latest answer took. */
@@ -223,10 +224,9 @@ final class LanePeer {
             clock.stamp(),
             saved.membership().incarnationOf(node),
             theirStamp,
-            routes.inward(),
             echoedMicros > holders.membershipSavedAtMicros()
                 ? LaneMembership.NONE
                 : saved.membership())
-        .writeTo(holders.address(node, kind).message(capacityBytes));
+        .writeTo(new LaneMessageHeader(holders.lane, kind).message(capacityBytes));
   }
 }

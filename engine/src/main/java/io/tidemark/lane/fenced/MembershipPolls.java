@@ -29,25 +29,23 @@ final class MembershipPolls {
     return poll;
   }
 
-  void take(LaneMessageHeader address, LaneHello reply) {
+  void take(int lane, int sender, LaneHello reply) {
     Poll poll = openByNonce.get(reply.nonce());
     if (poll != null
-        && poll.lane == address.lane()
+        && poll.lane == lane
         && !reply.membership().namesNodeBeyond(host.layout().cluster().size())) {
-      poll.answers.put(address.sender(), reply);
+      poll.answers.put(sender, reply);
       poll.merged = poll.merged.merge(reply.membership());
       poll.onAnswer.run();
     }
   }
 
   final class Poll {
-    private record Asked(int times, long atMicros) {}
-
     private final int lane;
     private final Runnable onAnswer;
     private final long nonce = host.random().nextLong() | 1;
     private final long openedAtMicros = clock.nowMicros();
-    private final Map<Integer, Asked> asked = new HashMap<>();
+    private final Map<Integer, Long> askedAtMicros = new HashMap<>();
     private final Map<Integer, LaneHello> answers = new HashMap<>();
     private LaneMembership merged = LaneMembership.NONE;
 
@@ -56,35 +54,22 @@ final class MembershipPolls {
       this.onAnswer = onAnswer;
     }
 
-    /**
-     * May be called at any rate, and asks once in a round trip. From the second time on, the
-     * question also goes through each other member in turn, in case the link is broken.
-     */
+    /** May be called at any rate, and asks once in a round trip. */
     void ask(int node) {
       ask(node, LaneMembership.NONE);
     }
 
     /** As {@link #ask(int)}, and tells the node that membership. */
     void ask(int node, LaneMembership news) {
-      Asked before = asked.getOrDefault(node, new Asked(0, Micros.BEGINNING));
       if (node == host.self()
           || !host.layout().isMember(node)
-          || clock.nowMicros() - before.atMicros() < Timing.ROUND_TRIP_MICROS) {
+          || clock.nowMicros() - askedAtMicros.getOrDefault(node, Micros.BEGINNING)
+              < Timing.ROUND_TRIP_MICROS) {
         return;
       }
-      asked.put(node, new Asked(before.times() + 1, clock.nowMicros()));
-      byte[] question =
-          LaneHello.request(nonce, news)
-              .toBytes(
-                  new LaneMessageHeader(lane, host.self(), node, LaneMessageHeader.Kind.HELLO));
-      host.network().send(node, question, 0);
-      if (before.times() > 0) {
-        int[] members = host.layout().members();
-        int hop = members[(node + before.times()) % members.length];
-        if (hop != node && hop != host.self()) {
-          host.network().send(hop, question, 0);
-        }
-      }
+      askedAtMicros.put(node, clock.nowMicros());
+      LaneMessageHeader address = new LaneMessageHeader(lane, LaneMessageHeader.Kind.HELLO);
+      host.network().send(node, LaneHello.request(nonce, news).toBytes(address), 0);
     }
 
     boolean hasAnswer(int node) {

@@ -9,16 +9,10 @@ import io.tidemark.wire.WireWriter;
  * @param stamp the sender's time, which grows with each message
  * @param receiver the receiver's incarnation, as the sender has it on its disk
  * @param echo the latest stamp that the sender has had from the receiver
- * @param heardBy the way by which the sender hears the receiver: see {@link HolderRoutes}
  * @param membership the sender's, as saved; or {@code NONE} if the receiver is known to have it
  */
 record SessionHeader(
-    Incarnation sender,
-    long stamp,
-    Incarnation receiver,
-    long echo,
-    int heardBy,
-    LaneMembership membership) {
+    Incarnation sender, long stamp, Incarnation receiver, long echo, LaneMembership membership) {
 
   static SessionHeader read(WireReader in) {
     return new SessionHeader(
@@ -26,13 +20,12 @@ record SessionHeader(
         LogPosition.natural(in),
         Incarnation.read(in),
         LogPosition.natural(in),
-        in.natural(),
         in.bool() ? LaneMembership.read(in) : LaneMembership.NONE);
   }
 
   WireWriter writeTo(WireWriter out) {
     sender.writeTo(out).varint(stamp);
-    receiver.writeTo(out).varint(echo).varint(heardBy).bool(membership != LaneMembership.NONE);
+    receiver.writeTo(out).varint(echo).bool(membership != LaneMembership.NONE);
     return membership == LaneMembership.NONE ? out : membership.writeTo(out);
   }
 }

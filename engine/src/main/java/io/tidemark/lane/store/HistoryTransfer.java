@@ -139,7 +139,7 @@ final class HistoryTransfer {
             envelope.receiver(),
             out.toBytes(),
             envelope.kind() == HistoryMessageHeader.Kind.ENTRIES ? length : 0);
-    host.counters().add(Counter.LANE_MESSAGES_FORWARDED, 1);
+    host.counters().add(Counter.MESSAGES_FORWARDED, 1);
   }
 
   private void tick() {

@@ -239,7 +239,7 @@ final class RunningNode implements NodeContext {
   private CompletableFuture<Channel> open() {
     try {
       Node node = Node.open(host);
-      network.deliverTo(node::receive);
+      network.deliverTo((from, message) -> host.network().receive(from, message, node::receive));
       network.reportLostConnectionsTo(node::connectionLost);
       network.showLayoutsTo(node::learn);
       network.tellDuplicates(node.lanes()::incarnationNotices);

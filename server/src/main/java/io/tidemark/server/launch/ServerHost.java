@@ -4,6 +4,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.host.ClockSource;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Disk;
+import io.tidemark.host.ForwardingNetwork;
 import io.tidemark.host.Host;
 import io.tidemark.host.Network;
 import io.tidemark.host.TableHash;
@@ -27,7 +28,7 @@ final class ServerHost implements Host {
   private final int self;
   private final Loop loop;
   private final Map<Integer, NettyLoop> ownerLoops = new ConcurrentHashMap<>();
-  private final Network network;
+  private final ForwardingNetwork network;
   private final Disk disk;
   private final ClockSource clock;
   private final Counters counters;
@@ -38,16 +39,16 @@ final class ServerHost implements Host {
   private final CurrentLayout layout;
 
   ServerHost(
-      ProcessContext shared, PeerSetup setup, Network network, Disk disk, ClockSource clock) {
+      ProcessContext shared, PeerSetup setup, Network transport, Disk disk, ClockSource clock) {
     this.shared = shared;
     layout = setup.layout();
-    this.network = network;
     this.disk = disk;
     this.clock = clock;
     self = setup.self();
     loop = setup.loop();
     counters = setup.counters();
     halt = setup.halt();
+    network = new ForwardingNetwork(this, transport);
   }
 
   @Override
@@ -81,7 +82,7 @@ final class ServerHost implements Host {
   }
 
   @Override
-  public Network network() {
+  public ForwardingNetwork network() {
     return network;
   }
 

@@ -30,11 +30,6 @@ import org.slf4j.LoggerFactory;
  * The {@link Network} over TCP. It lives on the node's loop, but for the calls that say otherwise.
  */
 public final class PeerNetwork implements Network {
-  /** Where messages go. */
-  public interface Receiver {
-    void receive(int from, byte[] message);
-  }
-
   private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
   private static final long WARNING_INTERVAL_MICROS = 5 * Micros.SECOND;
 

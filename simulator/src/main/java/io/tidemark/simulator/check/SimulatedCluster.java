@@ -303,10 +303,7 @@ public final class SimulatedCluster {
     for (int partition = 0; partition < world.layout().partitions(); partition++) {
       int[] owners = world.layout().owners(partition);
       String folder = "finals/" + partition + "/";
-      // A node keeps a partition until each owner has told it that it is no longer needed.
-      boolean isLeftOver =
-          IntStream.of(owners)
-              .noneMatch(owner -> owner == node || allowances.isBroken(node, owner));
+      boolean isLeftOver = IntStream.of(owners).noneMatch(owner -> owner == node);
       if (isLeftOver
           && (nodes.get(node).owner().partitions().contains(partition)
               || machine.disk().paths().stream().anyMatch(path -> path.startsWith(folder)))) {

@@ -146,7 +146,7 @@ public final class QueryClient {
 
   private void ask(int owner, Query query, Consumer<Answer> reply) {
     int any = draws.pick(nodes.world().layout().members());
-    int via = draws.oneIn(2) || nodes.allowances().isBroken(any, owner) ? owner : any;
+    int via = draws.oneIn(2) ? owner : any;
     nodes.querySender(via).ask(owner, query, draws.pick(0, 2) * Micros.SECOND, reply);
   }
 }

@@ -1,14 +1,12 @@
 package io.tidemark.testkit.world;
 
 import io.tidemark.host.Host;
+import io.tidemark.host.Network;
 import java.io.IOException;
 
 /** What a machine runs at each start: a whole node, or just the part that a test is about. */
 public interface NodeProgram {
-  /** Takes the messages that arrive, each with its topic's byte first. */
-  interface Receiver {
-    void receive(int from, byte[] message);
-
+  interface Receiver extends Network.Receiver {
     /** The connection to that node was reset, as when its process has ended. */
     default void connectionLost(int peer) {}
   }

@@ -5,6 +5,7 @@ import io.tidemark.host.ClockSource;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.ForwardingNetwork;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.Network;
@@ -39,7 +40,7 @@ final class SimulatedProcess implements Host {
   private final List<SimulatedThread> ownerThreads;
   private final Loop loop;
   private final Map<Integer, Loop> ownerLoops = new HashMap<>();
-  private final Network network;
+  private final ForwardingNetwork network;
   private final long monotonicShiftMicros;
   private final ClockSource clock =
       new ClockSource() {
@@ -71,12 +72,13 @@ final class SimulatedProcess implements Host {
     loopThread = processor.newLoopThread();
     ownerThreads = Stream.generate(processor::newLoopThread).limit(CostModel.CORES).toList();
     loop = new SimulatedLoop(this, machine, loopThread);
-    network =
+    Network transport =
         (to, message, payloadBytes) -> {
           if (alive) {
             world.network().send(this, to, message, payloadBytes);
           }
         };
+    network = new ForwardingNetwork(this, transport);
   }
 
   void open(NodeProgram program) {
@@ -149,7 +151,7 @@ final class SimulatedProcess implements Host {
   }
 
   void receive(int from, byte[] message) {
-    receiver.receive(from, message);
+    network.receive(from, message, receiver);
   }
 
   void connectionLost(int peer) {

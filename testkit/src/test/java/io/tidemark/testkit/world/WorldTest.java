@@ -77,14 +77,15 @@ class WorldTest {
 
   @Test
   void calmKeepsOrderAndACutWorksOneWay() {
+    // A feed takes no way round the cut.
     world.network().cutOneWay(1, 0);
     for (int i = 0; i < 100; i++) {
-      world.machine(0).host().network().send(1, MessageTopic.GOSSIP.message().int8(i));
-      world.machine(1).host().network().send(0, MessageTopic.GOSSIP.message().int8(i));
+      world.machine(0).host().network().send(1, MessageTopic.ROUTE.message().int8(i));
+      world.machine(1).host().network().send(0, MessageTopic.ROUTE.message().int8(i));
     }
     world.runFor(Micros.SECOND);
     assertThat(seen).hasSize(100).isSorted();
-    assertThat(world.network().traffic(1).messages(MessageTopic.GOSSIP)).isEqualTo(100);
+    assertThat(world.network().traffic(1).messages(MessageTopic.ROUTE)).isEqualTo(100);
   }
 
   @Test
