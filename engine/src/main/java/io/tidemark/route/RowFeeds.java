@@ -254,7 +254,6 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
               .reduce(Frontier.CLOSED, Frontier::min);
       predecessor.ifPresent(row -> shown.addAll(row.shown));
       if (lanes.isEmpty()) {
-        shown.addAll(EnumSet.allOf(Shown.class));
         consumer = Optional.empty();
         finish();
       } else {
@@ -296,6 +295,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     private void finish() {
       frontier = Frontier.CLOSED;
       completeAsOfMicros = Micros.NEVER;
+      shown.addAll(EnumSet.allOf(Shown.class));
       host.loop().execute(this::close);
     }
 
