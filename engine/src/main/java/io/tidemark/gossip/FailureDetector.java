@@ -5,6 +5,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
+import io.tidemark.host.PacedHost;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
@@ -91,6 +92,7 @@ public final class FailureDetector implements Availability {
   private final Host host;
   private final List<PeerRecord> peers = new ArrayList<>();
   private final OwnDelay ownDelay;
+  private final RegionFailureDetector regions;
   private long answeredAtMicros = Micros.BEGINNING;
   private long inTouchSinceMicros = Micros.NEVER;
   private final long startedAtMicros;
@@ -106,6 +108,7 @@ public final class FailureDetector implements Availability {
   public FailureDetector(Host host) {
     this.host = host;
     ownDelay = new OwnDelay(host);
+    regions = new RegionFailureDetector(PacedHost.of(host));
     startedAtMicros = host.loop().nowMicros();
     reviewedAtMicros = startedAtMicros;
     peer(host.layout().cluster().size() - 1);
@@ -118,6 +121,11 @@ public final class FailureDetector implements Availability {
    */
   public boolean isAway(int node) {
     return node < peers.size() && peers.get(node).isAway();
+  }
+
+  /** For the much shorter silences of whole regions, which this node observes for itself. */
+  public RegionFailureDetector regions() {
+    return regions;
   }
 
   /** The opposite of {@link #isAway}. */

@@ -16,7 +16,6 @@ import io.tidemark.event.Refusal;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.gossip.Gossip;
-import io.tidemark.gossip.RegionFailureDetector;
 import io.tidemark.gossip.SavedClusterProgress;
 import io.tidemark.gossip.SlowStart;
 import io.tidemark.history.History;
@@ -82,7 +81,6 @@ public final class Node implements NodeService {
   private final Lanes lanes;
   private final Ingest ingest;
   private final FeedRouting routing;
-  private final RegionFailureDetector regionSilence;
   private final Owner owner;
   private final QueryTransport queries;
   private final ClusterSurvey survey;
@@ -137,7 +135,7 @@ public final class Node implements NodeService {
             activity,
             changes);
 
-    regionSilence = new RegionFailureDetector(host, activity, this::connectionLost);
+    gossip.failureDetector().regions().reportSilentNodes(activity::isIdle, this::connectionLost);
     ingest = new Ingest(host, clock, lanes, activity, routing::ownersOverloaded);
     retention = new Retention(host, clock, progress, this::removeBefore);
     history.restoreRemoved(retention.mayHaveAgedBeforeMicros());
@@ -183,8 +181,7 @@ public final class Node implements NodeService {
         }
         return;
       }
-      routing.heardFrom(from);
-      regionSilence.heardFrom(from);
+      gossip.failureDetector().regions().heardFrom(from);
       switch (topic) {
         case CHANGES -> changes.receive(in);
         case MEMBER_STEPS -> memberSteps.receive(from, in);

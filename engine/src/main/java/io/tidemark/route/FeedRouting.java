@@ -69,7 +69,7 @@ public final class FeedRouting implements Feeds.Opener {
     this.host = host;
 
     this.backpressure = new BackpressureSignal(host);
-    this.streams = new StreamMultiplexer(host, failureDetector::ownDelayMicros, this::serve);
+    this.streams = new StreamMultiplexer(host, failureDetector, this::serve);
     this.context = new Context(host, clock, streams, progress, failureDetector, activity, changes);
     host.loop().every(SCAN_STEP_MICROS, this::scanForChanges);
     lanes.onOpen(
@@ -122,11 +122,6 @@ public final class FeedRouting implements Feeds.Opener {
 
   public void receiveBackpressure(int from, WireReader message) {
     backpressure.receive(from, message);
-  }
-
-  /** Notes a message of any topic, as a sign that this node is not cut off. */
-  public void heardFrom(int node) {
-    streams.heardFrom(node);
   }
 
   /** Whether some owners of this node's events can't keep up, so that it should take in less. */

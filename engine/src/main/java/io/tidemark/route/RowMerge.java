@@ -322,7 +322,7 @@ final class RowMerge {
      */
     @Override
     public boolean declines(StreamMark first) {
-      if (!isPositioned() && first.stale() && streams.isCutOff()) {
+      if (!isPositioned() && first.stale() && streams.regions().isCutOff()) {
         return true;
       }
       long offered = first.position();

@@ -24,7 +24,8 @@ class RegionFailureDetectorTest {
     world.boot(
         host -> {
           EventActivity activity = new EventActivity(host);
-          RegionFailureDetector silence = new RegionFailureDetector(host, activity, suspected::add);
+          RegionFailureDetector silence = new RegionFailureDetector(host);
+          silence.reportSilentNodes(activity::isIdle, suspected::add);
           host.loop().every(20 * MILLI, activity::sawEvents);
           if (FEEDERS.contains(host.self())) {
             host.loop()

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
+import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.node.Node;
 import io.tidemark.route.stream.StreamConsumer;
@@ -60,7 +61,8 @@ class AcceptedLossTest {
             host -> {
               nodes[2] = Node.open(host);
               StreamMultiplexer streams =
-                  new StreamMultiplexer(host, () -> 0, (request, sender) -> Optional.empty());
+                  new StreamMultiplexer(
+                      host, new FailureDetector(host), (request, sender) -> Optional.empty());
               streams.follow(reading, reading, 1 << 20);
               return (from, message) -> {
                 nodes[2].receive(from, message);

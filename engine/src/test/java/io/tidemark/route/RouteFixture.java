@@ -79,7 +79,7 @@ final class RouteFixture {
           return (from, message) -> {
             WireReader in = new WireReader(message);
             MessageTopic topic = MessageTopic.values()[in.int8()];
-            routing.heardFrom(from);
+            gossip.failureDetector().regions().heardFrom(from);
             switch (topic) {
               case ROUTE -> routing.streams().receive(from, in);
               case BACKPRESSURE -> routing.receiveBackpressure(from, in);

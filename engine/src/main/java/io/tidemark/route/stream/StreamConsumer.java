@@ -243,7 +243,7 @@ public final class StreamConsumer {
 
   /** Silence alone is no reason to ask again: a new stream would queue behind the old one. */
   private void reviewSilent(StreamReceiver receiver) {
-    if (rank(receiver) > 0 && !receiver.isHeard() && !streams.mayAsk(receiver.server())) {
+    if (rank(receiver) > 0 && !receiver.isHeard() && !streams.regions().mayAsk(receiver.server())) {
       // It was asked before this node saw that it is itself cut off.
       close(receiver);
     } else if (receiver.isGone()) {
@@ -298,7 +298,7 @@ public final class StreamConsumer {
   }
 
   private boolean ask(int server) {
-    boolean asks = !isOpen(server) && streams.mayAsk(server);
+    boolean asks = !isOpen(server) && streams.regions().mayAsk(server);
     if (asks) {
       open(server, false);
       host.counters().add(Counter.FEED_FAILOVERS, 1);
@@ -344,7 +344,9 @@ public final class StreamConsumer {
   private boolean isLate(StreamReceiver receiver, long nowMicros) {
     // Just after a cut, this node's own relays are stale only until they have found their lanes.
     boolean reconnecting =
-        kind == StreamRequest.Source.ROW && receiver.server() == host.self() && streams.isCutOff();
+        kind == StreamRequest.Source.ROW
+            && receiver.server() == host.self()
+            && streams.regions().isCutOff();
     return receiver.isLate(nowMicros) && !reconnecting
         || receiver.mark().current()
             && !receiver.mark().frontier().hasReached(listener.expectedMicros());

@@ -1,5 +1,7 @@
 package io.tidemark.route.stream;
 
+import io.tidemark.gossip.FailureDetector;
+import io.tidemark.gossip.RegionFailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
@@ -12,7 +14,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -48,22 +49,22 @@ public final class StreamMultiplexer {
   private record Served(StreamSender sender, StreamSender.Producer producer) {}
 
   private final Host host;
-  private final LongSupplier ownDelayMicros;
+  private final FailureDetector failureDetector;
   private final Server server;
   private final Long2ObjectMap<StreamReceiver> receivers = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectMap<Served> served = new Long2ObjectOpenHashMap<>();
   private final Set<StreamConsumer> consumers = new LinkedHashSet<>();
-  private final IsolationDetector isolation;
+  private final RegionFailureDetector regions;
   private long reviewedAtMicros;
   private long heardAtMicros;
   private boolean skipped;
   private boolean shuttingDown;
 
-  public StreamMultiplexer(Host host, LongSupplier ownDelayMicros, Server server) {
-    this.ownDelayMicros = ownDelayMicros;
+  public StreamMultiplexer(Host host, FailureDetector failureDetector, Server server) {
+    this.failureDetector = failureDetector;
     this.host = host;
     this.server = server;
-    isolation = new IsolationDetector(host);
+    regions = failureDetector.regions();
     reviewedAtMicros = host.loop().nowMicros();
     host.loop().every(Timing.TICK_MICROS, this::review);
     host.loop().every(KEEP_ALIVE_PERIOD_MICROS, this::keepStandInsConnected);
@@ -120,16 +121,6 @@ public final class StreamMultiplexer {
     served.values().forEach(one -> one.sender().announceClosing());
   }
 
-  /** Notes a message of any topic, as a sign that this node is not cut off. */
-  public void heardFrom(int node) {
-    isolation.heard(node);
-  }
-
-  /** Whether this node hears no other region, or has only just begun to hear one again. */
-  public boolean isCutOff() {
-    return isolation.isCutOff();
-  }
-
   /** One stream's share of the messages that may be on the way to this node. */
   int windowMessages() {
     return Math.max(MIN_WINDOW_MESSAGES, WINDOW_MESSAGES / Math.max(1, receivers.size()));
@@ -140,12 +131,12 @@ public final class StreamMultiplexer {
    * late, and otherwise 0. A stream's own limits already allow for shorter delays.
    */
   long ownDelayMicros() {
-    long micros = ownDelayMicros.getAsLong();
+    long micros = failureDetector.ownDelayMicros();
     return micros > StreamConsumer.TIMEOUT_MICROS ? micros : 0;
   }
 
-  boolean mayAsk(int standIn) {
-    return isolation.mayAsk(standIn);
+  public RegionFailureDetector regions() {
+    return regions;
   }
 
   /** Takes the hint that a node has probably died, so that other servers are asked at once. */
@@ -199,8 +190,7 @@ public final class StreamMultiplexer {
     consumers.stream()
         .flatMapToInt(consumer -> consumer.nextStandIn().stream())
         .filter(
-            node ->
-                isolation.isInOtherRegion(node) && isolation.mayAsk(node) && !inUse.contains(node))
+            node -> regions.isInOtherRegion(node) && regions.mayAsk(node) && !inUse.contains(node))
         .distinct()
         .forEach(
             node -> host.network().send(node, MessageTopic.ROUTE.message().varint(KEEP_ALIVE)));
