@@ -19,6 +19,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [the-usual-window.md](the-usual-window.md) | Why did an absent node delay every window's pairs, and what else makes the usual window shorter? |
 | [replication-library.md](replication-library.md) | Which consensus library, and what did it take to use it? |
 | [replication.md](replication.md) | Why did a log for one writer replace that library? |
+| [forwarding.md](forwarding.md) | How does every message go round a broken link, without a storm when a region is lost? |
 | [broken-links.md](broken-links.md) | How does a lane start across a broken link, or while a holder is away? |
 | [changing-holders.md](changing-holders.md) | How does a lane replace a holder, and silence a process that was replaced? What does its model show? |
 | [never-shrink-a-quorum.md](never-shrink-a-quorum.md) | How could an old configuration come back to life, and what stops it? |

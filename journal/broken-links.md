@@ -5,7 +5,7 @@
 holders was broken, which we met [on 100 machines](real-machines.md), and for as long as one holder was
 down. 13 of the first 14 stories in `BrokenLinksTest` failed.
 
-The way round is still in use, but a lane no longer does without an absent holder after 30 s: [never-shrink-a-quorum.md](never-shrink-a-quorum.md) says what has changed since, and why.
+The way round described here has since been replaced by [one for all messages](forwarding.md). Also, a lane no longer does without an absent holder after 30 s: [never-shrink-a-quorum.md](never-shrink-a-quorum.md) says what has changed since, and why.
 
 ## A way round
 
@@ -103,8 +103,4 @@ the first is 1,075 at the median and 1,375 at most. So the lanes have little to 
 ## Limits
 
 - If C goes and B restarts within 30 s, or A and B are down at once, finals still wait for C.
-- A node that reaches no majority of regions can't check its clock after a start, and takes no events.
 - A lane that commits by a detour is slower by that much, and so is every final.
-- Damaged entries are fetched only over direct links, from whichever holder answers.
-- Stored finals are [copied through another node](stand-in-owners.md#filling-a-gap) if need be, but the announcements of stand-ins and former owners take no detour.
-- Queries take no detour. Reads and subscriptions turn to another owner instead.

@@ -206,3 +206,4 @@
 | Five more flooded clusters, all with `replicas = 5`, had not recovered 30 s after healing. Feeds from stand-ins kept up to three network cards 4 to 14 s behind: mostly with empty messages in three seeds, and with copies of the flood's events in 7013257 and 7019965 | the simulation: `RECOVERY` in seeds 7005362, 7013257, 7018393, 7018838 and 7019965, at 5dc6bce | [flow control for streams](stream-flow-control.md), and a node allows for [its own delay](own-delay.md); `FeedRoutingTest` |
 | `bench` could report a negative part in `totals_breakdown_ms`. It takes each stage from the node where that comes last, and a final may not wait for that node | timing 48 nodes | a stage that is later than a following one is left out, and its part is null; `BreakdownTest` |
 | After a flood, copies of its events kept up to three relays' network cards 2 to 4 s behind until the run ended, 30 s after healing, so a node never finished leaving | the simulation: `RECOVERY` in seed 8002027, at 8cf4e82 | a node allows for [its own delay](own-delay.md). The queues then peak at about 2 s, and are gone 23 s after healing; `FeedRoutingTest` |
+| An owner that began a partition just as a lane closed never counted as caught up, so three nodes never finished leaving. The row's last mark said that its lanes were closed, but not that the relay was current, and no mark follows that one | the simulation: `RECOVERY` in seed 64, after a change to the network moved its timing | a closed row counts as caught up; `RowFeedsTest` |

@@ -25,7 +25,7 @@ A few events come twice, and the comparison is gone.
 - **That the backlog would be enough.** The first test, of a node that is cut off for 4 s, still counted three private merges. To a node that is
   cut off every stream looks late, so it had asked all stand-ins of all rows. When the cut healed, each became a new relay with no backlog.
   We considered letting a relay answer that it lacks what is asked for, but then an owner that really needs a replay waits for four refusals.
-  Instead, a node that hears no other region asks no stand-in, nor for two seconds after its return (`IsolationDetector`). It goes on with the relays that it had.
+  Instead, a node that hears no other region asks no stand-in, nor for two seconds after its return (`RegionFailureDetector.isCutOff`). It goes on with the relays that it had.
 - **That a new relay starts at the present.** On a node that had been cut off for 40 s, it started at the end of that node's own stale copy, and
   then read the 40 s from other holders. Such a node now declines a stale start, [for as long as the cut lasts](tests-and-luck.md#a-review-of-the-tests-that-changed-with-snapshots-the-backlog-and-the-slow-start). A relay whose owners have all moved far ahead
   ends their feeds, and they get a new one.

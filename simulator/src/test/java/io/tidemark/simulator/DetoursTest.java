@@ -17,8 +17,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Whole nodes beside broken links. The lanes' own stories are in {@code lane.BrokenLinksTest}. */
 class DetoursTest {
@@ -34,9 +32,17 @@ class DetoursTest {
     assertThat(world.runUntil(() -> nodes[0].lanes().get(0).leads(), 10 * SECOND)).isTrue();
   }
 
-  @ParameterizedTest
-  @CsvSource({"0, 1", "1, 0"})
-  void aQueryAndItsAnswerGoRoundACut(int from, int to) {
+  @Test
+  void aNodeThatHearsButIsNotHeardAsksThroughAProxy() {
+    askAcrossACut(0, 1);
+  }
+
+  @Test
+  void aNodeThatIsHeardButDoesNotHearGetsItsAnswersThroughAProxy() {
+    askAcrossACut(1, 0);
+  }
+
+  private void askAcrossACut(int from, int to) {
     boot(3);
     awaitReady();
     world.network().cutOneWay(from, to);
