@@ -2,7 +2,6 @@ package io.tidemark.lane.fenced;
 
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
-import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
@@ -57,7 +56,7 @@ public final class FencedLanes implements Lanes {
     this.store = store;
     AwakeClock clock = new AwakeClock(host.loop());
     MembershipPolls polls = new MembershipPolls(host, clock);
-    LaneDirectory directory = new LaneDirectory(host, polls, available, new OpenLanes());
+    LaneDirectory directory = new LaneDirectory(host, polls, available, this);
     shared =
         new FencedLane.Shared(
             host, store, clock, passedMicros, available, defers, polls, directory);
@@ -234,10 +233,14 @@ public final class FencedLanes implements Lanes {
     return host.layout().holders(lane).length == 0;
   }
 
-  private FencedLane open(int number) {
+  Optional<FencedLane> find(int number) {
+    return Optional.ofNullable(byNumber.get(number));
+  }
+
+  FencedLane open(int number) {
     FencedLane lane = byNumber.get(number);
     if (lane == null) {
-      lane = new FencedLane(shared, number, Optional.ofNullable(byNumber.get(host.self())));
+      lane = new FencedLane(shared, number, find(host.self()));
       byNumber.put(number, lane);
       for (Consumer<Lane> listener : openListeners) {
         listener.accept(lane);
@@ -274,31 +277,5 @@ public final class FencedLanes implements Lanes {
       }
     }
     replicaDiskFull = home.peerDiskFull();
-  }
-
-  private final class OpenLanes implements LaneDirectory.OpenLanes {
-    @Override
-    public boolean hasCaughtUp(int lane) {
-      return byNumber.containsKey(lane) && byNumber.get(lane).caughtUp();
-    }
-
-    @Override
-    public Incarnation own(int lane) {
-      return byNumber.containsKey(lane) ? byNumber.get(lane).holders.own() : Incarnation.NONE;
-    }
-
-    /** A node that is leaving may have left its own lane already, and becomes a learner nowhere. */
-    @Override
-    public boolean isKnownAtHome() {
-      return home.recovery.admitted() || host.layout().state(host.self()) == MemberState.LEAVING;
-    }
-
-    /** This is how a stand-in whose disk was emptied finds out that a lane misses it. */
-    @Override
-    public void learn(int lane, LaneMembership membership) {
-      if (byNumber.containsKey(lane) || membership.configuration().hasVoter(host.self())) {
-        open(lane).learn(membership);
-      }
-    }
   }
 }

@@ -4,12 +4,12 @@ import io.tidemark.lane.Lane.Loss;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -146,11 +146,7 @@ record LaneConfiguration(
   }
 
   static List<Integer> listOf(int[] nodes) {
-    List<Integer> list = new ArrayList<>(nodes.length);
-    for (int node : nodes) {
-      list.add(node);
-    }
-    return list;
+    return IntStream.of(nodes).boxed().toList();
   }
 
   private static long reachedByMajority(List<Integer> nodes, IntToLongFunction value) {

@@ -46,27 +46,10 @@ final class LaneDirectory {
 
   private static final int LATER_LANES_PER_PERIOD = 4;
 
-  /** The node's open lanes, which know more than the directory does. */
-  interface OpenLanes {
-    /** Whether this process has caught up as a voter, for which it heard from all the others. */
-    boolean hasCaughtUp(int lane);
-
-    /** This process's incarnation in that lane, or {@code NONE}. */
-    Incarnation own(int lane);
-
-    /**
-     * Whether the voters of the node's own lane know of this process. From then on, no earlier one
-     * can be admitted as a learner, so the directory will find all that were.
-     */
-    boolean isKnownAtHome();
-
-    void learn(int lane, LaneMembership membership);
-  }
-
   private final Host host;
   private final MembershipPolls polls;
   private final Availability available;
-  private final OpenLanes openLanes;
+  private final FencedLanes lanes;
   private final StateSaver<SortedMap<Integer, LaneMembership>> saver;
   private final Map<Integer, Poll> pollsByLane = new HashMap<>();
   private final SortedMap<Integer, LaneMembership> known;
@@ -76,12 +59,12 @@ final class LaneDirectory {
   private int nextLane;
 
   /** Reads the disk. A file that is missing or damaged counts as empty. */
-  LaneDirectory(Host host, MembershipPolls polls, Availability available, OpenLanes openLanes)
+  LaneDirectory(Host host, MembershipPolls polls, Availability available, FencedLanes lanes)
       throws IOException {
     this.host = host;
     this.polls = polls;
     this.available = available;
-    this.openLanes = openLanes;
+    this.lanes = lanes;
     saver = new StateSaver<>(host, FILE);
     var saved = FILE.read(host.disk());
     wasDamaged = saved.isEmpty() && host.disk().exists(FILE.path());
@@ -118,13 +101,13 @@ final class LaneDirectory {
   }
 
   private void askAboutNextLanes() {
-    int lanes = host.layout().cluster().size();
-    if (learnt.cardinality() < lanes && openLanes.isKnownAtHome()) {
+    int count = host.layout().cluster().size();
+    if (learnt.cardinality() < count && isKnownAtHome()) {
       int most =
           learnt.cardinality() < LANES_AT_FULL_PACE ? LANES_PER_PERIOD : LATER_LANES_PER_PERIOD;
       int asked = 0;
-      for (int seen = 0; seen < lanes && asked < most; seen++) {
-        int lane = nextLane % lanes;
+      for (int seen = 0; seen < count && asked < most; seen++) {
+        int lane = nextLane % count;
         nextLane = lane + 1;
         if (!learnt.get(lane) && host.layout().holders(lane).length > 0) {
           pollsByLane.computeIfAbsent(lane, key -> polls.open(lane, () -> review(lane, false)));
@@ -136,6 +119,16 @@ final class LaneDirectory {
     saveIfComplete();
   }
 
+  /**
+   * Once the voters of the node's own lane know of this process, no earlier one can be admitted as
+   * a learner, so the directory will find all that were. A node that is leaving may have left its
+   * own lane already, and becomes a learner nowhere.
+   */
+  private boolean isKnownAtHome() {
+    return lanes.open(host.self()).recovery.admitted()
+        || host.layout().state(host.self()) == MemberState.LEAVING;
+  }
+
   /** An answer may name new voters, who are asked at once. The rest wait for their lane's turn. */
   private void review(int lane, boolean laneHasItsTurn) {
     Poll poll = pollsByLane.get(lane);
@@ -144,12 +137,16 @@ final class LaneDirectory {
     if (now != before) {
       known.put(lane, now);
       unsaved = true;
-      openLanes.learn(lane, now);
+      // This is how a stand-in whose disk was emptied finds out that a lane misses it.
+      if (lanes.find(lane).isPresent() || now.configuration().hasVoter(host.self())) {
+        lanes.open(lane).learn(now);
+      }
     }
     IntPredicate told =
         node -> poll.hasAnswer(node) && counts(lane, node, poll.answer(node).membership());
     LaneConfiguration configuration = now.configuration().orFounding(host.layout().holders(lane));
-    if (configuration.isQuorum(told) || openLanes.hasCaughtUp(lane)) {
+    // To catch up as a voter, this process has heard from all the others.
+    if (configuration.isQuorum(told) || lanes.find(lane).filter(FencedLane::caughtUp).isPresent()) {
       pollsByLane.remove(lane).close();
       learnt.set(lane);
       saveIfComplete();
@@ -166,7 +163,7 @@ final class LaneDirectory {
   /** This process's own claim fences them too, where it has made one. */
   private LaneMembership withEarlierProcessesFenced(int lane, LaneMembership membership) {
     Incarnation newest = membership.incarnationOf(host.self());
-    Incarnation own = openLanes.own(lane);
+    Incarnation own = lanes.find(lane).map(open -> open.holders.own()).orElse(Incarnation.NONE);
     return membership.with(host.self(), newest.number() > own.number() ? newest.fenced() : own);
   }
 

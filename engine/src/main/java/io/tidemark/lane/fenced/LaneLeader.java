@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,13 @@ final class LaneLeader extends LaneRole {
 
   private static final long AFTER_WINDOW_END_MICROS = Timing.ROUND_TRIP_MICROS - Timing.TICK_MICROS;
 
+  /**
+   * An entry whose sync the followers should hear of at once, and not with the next.
+   *
+   * @param frontierBefore the frontier before the first such entry that is not yet announced
+   */
+  private record UrgentEntry(long number, long frontierBefore, long frontier) {}
+
   private final long term;
   private final HolderPlacement placement;
   private final Map<Integer, FollowerReplicator> replicators = new TreeMap<>();
@@ -42,12 +50,7 @@ final class LaneLeader extends LaneRole {
   private long preferredWellSinceMicros;
   private long appendedAtMicros;
 
-  /** An entry whose sync the followers should hear of at once, and not with the next. Or 0. */
-  private long urgent;
-
-  private boolean urgentForFinals;
-
-  private long urgentWindowEndMicros;
+  private @Nullable UrgentEntry urgent;
 
   LaneLeader(FencedLane lane) {
     super(lane);
@@ -81,13 +84,12 @@ final class LaneLeader extends LaneRole {
     replica.append(entry);
     replicators.values().forEach(FollowerReplicator::pump);
     if (settings.endsWindow(before, entry.frontier())) {
-      urgentWindowEndMicros = settings.windowOf(entry.frontier());
-      host.reached(Milestone.PROMISED, urgentWindowEndMicros);
+      host.reached(Milestone.PROMISED, settings.windowOf(entry.frontier()));
     }
     if (FrontierSteps.passes(host.layout(), before, entry.frontier())
         || clock.nowMicros() - appendedAtMicros > IDLE_GAP_MICROS) {
-      urgent = replica.log.last();
-      urgentForFinals |= FrontierSteps.nextAwaitedMicros(host.layout(), before) <= entry.frontier();
+      long first = urgent == null ? before : urgent.frontierBefore();
+      urgent = new UrgentEntry(replica.log.last(), first, entry.frontier());
     }
     appendedAtMicros = clock.nowMicros();
   }
@@ -105,19 +107,21 @@ final class LaneLeader extends LaneRole {
    * Tells the follower that feeds the relays. If finals wait for the entry it tells all followers,
    * since the relays' stand-ins read from the others.
    */
-  private void announceSync() {
-    urgent = 0;
-    if (urgentWindowEndMicros != 0) {
-      host.reached(Milestone.SYNCED, urgentWindowEndMicros);
-      urgentWindowEndMicros = 0;
+  private void announceSync(UrgentEntry synced) {
+    urgent = null;
+    Settings settings = host.layout().settings();
+    if (settings.endsWindow(synced.frontierBefore(), synced.frontier())) {
+      host.reached(Milestone.SYNCED, settings.windowOf(synced.frontier()));
     }
+    boolean finalsWait =
+        FrontierSteps.nextAwaitedMicros(host.layout(), synced.frontierBefore())
+            <= synced.frontier();
     int feeder = host.layout().feeder(holders.lane, holders.configuration().holders());
     for (FollowerReplicator replicator : replicators.values()) {
-      if (urgentForFinals || replicator.peer.node == feeder || feeder == holders.self) {
+      if (finalsWait || replicator.peer.node == feeder || feeder == holders.self) {
         replicator.announceSync();
       }
     }
-    urgentForFinals = false;
   }
 
   void onReport(LanePeer from, HolderReport report) {
@@ -181,8 +185,8 @@ final class LaneLeader extends LaneRole {
   /** Commits what a quorum has synced. The leader's own disk is just one of them. */
   @Override
   void step() {
-    if (urgent > 0 && replica.saved().matched() >= urgent) {
-      announceSync();
+    if (urgent != null && replica.saved().matched() >= urgent.number()) {
+      announceSync(urgent);
     }
     long number = holders.configuration().reachedByQuorum(this::syncedOn);
     // An inherited entry could still lose to a later term's, until one of this term seals it.

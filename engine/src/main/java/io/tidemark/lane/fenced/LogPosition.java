@@ -8,7 +8,7 @@ import io.tidemark.wire.WireWriter;
 /**
  * A log's end. Of two logs, the one with the greater end has every committed entry of the other.
  */
-record LogPosition(long term, long number) implements Comparable<LogPosition> {
+record LogPosition(long term, long number) {
   static final LogPosition START = new LogPosition(0, 0);
 
   static LogPosition read(WireReader in) {
@@ -29,15 +29,10 @@ record LogPosition(long term, long number) implements Comparable<LogPosition> {
   }
 
   boolean covers(LogPosition other) {
-    return compareTo(other) >= 0;
+    return term == other.term ? number >= other.number : term > other.term;
   }
 
   LogPosition max(LogPosition other) {
     return covers(other) ? this : other;
-  }
-
-  @Override
-  public int compareTo(LogPosition other) {
-    return term == other.term ? Long.compare(number, other.number) : Long.compare(term, other.term);
   }
 }
