@@ -70,4 +70,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [quick-and-slow-tests.md](quick-and-slow-tests.md) | Which tests does `mvn verify` run, and how far does the search for a planted bug go? |
 | [final-check.md](final-check.md) | Were the promises kept on the final code? |
 | [names.md](names.md) | Why were most classes renamed, where do tests live, and what was each class called before? |
+| [state-files.md](state-files.md) | How is small durable state kept, and which files are kept otherwise? |
+| [base-times.md](base-times.md) | From what do periods and timeouts follow, and where is `pace` applied? |
+| [lane-roles.md](lane-roles.md) | How was a lane split into roles, and how do we know that it behaves as before? |
 | [bugs.md](bugs.md) | Which bugs were found, and by what? |
