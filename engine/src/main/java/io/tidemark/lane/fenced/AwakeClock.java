@@ -8,7 +8,6 @@ import io.tidemark.time.Loop;
  * so a node that was paused or starved does not blame the silence on others.
  */
 final class AwakeClock {
-
   private final Loop loop;
   private long tickedAtMicros;
   private long awakeMicros;

@@ -90,11 +90,11 @@ final class FencedLane implements Lane {
     holders = new LaneHolders(host, clock, replica, id);
     Optional<ReplacementCheck> check =
         home.map(own -> new ReplacementCheck(own, onOwnDisk, this::settleSoon));
-    recovery = new VoterRecovery(holders, replica, check);
+    recovery = new VoterRecovery(holders, check);
     discovery = new HolderDiscovery(shared, holders);
     reporter = new HolderReporter(this);
     role = new LaneRole.Starting(this);
-    forcedChange = new ForcedChange(host, holders, replica, shared.polls());
+    forcedChange = new ForcedChange(host, holders, shared.polls());
     uncommitted = new UncommittedAppends(clock);
     reporter.hint(HolderReport.DEFERS, shared.defers().test(id));
     replica.onCommit(() -> uncommitted.confirm(log));
@@ -281,13 +281,6 @@ final class FencedLane implements Lane {
             || !holders.ownsTerm() && log.termAt(log.committed()) == log.term());
   }
 
-  void receive(LaneMessageHeader.Kind kind, int sender, WireReader in) {
-    switch (kind) {
-      case REPORT, APPEND -> onSessionMessage(kind, sender, SessionHeader.read(in), in);
-      case HELLO, INVITATION, HELLO_REPLY -> onHello(kind, sender, LaneHello.read(in));
-    }
-  }
-
   void tick() {
     discover();
     tellStore();
@@ -353,7 +346,7 @@ final class FencedLane implements Lane {
         : Optional.of(reply(0).toReply(id));
   }
 
-  private void onHello(LaneMessageHeader.Kind kind, int sender, LaneHello hello) {
+  void onHello(LaneMessageHeader.Kind kind, int sender, LaneHello hello) {
     if (!learn(hello.membership())) {
       return;
     }
@@ -369,7 +362,7 @@ final class FencedLane implements Lane {
     settle();
   }
 
-  private void onSessionMessage(
+  void onSessionMessage(
       LaneMessageHeader.Kind kind, int sender, SessionHeader envelope, WireReader in) {
     boolean nothingNew =
         envelope.membership() == LaneMembership.NONE

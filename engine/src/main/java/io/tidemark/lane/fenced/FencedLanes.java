@@ -25,7 +25,6 @@ import java.util.stream.Stream;
 
 /** A node's lane copies. All of it runs on the node's loop. */
 public final class FencedLanes implements Lanes {
-
   private final Host host;
   private final LaneStore store;
   private final FencedLane.Shared shared;
@@ -94,28 +93,37 @@ public final class FencedLanes implements Lanes {
       store.receive(from, message);
       return;
     }
-    LaneMessageHeader address = LaneMessageHeader.read(message);
+    LaneMessageHeader header = LaneMessageHeader.read(message);
+    int lane = header.lane();
     Layout layout = host.layout();
-    if (address.lane() >= layout.cluster().size()
-        || !layout.isMember(from)
-        || isAbandoned(address.lane())) {
+    if (lane >= layout.cluster().size() || !layout.isMember(from) || isAbandoned(lane)) {
       return;
     }
     if (from == host.self()) {
       throw new MalformedException("A node sends itself no message about a lane.");
     }
-    if (address.kind() == LaneMessageHeader.Kind.HELLO_REPLY) {
-      LaneHello reply = peekHello(message);
-      // The lane comes first: it halts a process that has been replaced before a poll can end.
-      if (byNumber.containsKey(address.lane())) {
-        byNumber.get(address.lane()).receive(address.kind(), from, message);
+    switch (header.kind()) {
+      case REPORT, APPEND ->
+          open(lane).onSessionMessage(header.kind(), from, SessionHeader.read(message), message);
+      case INVITATION -> open(lane).onHello(header.kind(), from, LaneHello.read(message));
+      case HELLO -> onHello(lane, from, LaneHello.read(message));
+      case HELLO_REPLY -> {
+        LaneHello reply = LaneHello.read(message);
+        // The lane comes first: it halts a process that has been replaced before a poll can end.
+        find(lane).ifPresent(open -> open.onHello(header.kind(), from, reply));
+        shared.polls().take(lane, from, reply);
       }
-      shared.polls().take(address.lane(), from, reply);
-    } else if (byNumber.containsKey(address.lane()) || concernsThisNode(address, message)) {
-      open(address.lane()).receive(address.kind(), from, message);
+    }
+  }
+
+  /** Any node answers a hello, but only a voter opens the lane for it. */
+  private void onHello(int lane, int from, LaneHello hello) {
+    if (byNumber.containsKey(lane) || hello.membership().configuration().hasVoter(host.self())) {
+      open(lane).onHello(LaneMessageHeader.Kind.HELLO, from, hello);
     } else {
-      LaneHello reply = blankReply(LaneHello.read(message), address.lane());
-      host.network().send(from, reply.toReply(address.lane()), 0);
+      var reply =
+          new LaneHello(hello.nonce(), shared.directory().get(lane), shared.blankCopy(), 0, false);
+      host.network().send(from, reply.toReply(lane), 0);
     }
   }
 
@@ -212,20 +220,6 @@ public final class FencedLanes implements Lanes {
     } else {
       host.loop().schedule(Timing.BATCH_MICROS / 2, () -> awaitHandOver(deadlineMicros, done));
     }
-  }
-
-  /** For a lane that is not open here: only its voters and learners are sent more than hellos. */
-  private boolean concernsThisNode(LaneMessageHeader address, WireReader message) {
-    return address.kind() != LaneMessageHeader.Kind.HELLO
-        || peekHello(message).membership().configuration().hasVoter(host.self());
-  }
-
-  private LaneHello blankReply(LaneHello asked, int lane) {
-    return new LaneHello(asked.nonce(), shared.directory().get(lane), shared.blankCopy(), 0, false);
-  }
-
-  private static LaneHello peekHello(WireReader message) {
-    return LaneHello.read(new WireReader(message.array(), message.position(), message.remaining()));
   }
 
   /** The lane of a node that was removed while it was joining. It has nothing that anyone needs. */

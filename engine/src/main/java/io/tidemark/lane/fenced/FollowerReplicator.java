@@ -15,7 +15,6 @@ import java.util.List;
  * Streams the leader's log to one follower, without waiting for answers, up to a window of bytes.
  */
 final class FollowerReplicator {
-
   /** Counted for each message, so that small ones fill the window too. */
   private static final int MESSAGE_BYTES = 4 << 10;
 

@@ -47,10 +47,10 @@ final class ForcedChange {
   private Optional<Acceptance> acceptance = Optional.empty();
   private long votersChangedAtMicros = Micros.BEGINNING;
 
-  ForcedChange(Host host, LaneHolders holders, LaneReplica replica, MembershipPolls polls) {
+  ForcedChange(Host host, LaneHolders holders, MembershipPolls polls) {
     this.host = host;
     this.holders = holders;
-    this.replica = replica;
+    replica = holders.replica;
     this.polls = polls;
   }
 

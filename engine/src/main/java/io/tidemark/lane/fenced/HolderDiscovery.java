@@ -8,7 +8,6 @@ import java.util.stream.Stream;
 
 /** Finds out, by hellos, which nodes hold a lane; and founds the lane if none ever did. */
 final class HolderDiscovery {
-
   private final FencedLane.Shared shared;
   private final Host host;
   private final LaneHolders holders;

@@ -23,9 +23,9 @@ import java.util.function.IntPredicate;
 final class LaneHolders {
   final int lane;
   final int self;
+  final LaneReplica replica;
   private final Host host;
   private final AwakeClock clock;
-  private final LaneReplica replica;
   private final Map<Integer, LanePeer> peers = new TreeMap<>();
   private long helloNonce;
   private Incarnation own = Incarnation.NONE;
@@ -42,14 +42,6 @@ final class LaneHolders {
 
   LaneConfiguration configuration() {
     return replica.membership().configuration();
-  }
-
-  LaneReplica.State saved() {
-    return replica.saved();
-  }
-
-  long membershipSavedAtMicros() {
-    return replica.membershipSavedAtMicros();
   }
 
   /** This process's incarnation, or {@code NONE} before it has taken one. */
@@ -78,7 +70,7 @@ final class LaneHolders {
 
   /** Whether this process's incarnation is on its disk, so that it may send reports. */
   boolean maySendReports() {
-    return own.number() > 0 && saved().membership().incarnationOf(self).equals(own);
+    return own.number() > 0 && replica.saved().membership().incarnationOf(self).equals(own);
   }
 
   void adopt(LaneMembership membership) {
@@ -177,7 +169,7 @@ final class LaneHolders {
   }
 
   LaneHello hello() {
-    return LaneHello.request(helloNonce, saved().membership());
+    return LaneHello.request(helloNonce, replica.saved().membership());
   }
 
   boolean answers(LaneHello reply) {

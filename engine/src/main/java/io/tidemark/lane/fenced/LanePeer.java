@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * believed. Messages also echo the receiver's time, which measures the link.
  */
 final class LanePeer {
-
   final int node;
   private final Host host;
   private final LaneHolders holders;
@@ -85,9 +84,7 @@ final class LanePeer {
   boolean open(SessionHeader envelope) {
     heardAtMicros = clock.nowMicros();
     newest = envelope.stamp() > theirStamp;
-    if (newest) {
-      theirStamp = envelope.stamp();
-    }
+    theirStamp = Math.max(theirStamp, envelope.stamp());
     if (!envelope.receiver().equals(holders.own())) {
       return false;
     }
@@ -218,13 +215,13 @@ final class LanePeer {
   }
 
   private WireWriter envelope(LaneMessageHeader.Kind kind, int capacityBytes) {
-    LaneReplica.State saved = holders.saved();
+    LaneReplica.State saved = holders.replica.saved();
     return new SessionHeader(
             holders.own(),
             clock.stamp(),
             saved.membership().incarnationOf(node),
             theirStamp,
-            echoedMicros > holders.membershipSavedAtMicros()
+            echoedMicros > holders.replica.membershipSavedAtMicros()
                 ? LaneMembership.NONE
                 : saved.membership())
         .writeTo(new LaneMessageHeader(holders.lane, kind).message(capacityBytes));

@@ -12,7 +12,6 @@ import java.util.Objects;
  * some moment. Each poll has a nonce of its own, so no earlier answer can pass for one of its.
  */
 final class MembershipPolls {
-
   private final Host host;
   private final AwakeClock clock;
   private final Map<Long, Poll> openByNonce = new HashMap<>();

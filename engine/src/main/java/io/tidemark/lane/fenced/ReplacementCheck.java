@@ -80,7 +80,7 @@ final class ReplacementCheck {
     LaneMembership answer = poll.answer(voter).membership();
     return answer.incarnationOf(home.self).equals(home.own())
         && answer.incarnationOf(voter).number()
-            >= home.saved().membership().incarnationOf(voter).number();
+            >= home.replica.saved().membership().incarnationOf(voter).number();
   }
 
   private void closePoll() {

@@ -56,11 +56,10 @@ final class VoterRecovery {
   /** The last forced change that this process saw before it had a leader, or 0. */
   private int forcedGeneration;
 
-  VoterRecovery(
-      LaneHolders holders, LaneReplica replica, Optional<ReplacementCheck> replacementCheck) {
+  VoterRecovery(LaneHolders holders, Optional<ReplacementCheck> replacementCheck) {
     this.replacementCheck = replacementCheck;
     this.holders = holders;
-    this.replica = replica;
+    replica = holders.replica;
     setAside =
         replica
             .log
