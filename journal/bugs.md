@@ -207,3 +207,4 @@
 | `bench` could report a negative part in `totals_breakdown_ms`. It takes each stage from the node where that comes last, and a final may not wait for that node | timing 48 nodes | a stage that is later than a following one is left out, and its part is null; `BreakdownTest` |
 | After a flood, copies of its events kept up to three relays' network cards 2 to 4 s behind until the run ended, 30 s after healing, so a node never finished leaving | the simulation: `RECOVERY` in seed 8002027, at 8cf4e82 | a node allows for [its own delay](own-delay.md). The queues then peak at about 2 s, and are gone 23 s after healing; `FeedRoutingTest` |
 | An owner that began a partition just as a lane closed never counted as caught up, so three nodes never finished leaving. The row's last mark said that its lanes were closed, but not that the relay was current, and no mark follows that one | the simulation: `RECOVERY` in seed 64, after a change to the network moved its timing | a closed row counts as caught up; `RowFeedsTest` |
+| A relay's wait for other holders was stretched by `pace` twice, so it took 9 s and not 3 s at a pace of 3 | listing [the engine's times](base-times.md) | it is stretched only by the feeds' loop |

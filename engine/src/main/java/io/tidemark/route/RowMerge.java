@@ -336,8 +336,7 @@ final class RowMerge {
       OnlyTrimmed before = onlyTrimmed.orElse(new OnlyTrimmed(now, offered));
       long least = Math.min(before.leastPosition(), offered);
       onlyTrimmed = Optional.of(new OnlyTrimmed(before.sinceMicros(), least));
-      long timeout = host.layout().settings().paced(OTHER_HOLDERS_MICROS);
-      return now - before.sinceMicros() < (offered == least ? timeout : 2 * timeout);
+      return now - before.sinceMicros() < (offered == least ? 1 : 2) * OTHER_HOLDERS_MICROS;
     }
 
     @Override
