@@ -117,10 +117,23 @@ public final class Catalog {
     }
     Range range = new Range(position, position + 1);
     if (coverage.has(position)) {
-      throw damage(range, "Its file is missing.");
+      throw damage(missingFileAround(position), "Its file is missing.");
     }
     range = coverage.gapAt(position).map(Span::range).orElse(range);
     throw new MissingHistoryException(range, "%s has nothing %s.".formatted(id.folder(), range));
+  }
+
+  /** It is only that position if the file has come back meanwhile, under another name. */
+  private Range missingFileAround(long position) throws IOException {
+    Range open = openSpan().map(Span::range).orElse(new Range(0, 0));
+    Ranges missing =
+        open.contains(position)
+            ? Ranges.of(open)
+            : coverage.present().within(tree.holeAround(position)).without(open);
+    return missing.list().stream()
+        .filter(range -> range.contains(position))
+        .findFirst()
+        .orElse(new Range(position, position + 1));
   }
 
   /** Notes damage that a reader has met, and returns what that reader throws. */

@@ -121,6 +121,22 @@ public final class HistoryReader implements Closeable {
     return current.get();
   }
 
+  /**
+   * Checks the index of each file with some of a range. Reads do without an index that is damaged,
+   * so only this shows it.
+   *
+   * @return the ranges of the files whose indexes are damaged
+   */
+  public Ranges damagedIndexes(Range range) throws IOException {
+    Ranges damaged = Ranges.NONE;
+    for (long position = range.from(); position < range.until(); ) {
+      HistoryFile file = file(position);
+      damaged = file.hasSoundIndex() ? damaged : damaged.with(file.range());
+      position = file.range().until();
+    }
+    return damaged;
+  }
+
   @Override
   public void close() throws IOException {
     Optional<HistoryFile> closing = current;

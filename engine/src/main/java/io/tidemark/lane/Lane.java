@@ -89,8 +89,18 @@ public interface Lane {
    */
   void read(long after, int maxBytes, Consumer<List<LaneEntry>> done);
 
-  /** Where to start reading so as to miss no event with {@code earliest >= timeMicros}. */
-  Start seek(long timeMicros);
+  /** The last entry that {@code keep} has removed. */
+  Start oldest();
+
+  /** The last committed entry. */
+  Start newest();
+
+  /**
+   * Finds where to start reading so as to miss no event with {@code earliest >= timeMicros}. A
+   * recent start is handed over before this returns. If the disk can't be read just now, the start
+   * is not {@code unbroken}.
+   */
+  void seek(long timeMicros, Consumer<Start> done);
 
   /**
    * @param after a committed number, perhaps a little earlier than need be; 0 for the beginning

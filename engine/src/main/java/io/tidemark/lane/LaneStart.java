@@ -1,5 +1,9 @@
 package io.tidemark.lane;
 
+import io.tidemark.history.Boundary;
+import io.tidemark.history.Catalog;
+import io.tidemark.history.Coverage;
+import io.tidemark.history.Span;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
@@ -14,6 +18,16 @@ import io.tidemark.wire.WireWriter;
  * @param removedUpToMicros that of the entries which {@code keep} has ever removed from the copy
  */
 public record LaneStart(int lane, long lacksUpToMicros, long removedUpToMicros) {
+  public static LaneStart of(Catalog catalog) {
+    Coverage coverage = catalog.coverage();
+    Boundary first =
+        coverage.gapAt(coverage.removed().position()).map(Span::end).orElse(coverage.removed());
+    return new LaneStart(
+        catalog.id().number(),
+        coverage.present().isEmpty() ? Micros.NEVER : first.reachMicros(),
+        coverage.furthestRemoval().reachMicros());
+  }
+
   public static LaneStart read(WireReader in) {
     var start = new LaneStart(in.natural(), in.int64(), in.int64());
     if (!Micros.isTime(start.lacksUpToMicros) || !Micros.isTime(start.removedUpToMicros)) {

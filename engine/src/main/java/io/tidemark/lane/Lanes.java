@@ -39,7 +39,7 @@ public interface Lanes {
   /** Passes on every lane that this node leads. Calls back when others lead, or after 3 s. */
   void handOver(Runnable done);
 
-  /** Takes a message of topic {@code LANE} or {@code LANE_REPAIR}. */
+  /** Takes a message of topic {@code LANE} or {@code LANE_TAIL}. */
   void receive(MessageTopic topic, int from, WireReader message);
 
   /** Takes the hint that a node has probably died, so that its lanes are taken over at once. */

@@ -1,9 +1,12 @@
 package io.tidemark.lane;
 
+import io.tidemark.history.Range;
+import io.tidemark.history.Ranges;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.util.List;
 
 /**
  * The committed entries of a lane from {@code after + 1} to {@code upTo}, which some disk lacks.
@@ -19,6 +22,18 @@ public record MissingEntries(long after, long upTo, long fromMicros, long untilM
       throw new MalformedException("A range of missing entries is out of order or of range.");
     }
     return entries;
+  }
+
+  /** Their positions in the lane's history, where entry {@code n} is at {@code n - 1}. */
+  public static Ranges ranges(List<MissingEntries> all) {
+    return new Ranges(all.stream().map(one -> new Range(one.after, one.upTo)).toList());
+  }
+
+  /** The entries at those positions, in words. */
+  public static String describe(Range range) {
+    return range.size() == 1
+        ? "entry " + range.until()
+        : "entries " + (range.from() + 1) + " to " + range.until();
   }
 
   public WireWriter writeTo(WireWriter out) {

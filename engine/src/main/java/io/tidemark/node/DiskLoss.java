@@ -1,11 +1,10 @@
 package io.tidemark.node;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.history.Ranges;
 import io.tidemark.lane.MissingEntries;
-import io.tidemark.lane.store.EntryRanges;
 import io.tidemark.membership.LostHistory;
 import io.tidemark.time.Micros;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -91,23 +90,19 @@ public record DiskLoss(
   private static List<LostHistory.Item> onNoDisk(List<StoredLane> copies, LostHistory accepted) {
     StoredLane longest =
         copies.stream().max(Comparator.comparingLong(StoredLane::committed)).orElseThrow();
-    EntryRanges lost = EntryRanges.of(longest.missing());
-    copies.forEach(
-        copy ->
-            lost.removeAll(
-                new EntryRanges()
-                    .add(0, copy.committed())
-                    .removeAll(EntryRanges.of(copy.missing()))));
-    lost.removeAll(EntryRanges.of(accepted.entries(longest.lane(), longest.timesForced())));
-    List<LostHistory.Item> items = new ArrayList<>();
-    for (long after = lost.absentUpTo(0); after != Long.MAX_VALUE; ) {
-      long upTo = lost.unbrokenUpTo(after);
-      items.add(
-          new LostHistory.Item(
-              longest.lane(), longest.timesForced(), withTimes(after, upTo, copies)));
-      after = lost.absentUpTo(upTo);
+    Ranges lost =
+        MissingEntries.ranges(longest.missing())
+            .without(
+                MissingEntries.ranges(accepted.entries(longest.lane(), longest.timesForced())));
+    for (StoredLane copy : copies) {
+      lost =
+          lost.without(
+              Ranges.of(0, copy.committed()).without(MissingEntries.ranges(copy.missing())));
     }
-    return items;
+    return lost.list().stream()
+        .map(range -> withTimes(range.from(), range.until(), copies))
+        .map(entries -> new LostHistory.Item(longest.lane(), longest.timesForced(), entries))
+        .toList();
   }
 
   /** Each copy knows some bounds on the times of those entries, and the narrowest are taken. */

@@ -99,14 +99,12 @@ final class MemberChangeDriver {
     List<Lane> closed =
         lanes.all().stream()
             .filter(lane -> layout.state(lane.id()) == MemberState.LEAVING)
-            .filter(lane -> lane.seek(Micros.NEVER).frontier() == Micros.NEVER)
+            .filter(lane -> lane.newest().frontier() == Micros.NEVER)
             .toList();
     WireWriter out = message(ANSWER, itsRound).varint(layout.version());
-    out.bool(own != null && own.leads() && own.seek(Micros.NEVER).frontier() > Micros.BEGINNING);
+    out.bool(own != null && own.leads() && own.newest().frontier() > Micros.BEGINNING);
     out.bool(whole.getAsBoolean());
-    out.list(
-        closed,
-        (list, lane) -> list.varint(lane.id()).int64(lane.seek(Micros.NEVER).reachMicros()));
+    out.list(closed, (list, lane) -> list.varint(lane.id()).int64(lane.newest().reachMicros()));
     host.network().send(to, out);
   }
 

@@ -20,6 +20,8 @@ import io.tidemark.gossip.SavedClusterProgress;
 import io.tidemark.gossip.SlowStart;
 import io.tidemark.history.History;
 import io.tidemark.history.NodeConditions;
+import io.tidemark.history.SeriesId;
+import io.tidemark.host.CopyThrottle;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
@@ -30,10 +32,10 @@ import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Frontier;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.LaneStart;
 import io.tidemark.lane.Lanes;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.FencedLanes;
-import io.tidemark.lane.store.EntryRanges;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LaneLog;
 import io.tidemark.lane.store.LaneStore;
@@ -89,12 +91,13 @@ public final class Node implements NodeService {
 
   /** Reads the disk, and starts. Call it on the node's loop. */
   public static Node open(Host host) throws IOException {
-    return new Node(host, History.open(host), Journal.open(host));
+    return open(host, Journal.SEGMENT_BYTES);
   }
 
   /** With small segments, a short run rolls and removes them. */
   public static Node open(Host host, long segmentBytes) throws IOException {
-    return new Node(host, History.open(host), Journal.open(host, segmentBytes));
+    History history = History.open(host);
+    return new Node(host, history, Journal.open(host, history, segmentBytes));
   }
 
   private Node(Host host, History history, LaneStore store) throws IOException {
@@ -119,10 +122,11 @@ public final class Node implements NodeService {
             gossip.failureDetector(),
             slowStart::defers);
     InfluenceBounds influence = new InfluenceBounds(host.layout().settings());
+    var conditions =
+        new NodeConditions(
+            gossip.failureDetector()::isAway, gossip.failureDetector()::isGone, store::diskFull);
     store.takeHints(
-        () -> influence.oldestReplayedMicros(progress.storedBeforeMicros()),
-        gossip.failureDetector()::isAway);
-    store.takeGoneNodes(gossip.failureDetector()::isGone);
+        () -> influence.oldestReplayedMicros(progress.storedBeforeMicros()), conditions);
     store.takeLostEntries(this::lostEntries);
     EventActivity activity = gossip.activity();
     routing =
@@ -146,9 +150,13 @@ public final class Node implements NodeService {
             routing,
             gossip.failureDetector(),
             progress,
-            store.copyThrottle(),
+            new CopyThrottle(host),
             retention::mayHaveAgedBeforeMicros);
-    owner.takeLaneStarts(store::laneStarts);
+    owner.takeLaneStarts(
+        () ->
+            IntStream.of(store.lanes())
+                .mapToObj(lane -> LaneStart.of(history.catalog(SeriesId.lane(lane))))
+                .toList());
     owner.takeLostEntries(lostHistory::entries);
     QueryTransport.Local lookUps = new LinearizableLookUps(host, clock, owner::ask, owner::feeds);
     queries =
@@ -164,9 +172,7 @@ public final class Node implements NodeService {
             () -> notWhole().isEmpty(),
             this::propose);
     survey = new ClusterSurvey(host, this::peerStatus);
-    history.start(
-        new NodeConditions(
-            gossip.failureDetector()::isAway, gossip.failureDetector()::isGone, store::diskFull));
+    history.start(conditions);
   }
 
   /** Takes a message from another node, or from this one. */
@@ -185,7 +191,7 @@ public final class Node implements NodeService {
       switch (topic) {
         case CHANGES -> changes.receive(in);
         case MEMBER_STEPS -> memberSteps.receive(from, in);
-        case LANE, LANE_REPAIR -> lanes.receive(topic, from, in);
+        case LANE, LANE_TAIL -> lanes.receive(topic, from, in);
         case ROUTE -> routing.streams().receive(from, in);
         case BACKPRESSURE -> routing.receiveBackpressure(from, in);
         case GOSSIP -> gossip.receive(from, in);
@@ -499,8 +505,8 @@ public final class Node implements NodeService {
             .allMatch(
                 lane ->
                     store.log(lane).committed() > 0
-                        && EntryRanges.of(store.missingEntries(lane))
-                            .removeAll(EntryRanges.of(lostEntries(lane)))
+                        && MissingEntries.ranges(store.missingEntries(lane))
+                            .without(MissingEntries.ranges(lostEntries(lane)))
                             .isEmpty());
   }
 

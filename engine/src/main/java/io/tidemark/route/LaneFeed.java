@@ -42,6 +42,8 @@ final class LaneFeed implements StreamSender.Producer {
   private enum State {
     /** The copy is still catching up, and would take its own short log for the present. */
     NOT_STARTED,
+    /** The disk is looking for the first entry that is needed. */
+    SEEKING,
     READY,
     /** A read is under way. */
     READING,
@@ -105,7 +107,8 @@ final class LaneFeed implements StreamSender.Producer {
       return;
     }
     if (state == State.NOT_STARTED && lane.caughtUp()) {
-      start();
+      findStart();
+      return;
     }
     if (isRunning() && losses != lane.loss().count()) {
       end();
@@ -124,7 +127,7 @@ final class LaneFeed implements StreamSender.Producer {
   }
 
   private boolean isRunning() {
-    return state != State.NOT_STARTED && state != State.CLOSED;
+    return state != State.NOT_STARTED && state != State.SEEKING && state != State.CLOSED;
   }
 
   /** Tells a relay that gets nothing else whether the lane is still moving. */
@@ -134,18 +137,34 @@ final class LaneFeed implements StreamSender.Producer {
     }
   }
 
-  private void start() {
-    state = State.READY;
-    Lane.Start oldest = lane.seek(Micros.BEGINNING);
+  private void findStart() {
+    state = State.SEEKING;
     losses = lane.loss().count();
     long missedLosses = losses - losses(request.after());
-    boolean byTime = request.after() == StreamRequest.NOWHERE || missedLosses > 1;
-    long after = number(request.after());
-    after = missedLosses == 1 ? Math.min(after, lane.loss().keptEntries()) : after;
-    Lane.Start start =
-        byTime
-            ? lane.seek(request.fromMicros())
-            : new Lane.Start(after, Micros.BEGINNING, Micros.BEGINNING, true);
+    if (request.after() == StreamRequest.NOWHERE || missedLosses > 1) {
+      lane.seek(request.fromMicros(), this::onStartFound);
+    } else {
+      long after = number(request.after());
+      after = missedLosses == 1 ? Math.min(after, lane.loss().keptEntries()) : after;
+      onStartFound(new Lane.Start(after, Micros.BEGINNING, Micros.BEGINNING, true));
+    }
+  }
+
+  private void onStartFound(Lane.Start start) {
+    if (state != State.SEEKING) {
+      return;
+    }
+    if (losses == lane.loss().count()) {
+      state = State.READY;
+      startAt(start);
+      pump();
+    } else {
+      end();
+    }
+  }
+
+  private void startAt(Lane.Start start) {
+    Lane.Start oldest = lane.oldest();
     // One entry more than is needed, so that even a stuck lane tells its frontier.
     boolean stepsBack = lane.has(start.after()) || start.after() > lane.committed();
     position = Math.max(oldest.after(), start.after() - (stepsBack ? 1 : 0));
@@ -153,7 +172,7 @@ final class LaneFeed implements StreamSender.Producer {
     frontier = new Frontier(oldest.frontier());
     if (!stepsBack) {
       // That entry is not here, but the copy may know its frontier.
-      Lane.Start known = position == lane.committed() ? lane.seek(Micros.NEVER) : start;
+      Lane.Start known = position == lane.committed() ? lane.newest() : start;
       frontier = frontier.max(new Frontier(known.frontier()));
     }
     if (start.after() < oldest.after()
@@ -213,7 +232,7 @@ final class LaneFeed implements StreamSender.Producer {
       return;
     }
     if (entries.isEmpty()) {
-      Lane.Start oldest = lane.seek(Micros.BEGINNING);
+      Lane.Start oldest = lane.oldest();
       if (position < oldest.after()) {
         skipTo(oldest);
       } else if (lostAtPosition().isPresent()) {

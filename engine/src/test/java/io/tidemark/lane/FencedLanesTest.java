@@ -9,7 +9,6 @@ import io.tidemark.host.Counter;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
-import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -242,7 +241,7 @@ class FencedLanesTest {
             world.runUntil(
                 () -> fixture.atRest() && fixture.lanes(1).missingHistory().isEmpty(), 5 * SECOND))
         .isTrue();
-    assertThat(fixture.lane(1, 0).seek(Micros.BEGINNING).after()).isPositive();
+    assertThat(fixture.lane(1, 0).oldest().after()).isPositive();
   }
 
   /** A lane that began without one holder would take it for a second lost disk. */

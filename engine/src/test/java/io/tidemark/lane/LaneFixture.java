@@ -8,7 +8,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.fenced.FencedLanes;
-import io.tidemark.lane.store.Journal;
+import io.tidemark.lane.store.JournalFixture;
 import io.tidemark.testkit.world.NodeProgram;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -179,10 +179,11 @@ final class LaneFixture {
   }
 
   private NodeProgram.Receiver open(Host host) throws IOException {
+    JournalFixture store = JournalFixture.open(host, SEGMENT_BYTES);
     Lanes opened =
         new FencedLanes(
             host,
-            Journal.open(host, SEGMENT_BYTES),
+            store.journal(),
             () -> timeless.contains(host.self()) ? Micros.BEGINNING : world.nowMicros(),
             node -> !away.contains(node),
             lane -> false);
@@ -198,7 +199,7 @@ final class LaneFixture {
       @Override
       public void receive(int from, byte[] message) {
         WireReader in = new WireReader(message);
-        opened.receive(MessageTopic.values()[in.int8()], from, in);
+        store.receive(opened, MessageTopic.values()[in.int8()], from, in);
       }
 
       @Override
@@ -231,7 +232,7 @@ final class LaneFixture {
 
   private void check(int node, long[] checked, Lane lane) {
     // A holder is believed to have removed entries only once it was told to.
-    long removed = removing ? lane.seek(Micros.BEGINNING).after() : 0;
+    long removed = removing ? lane.oldest().after() : 0;
     long after = Math.max(checked[lane.id()], removed);
     if (after >= lane.committed() || believeOnlyOnceCaughtUp && !lane.caughtUp()) {
       return;

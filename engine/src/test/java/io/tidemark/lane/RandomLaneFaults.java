@@ -3,7 +3,7 @@ package io.tidemark.lane;
 import static io.tidemark.time.Micros.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.lane.store.JournalReader;
+import io.tidemark.lane.store.JournalFixture;
 import io.tidemark.testkit.world.NetworkConditions;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
@@ -52,7 +52,7 @@ final class RandomLaneFaults {
       victim.kill();
       victim.start();
       fixture.assertRecovers();
-      assertThat(JournalReader.open(victim.disk().snapshot()).damage()).isEmpty();
+      assertThat(JournalFixture.damage(victim.disk())).isEmpty();
     }
     return world.trace();
   }

@@ -19,6 +19,7 @@ import io.tidemark.lane.Frontier;
 import io.tidemark.lane.Lanes;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
+import io.tidemark.lane.store.JournalFixture;
 import io.tidemark.membership.ChangeLog;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
@@ -61,10 +62,11 @@ final class RouteFixture {
           SlowStart slowStart =
               new SlowStart(
                   host, gossip.failureDetector(), () -> sinks[host.self()].stuckAt == Micros.NEVER);
+          JournalFixture store = JournalFixture.open(host, Journal.SEGMENT_BYTES);
           Lanes lanes =
               new FencedLanes(
                   host,
-                  Journal.open(host),
+                  store.journal(),
                   () -> World.EPOCH_MICROS,
                   gossip.failureDetector(),
                   slowStart::defers);
@@ -84,7 +86,7 @@ final class RouteFixture {
               case ROUTE -> routing.streams().receive(from, in);
               case BACKPRESSURE -> routing.receiveBackpressure(from, in);
               case GOSSIP -> gossip.receive(from, in);
-              default -> lanes.receive(topic, from, in);
+              default -> store.receive(lanes, topic, from, in);
             }
           };
         });

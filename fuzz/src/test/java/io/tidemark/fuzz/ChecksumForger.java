@@ -7,8 +7,8 @@ import java.util.zip.CRC32C;
 
 /** Forges every checksum of a data folder, in place. */
 final class ChecksumForger {
-  private static final int HEADER_BYTES = 62;
-  private static final int LENGTH_AT = 50;
+  private static final int HEADER_BYTES = 46;
+  private static final int LENGTH_AT = 34;
   private static final int SEAL_BYTES = 84;
   private static final int FINALS_AT = 48;
   private static final int PAGES_AT = 64;
@@ -23,41 +23,22 @@ final class ChecksumForger {
           if (path.equals("lanes/cluster") && bytes.length >= 4) {
             file.putInt(0, crc(bytes, 4, bytes.length - 4));
           } else if (path.endsWith(".log")) {
-            repairHeaders(file, numberOf(path), 0, true);
-          } else if (path.endsWith(".sum") && bytes.length >= 4) {
-            repairSummary(file, numberOf(path));
-          } else if (path.endsWith(".idle") && bytes.length >= 8) {
-            file.putInt(
-                0,
-                crc(
-                    bytes,
-                    8,
-                    (int) Math.min(bytes.length - 8, Integer.toUnsignedLong(file.getInt(4)))));
+            repairHeaders(file, numberOf(path));
           } else if (path.endsWith(".index")) {
             repairIndex(file, files.getOrDefault(path.replace(".index", ".data"), new byte[0]));
           }
         });
   }
 
-  private static void repairSummary(ByteBuffer file, long segment) {
-    int end = (int) Math.min(file.limit(), 4 + Integer.toUnsignedLong(file.getInt(0)));
-    for (int at = 4; at + 8 + HEADER_BYTES <= end; at += 8 + HEADER_BYTES) {
-      seal(file, at + 8, segment, file.getLong(at));
-    }
-    repairHeaders(file, segment, end, false);
-  }
-
-  private static void repairHeaders(ByteBuffer file, long segment, int start, boolean withBodies) {
-    long offset = 0;
-    for (long next = start; next + HEADER_BYTES <= file.limit() && file.get((int) next) != 0; ) {
+  private static void repairHeaders(ByteBuffer file, long segment) {
+    for (long next = 0; next + HEADER_BYTES <= file.limit() && file.get((int) next) != 0; ) {
       int at = (int) next;
       long length = Integer.toUnsignedLong(file.getInt(at + LENGTH_AT));
-      if (withBodies && at + HEADER_BYTES + length <= file.limit()) {
+      if (at + HEADER_BYTES + length <= file.limit()) {
         file.putInt(at + LENGTH_AT + 4, crc(file.array(), at + HEADER_BYTES, (int) length));
       }
-      seal(file, at, segment, offset);
-      offset += HEADER_BYTES + length;
-      next += HEADER_BYTES + (withBodies ? length : 0);
+      seal(file, at, segment, at);
+      next += HEADER_BYTES + length;
     }
   }
 

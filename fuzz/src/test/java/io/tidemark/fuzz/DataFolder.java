@@ -6,6 +6,8 @@ import io.tidemark.host.Disk;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.lane.store.JournalReader;
+import io.tidemark.lane.store.SavedLane;
+import io.tidemark.lane.store.StoredEntry;
 import io.tidemark.lane.store.UnusableFolderException;
 import io.tidemark.owner.archive.ArchiveReader;
 import io.tidemark.owner.archive.DamagedException;
@@ -49,7 +51,7 @@ final class DataFolder implements FuzzTarget {
         folders.get(NODES - 1).keySet().stream()
             .filter(
                 path ->
-                    journal && path.startsWith("lanes/")
+                    journal && path.matches("(lanes/|history/lane-).*")
                         || archive && path.startsWith("finals/" + partition + "/"))
             .toList();
     this.use = use;
@@ -98,12 +100,12 @@ final class DataFolder implements FuzzTarget {
     try {
       JournalReader journal = JournalReader.open(fill(new SimulatedDisk(0), files));
       for (int lane : journal.lanes()) {
-        journal.seek(lane, SeedSamples.WINDOW);
-        JournalReader.Cursor cursor = journal.entries(lane, 0);
-        while (cursor.next() && journal.damage().size() < MAX_DAMAGE) {
-          if (cursor.entry() != null) {
-            readEntry(cursor.entry());
-          }
+        SavedLane saved = journal.lane(lane);
+        saved.seek(SeedSamples.WINDOW);
+        for (long after = saved.ranges().firstFrom(0);
+            after < saved.last() && saved.damage().size() < MAX_DAMAGE;
+            after = saved.ranges().firstFrom(after + 1)) {
+          saved.entry(after + 1).map(StoredEntry::entry).ifPresent(DataFolder::readEntry);
         }
       }
     } catch (UnusableFolderException | MalformedException declared) {

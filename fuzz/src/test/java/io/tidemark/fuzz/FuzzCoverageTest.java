@@ -41,7 +41,7 @@ class FuzzCoverageTest {
     Map<String, byte[]> forged = DataFolder.contents(world.machine(0).disk());
     ChecksumForger.repair(forged);
     assertThat(forged.keySet())
-        .anyMatch(path -> path.endsWith(".sum"))
+        .anyMatch(path -> path.endsWith(".log"))
         .anyMatch(path -> path.endsWith(".index"));
     DataFolder.contents(world.machine(0).disk())
         .forEach((path, real) -> assertThat(forged.get(path)).as(path).isEqualTo(real));

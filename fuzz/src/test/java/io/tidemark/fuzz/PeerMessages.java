@@ -52,7 +52,6 @@ final class PeerMessages implements FuzzTarget {
         new MemberChange.Join(List.of(new MemberChange.Joiner("n3", 0, Map.of("peer", "h:1"))));
     world.machine(0).host().loop().execute(() -> cluster.node(0).propose(join, outcome -> {}));
     world.machine(1).crash();
-    // Segments from before the first event have been packed.
     String oldest =
         world.machine(1).disk().paths().stream()
             .filter(path -> path.endsWith(".log"))
@@ -65,6 +64,8 @@ final class PeerMessages implements FuzzTarget {
     world.machine(1).start();
     // So light a load strains no owner, and so no holder would plead by itself.
     world.machine(0).host().network().send(2, MessageTopic.BACKPRESSURE.message().bool(true));
+    // No node has left a lane either, so one is made to ask where lane 0's terms end.
+    world.machine(0).host().network().send(2, MessageTopic.LANE_TAIL.message().raw(new byte[3]));
     // Nor has any archive a gap in so short a run, so one node is made to ask for all of another's.
     WireWriter fetch =
         MessageTopic.ARCHIVE.message().varint(FETCH).varint(0).varint(0).varint(2).int64(1);

@@ -5,7 +5,7 @@ import io.tidemark.wire.WireWriter;
 /** A message's first byte: which part of the node it is for. The order is part of the format. */
 public enum MessageTopic {
   LANE,
-  LANE_REPAIR,
+  LANE_TAIL,
   CHANGES,
   MEMBER_STEPS,
   ROUTE,

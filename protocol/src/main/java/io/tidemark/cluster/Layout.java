@@ -196,18 +196,6 @@ public final class Layout {
     return withStandIns(holders(lane), available, absent -> lane);
   }
 
-  /**
-   * Who passes messages on between a lane's holders: they themselves, and one more node. If every
-   * active node is a holder, that is a node which is leaving.
-   */
-  public int[] goBetweens(int lane) {
-    int[] holders = holders(lane);
-    int extra = standIn(holders, node -> true, lane);
-    IntStream more =
-        extra < 0 ? IntStream.of(nodes(MemberState.LEAVING)).limit(1) : IntStream.of(extra);
-    return IntStream.concat(IntStream.of(holders), more).distinct().toArray();
-  }
-
   /** A lane's usual holders, in the order in which they are asked for its entries. */
   public int[] feeders(int lane) {
     return orderFeeders(holders(lane));

@@ -9,7 +9,12 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
+import io.tidemark.history.Boundary;
+import io.tidemark.history.SeriesKind;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Tuning;
+import io.tidemark.lane.store.Journal;
 import io.tidemark.node.DiskLoss;
 import io.tidemark.node.DiskLoss.Declaration;
 import io.tidemark.node.Node;
@@ -31,8 +36,8 @@ import org.junit.jupiter.api.Test;
 class GoneDisksTest {
   private static final String KEY = "m";
 
-  /** The kind of {@code LANE_REPAIR} message that asks for entries. */
-  private static final int FETCH = 2;
+  /** The kind of {@code HISTORY} message that brings entries. */
+  private static final int EXCERPT = 3;
 
   private World world;
   private Node[] nodes;
@@ -43,9 +48,14 @@ class GoneDisksTest {
   }
 
   private void boot(int size) {
+    boot(size, Journal.SEGMENT_BYTES, SizeLimit::usual);
+  }
+
+  private void boot(int size, long segmentBytes, Tuning tuning) {
     world = new World(1, Cluster.standard(size, Settings.of(Map.of("horizon", "2s"))));
     nodes = new Node[size];
-    world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
+    world.machines().forEach(machine -> machine.setTuning(tuning));
+    world.boot(host -> (nodes[host.self()] = Node.open(host, segmentBytes))::receive);
     awaitWhole();
   }
 
@@ -91,6 +101,8 @@ class GoneDisksTest {
 
   @Test
   void olderHistoryOnTheLostDiskAloneIsNamedAndOnceGivenUpIsNeitherAwaitedNorZeros() {
+    // Small chunks that come one at a time, so that the network can lose just the old ones.
+    boot(3, 16 << 10, size -> size == SizeLimit.HISTORY_REPLY_BYTES ? 1 : size.usual());
     long old = save(0, "old", 7);
     world.runFor(150 * SECOND);
     long recent = save(0, "recent", 8);
@@ -178,7 +190,7 @@ class GoneDisksTest {
         .network()
         .drop(
             (from, to, message) ->
-                message[0] == MessageTopic.ARCHIVE.ordinal() || asksForEntryUpTo(message, number));
+                message[0] == MessageTopic.ARCHIVE.ordinal() || bringsEntryUpTo(message, number));
     for (int node : List.of(1, 2)) {
       empty(node);
       world.runFor(10 * SECOND);
@@ -195,13 +207,17 @@ class GoneDisksTest {
     world.machine(node).start();
   }
 
-  private static boolean asksForEntryUpTo(byte[] message, long number) {
+  private static boolean bringsEntryUpTo(byte[] message, long number) {
     WireReader in = new WireReader(message);
-    if (in.int8() != MessageTopic.LANE_REPAIR.ordinal() || in.natural() != FETCH) {
+    if (in.int8() != MessageTopic.HISTORY.ordinal() || in.natural() != SeriesKind.LANE.ordinal()) {
       return false;
     }
-    IntStream.range(0, 3).forEach(laneSenderAndReceiver -> in.natural());
-    return in.varint() < number;
+    in.natural(); // The lane.
+    if (in.natural() != EXCERPT) {
+      return false;
+    }
+    in.skip(2 * Long.BYTES); // The request's id, and the revision.
+    return in.count() > 0 && Boundary.read(in).position() < number;
   }
 
   private void empty(int node) {

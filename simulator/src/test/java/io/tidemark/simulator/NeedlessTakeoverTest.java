@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
+import io.tidemark.history.History;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
@@ -62,7 +63,11 @@ class NeedlessTakeoverTest {
   private NodeProgram.Receiver open(Host host, long appendPeriodMicros) throws IOException {
     Lanes lanes =
         new FencedLanes(
-            host, Journal.open(host), () -> World.EPOCH_MICROS, node -> true, lane -> false);
+            host,
+            Journal.open(host, History.open(host), Journal.SEGMENT_BYTES),
+            () -> World.EPOCH_MICROS,
+            node -> true,
+            lane -> false);
     lanes.onOpen(lane -> host.loop().every(appendPeriodMicros, () -> append(lane)));
     return (from, message) -> {
       WireReader in = new WireReader(message);

@@ -1,13 +1,14 @@
 package io.tidemark.cli.audit;
 
-import io.tidemark.host.Disk;
-import io.tidemark.lane.Lane;
+import io.tidemark.history.Boundary;
+import io.tidemark.history.Range;
+import io.tidemark.history.Ranges;
 import io.tidemark.lane.LaneEntry;
-import io.tidemark.lane.store.EntryRange;
-import io.tidemark.lane.store.EntryRanges;
+import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.QuarantinedSegments;
-import io.tidemark.lane.store.TermEnd;
+import io.tidemark.lane.store.SavedLane;
+import io.tidemark.lane.store.StoredEntry;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -76,7 +77,7 @@ public final class CommittedLane {
     name = folders.name(lane);
     open(folders.nodesWithLane(lane, findings));
     last = best == null ? 0 : best.last();
-    frontier = best == null ? Micros.BEGINNING : best.journal.frontierAt(lane, last);
+    frontier = best == null ? Micros.BEGINNING : best.saved.lastFrontier();
     if (best == null) {
       findings.damage(name, "none of the data folders holds its lane");
       return;
@@ -84,8 +85,8 @@ public final class CommittedLane {
     checkSetAside();
     passWhatKeepRemoved();
     for (FolderCopy copy : copies) {
-      Lane.Start start = copy.journal.seek(lane, fromMicros);
-      number = start.reachMicros() < fromMicros ? Math.max(number, start.after()) : number;
+      Boundary start = copy.saved.seek(fromMicros);
+      number = start.reachMicros() < fromMicros ? Math.max(number, start.position()) : number;
       checkEnd(copy);
     }
   }
@@ -109,9 +110,10 @@ public final class CommittedLane {
     number++;
     Map<FolderCopy, byte[]> versions = new LinkedHashMap<>();
     for (FolderCopy copy : copies) {
-      if (copy.moveTo(number) && copy.cursor.entry() != null && isThisEntry(copy)) {
-        versions.put(copy, copy.cursor.entry().bytes());
-      }
+      copy.saved
+          .entry(number)
+          .filter(found -> isThisEntry(copy, found))
+          .ifPresent(found -> versions.put(copy, found.entry().bytes()));
     }
     Optional<byte[]> agreed =
         versions.values().stream()
@@ -131,29 +133,29 @@ public final class CommittedLane {
   }
 
   /**
-   * For an entry that no copy gave. If it is damaged, and no node's {@code keep} has removed it,
-   * this returns false. If no folder has it, the folders are read again, since running nodes copy
-   * and delete files. The lane then goes on with what is there, and a range that is on no disk is
-   * reported as a whole.
+   * For an entry that no copy gave. If it alone is damaged, and no node's {@code keep} has removed
+   * it, this returns false. If no folder has it, the folders are read again, since running nodes
+   * copy and delete files. The lane then goes on with what is there, and a range that is on no disk
+   * is reported as a whole.
    */
   boolean skipAbsent() throws IOException {
     boolean deleted = false;
     boolean damaged = false;
     for (FolderCopy copy : copies) {
-      if (copy.moveTo(number) && copy.cursor.entry() == null) {
-        deleted |= copy.cursor.wasRemoved();
-        damaged |= !copy.cursor.wasRemoved();
+      if (copy.saved.ranges().contains(number - 1) && copy.saved.entry(number).isEmpty()) {
+        deleted |= !copy.saved.damaged().contains(number - 1);
+        damaged |= copy.saved.damaged().contains(number - 1);
       }
     }
     if (damaged && !deleted) {
       FolderCopy trimmed = Collections.max(copies, Comparator.comparingLong(FolderCopy::removed));
       if (trimmed.removed() < number) {
-        return false;
+        return skipUnreadable();
       }
       startAfterRemoved(trimmed);
       return true;
     }
-    EntryRanges before = allRanges();
+    Ranges before = allRanges();
     finish();
     open(folders.byNode().keySet());
     number--;
@@ -162,36 +164,57 @@ public final class CommittedLane {
       passWhatKeepRemoved();
     }
     if (number > absentAfter
-        || allRanges().contains(number + 1) && (deleted || !before.contains(number + 1))) {
+        || allRanges().contains(number) && (deleted || !before.contains(number))) {
       return true;
     }
-    number = Math.min(last, Math.max(number + 1, allRanges().absentUpTo(number)));
-    findings.damage(
-        name, "no data folder has " + new EntryRange(absentAfter, number) + " of its lane");
+    reportAbsent(absentAfter, allRanges());
     return true;
+  }
+
+  /** A whole file may be damaged or missing on every holder. That is reported just once. */
+  private boolean skipUnreadable() {
+    Ranges readable =
+        copies.stream()
+            .map(copy -> copy.saved.ranges().without(copy.saved.damaged()))
+            .reduce(Ranges.NONE, Ranges::with);
+    boolean areSeveral = number < last && !readable.contains(number);
+    if (areSeveral) {
+      reportAbsent(number - 1, readable);
+    }
+    return areSeveral;
+  }
+
+  /** Goes on with the next entry that is present. */
+  private void reportAbsent(long absentAfter, Ranges present) {
+    number = Math.min(last, Math.max(absentAfter + 1, present.firstFrom(absentAfter)));
+    findings.damage(
+        name,
+        "no data folder has "
+            + MissingEntries.describe(new Range(absentAfter, number))
+            + " of its lane");
   }
 
   String place() {
     return "entry " + number + " of lane " + name;
   }
 
-  /** Reports what the journals' own checksums have found. */
+  /** Reports what the chunks' own checksums have found. */
   void finish() {
-    copies.forEach(copy -> copy.journal.damage().forEach(what -> findings.damage(copy.node, what)));
+    copies.forEach(copy -> copy.saved.damage().forEach(what -> findings.damage(copy.node, what)));
   }
 
   private void open(Collection<Integer> nodes) throws IOException {
     copies = new ArrayList<>();
     for (int node : nodes) {
-      FolderCopy copy = new FolderCopy(folders.name(node), folders.disk(node).orElseThrow());
-      if (Arrays.stream(copy.journal.lanes()).anyMatch(held -> held == lane)) {
-        copies.add(copy);
+      JournalReader journal = JournalReader.open(folders.disk(node).orElseThrow());
+      if (Arrays.stream(journal.lanes()).anyMatch(held -> held == lane)) {
+        copies.add(new FolderCopy(folders.name(node), journal.lane(lane)));
       }
     }
     best =
         copies.stream()
             .max(
-                Comparator.<FolderCopy>comparingLong(copy -> copy.journal.termAt(lane, copy.last()))
+                Comparator.<FolderCopy>comparingLong(copy -> copy.saved.lastTerm())
                     .thenComparingLong(FolderCopy::last))
             .orElse(null);
   }
@@ -201,12 +224,12 @@ public final class CommittedLane {
    * together they reach the entry up to which any node has removed.
    */
   private void passWhatKeepRemoved() {
-    EntryRanges committed = new EntryRanges();
-    copies.forEach(copy -> committed.addAll(copy.committedRanges()));
+    Ranges committed =
+        copies.stream().map(FolderCopy::committedRanges).reduce(Ranges.NONE, Ranges::with);
     long removed = copies.stream().mapToLong(FolderCopy::removed).max().orElseThrow();
     FolderCopy oldest =
         copies.stream()
-            .filter(copy -> committed.unbrokenUpTo(Math.max(number, copy.removed())) >= removed)
+            .filter(copy -> committed.skip(Math.max(number, copy.removed())) >= removed)
             .min(Comparator.comparingLong(FolderCopy::removed))
             .orElseThrow();
     if (oldest.removed() > number) {
@@ -216,25 +239,24 @@ public final class CommittedLane {
 
   private void startAfterRemoved(FolderCopy copy) {
     number = copy.removed();
-    removedReachMicros = Math.max(removedReachMicros, copy.journal.reachAt(lane, number));
+    removedReachMicros = Math.max(removedReachMicros, copy.saved.removed().reachMicros());
   }
 
-  private EntryRanges allRanges() {
-    EntryRanges all = new EntryRanges();
-    copies.forEach(copy -> all.addAll(copy.ranges));
-    return all;
+  private Ranges allRanges() {
+    return copies.stream().map(copy -> copy.saved.ranges()).reduce(Ranges.NONE, Ranges::with);
   }
 
-  /** Whether the entry at the copy's cursor is the lane's, and not one that was never committed. */
-  private boolean isThisEntry(FolderCopy copy) {
-    if (copy == best || best.journal.hasTerm(lane, number, copy.cursor.term())) {
+  /** Whether a copy's entry is the lane's, and not one that was never committed. */
+  private boolean isThisEntry(FolderCopy copy, StoredEntry found) {
+    if (copy == best || best.saved.hasTerm(number, found.term())) {
       return true;
     }
-    boolean contradicts = best.journal.hasInJournal(lane, number);
-    if (contradicts && copy.cursor.isCommitted()) {
+    boolean contradicts = best.saved.knowsTermAt(number);
+    boolean isCommitted = number <= copy.committed();
+    if (contradicts && isCommitted) {
       findings.damage(copy.node, "committed " + place() + " is of another term on " + best.node);
     }
-    return !contradicts && copy.cursor.isCommitted();
+    return !contradicts && isCommitted;
   }
 
   /** Logs that were set aside do no harm only if the lane still has all that they had committed. */
@@ -244,7 +266,7 @@ public final class CommittedLane {
     }
     for (var ofNode : folders.setAside().entrySet()) {
       for (QuarantinedSegments.CommittedEntry entry : ofNode.getValue()) {
-        if (entry.lane() == lane && isLost(entry.end())) {
+        if (entry.lane() == lane && isLost(entry)) {
           findings.damage(
               folders.name(ofNode.getKey()),
               "%s was set aside with the committed entry %d of lane %s, which no readable log has"
@@ -255,15 +277,20 @@ public final class CommittedLane {
   }
 
   /** If all holders fell back, the lane has since given the same numbers to later entries. */
-  private boolean isLost(TermEnd entry) throws IOException {
+  private boolean isLost(QuarantinedSegments.CommittedEntry setAside) throws IOException {
+    long entry = setAside.end().number();
     for (FolderCopy copy : copies) {
-      if (copy.committed() >= entry.number()
-          && copy.moveTo(entry.number())
-          && copy.cursor.entry() != null) {
-        return copy.cursor.entry().frontier() != entry.frontier();
+      Optional<StoredEntry> found =
+          copy.committed() >= entry ? copy.saved.entry(entry) : Optional.empty();
+      if (found.isPresent()) {
+        return found.get().term() != setAside.end().term()
+            || setAside
+                .entry()
+                .filter(old -> !Arrays.equals(old.bytes(), found.get().entry().bytes()))
+                .isPresent();
       }
     }
-    return entry.number() > last;
+    return entry > last;
   }
 
   private void checkEnd(FolderCopy copy) {
@@ -275,46 +302,21 @@ public final class CommittedLane {
     }
   }
 
-  private final class FolderCopy {
-    final String node;
-    final JournalReader journal;
-    final EntryRanges ranges;
-    JournalReader.Cursor cursor;
-
-    FolderCopy(String node, Disk disk) throws IOException {
-      this.node = node;
-      journal = JournalReader.open(disk);
-      ranges = journal.ranges(lane);
-    }
-
+  private record FolderCopy(String node, SavedLane saved) {
     long removed() {
-      return journal.removed(lane);
+      return saved.removed().position();
     }
 
     long last() {
-      return journal.last(lane);
+      return saved.last();
     }
 
     long committed() {
-      return journal.committed(lane);
+      return saved.committed();
     }
 
-    EntryRanges committedRanges() {
-      return new EntryRanges().addAll(ranges).remove(committed(), last());
-    }
-
-    /** Puts the cursor at that entry, if the folder has it. */
-    boolean moveTo(long entry) throws IOException {
-      if (!ranges.contains(entry)) {
-        return false;
-      }
-      if (cursor != null && cursor.number() == entry) {
-        return true;
-      }
-      if (cursor == null || cursor.number() != entry - 1) {
-        cursor = journal.entries(lane, entry - 1);
-      }
-      return cursor.next();
+    Ranges committedRanges() {
+      return saved.ranges().within(0, committed());
     }
   }
 }

@@ -86,7 +86,7 @@ public final class DataFolders {
       nodesByLane = new HashMap<>();
       for (int node : byNode.keySet()) {
         JournalReader journal = JournalReader.open(disk(node).orElseThrow());
-        journal.damage().forEach(what -> findings.damage(name(node), what));
+        journal.damage().ifPresent(what -> findings.damage(name(node), what));
         if (QuarantinedSegments.exists(disk(node).orElseThrow())) {
           setAside.put(node, QuarantinedSegments.lastCommittedEntries(disk(node).orElseThrow()));
         }

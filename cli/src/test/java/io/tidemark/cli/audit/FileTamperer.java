@@ -3,6 +3,7 @@ package io.tidemark.cli.audit;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventCursor;
 import io.tidemark.event.EventWriter;
+import io.tidemark.history.History;
 import io.tidemark.host.Disk;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.PartitionSections;
@@ -10,6 +11,8 @@ import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.LaneLog;
 import io.tidemark.lane.store.SavedCluster;
+import io.tidemark.lane.store.SavedLane;
+import io.tidemark.lane.store.StoredEntry;
 import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
@@ -43,29 +46,36 @@ final class FileTamperer {
   static void rewrite(Path folder, Change change) throws IOException {
     Disk real = new FolderDisk(folder);
     JournalReader original = JournalReader.open(real);
-    World world = new World(0, original.cluster());
-    world.setClusterId(SavedCluster.read(real).orElseThrow().clusterId());
+    SavedCluster saved = SavedCluster.read(real).orElseThrow();
+    World world = new World(0, saved.cluster());
+    world.setClusterId(saved.clusterId());
     boolean[] synced = {false};
     world
-        .machine(original.node())
+        .machine(saved.node())
         .install(
             host -> {
-              Journal journal = Journal.open(host);
+              Journal journal = Journal.open(host, History.open(host), Journal.SEGMENT_BYTES);
               for (int lane : original.lanes()) {
-                for (JournalReader.Cursor entries = original.entries(lane, 0); entries.next(); ) {
-                  change.copy(entries.term(), entries.entry(), journal.log(lane));
+                SavedLane entries = original.lane(lane);
+                for (long number = 1; number <= entries.last(); number++) {
+                  StoredEntry entry = entries.entry(number).orElseThrow();
+                  change.copy(entry.term(), entry.entry(), journal.log(lane));
                 }
               }
               journal.sync(() -> synced[0] = true);
               return (from, message) -> {};
             });
-    world.machine(original.node()).start();
+    world.machine(saved.node()).start();
     world.runUntil(() -> synced[0], Micros.SECOND);
 
-    for (String name : real.list("lanes")) {
-      real.delete("lanes/" + name);
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (folder.relativize(file).toString().matches("(lanes|history/lane-\\d+)/.*")) {
+          Files.delete(file);
+        }
+      }
     }
-    export(world.machine(original.node()).disk(), folder);
+    export(world.machine(saved.node()).disk(), folder);
   }
 
   /**

@@ -17,6 +17,7 @@ import io.tidemark.testkit.world.World;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,7 +99,10 @@ class MovedHistoryTest {
     List<Path> ofThird = copiedFiles(holders[2]);
     Files.delete(ofThird.get(ofThird.size() - 1));
 
-    assertThat(audit().findings()).isEmpty();
+    assertThat(audit().findings())
+        .as("each deleted file is named, and nothing else is wrong")
+        .hasSize(3)
+        .allMatch(finding -> finding.detail().contains("history/lane-0 is damaged"));
     assertThat(audit().copies()).isEqualTo(copies);
   }
 
@@ -123,7 +127,7 @@ class MovedHistoryTest {
     bytes[bytes.length - 1] ^= 1;
     Files.write(file, bytes);
 
-    assertThat(audit().findings()).singleElement().asString().contains("damaged in history/0/");
+    assertThat(audit().findings()).singleElement().asString().contains("history/lane-0 is damaged");
   }
 
   private static void propose(MemberChange change) {
@@ -163,8 +167,13 @@ class MovedHistoryTest {
 
   /** Of lane 0, from the oldest to the newest. */
   private List<Path> copiedFiles(int node) throws IOException {
-    try (Stream<Path> files = Files.list(folder.resolve("node-" + node + "/history/0"))) {
-      return files.sorted().toList();
+    try (Stream<Path> files = Files.walk(folder.resolve("node-" + node + "/history/lane-0"))) {
+      return files
+          .filter(file -> file.toString().endsWith(".history"))
+          .sorted(
+              Comparator.comparingLong(
+                  file -> Long.parseLong(file.getFileName().toString().split("_")[0])))
+          .toList();
     }
   }
 

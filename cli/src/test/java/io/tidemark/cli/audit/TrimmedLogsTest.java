@@ -13,6 +13,7 @@ import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -70,18 +71,19 @@ class TrimmedLogsTest {
   }
 
   @Test
-  void aMissingSegmentIsNotMistakenForARemovedOne() throws IOException {
-    try (Stream<Path> files = Files.list(folder.resolve("node-1/lanes"))) {
+  void aMissingChunkIsNotMistakenForARemovedOne() throws IOException {
+    try (Stream<Path> files = Files.walk(folder.resolve("node-1/history/lane-0"))) {
       Files.delete(
           files
-              .filter(file -> file.toString().endsWith(".log"))
-              .sorted()
-              .findFirst()
+              .filter(file -> file.toString().endsWith(".history"))
+              .min(
+                  Comparator.comparingLong(
+                      file -> Long.parseLong(file.getFileName().toString().split("_")[0])))
               .orElseThrow());
     }
     assertThat(audit().findings())
         .allMatch(finding -> finding.node().equals("us-west-0"))
-        .anyMatch(finding -> finding.detail().contains("is missing"));
+        .anyMatch(finding -> finding.detail().contains("history/lane-0 is damaged or missing"));
   }
 
   @Test

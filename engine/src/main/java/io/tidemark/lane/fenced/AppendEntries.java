@@ -1,12 +1,13 @@
 package io.tidemark.lane.fenced;
 
 import io.tidemark.lane.LaneEntry;
-import io.tidemark.lane.store.TermEnd;
+import io.tidemark.lane.store.SkipPoint;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A stretch of the leader's log, perhaps empty.
@@ -14,15 +15,14 @@ import java.util.List;
  * @param synced how much of its log the leader has on its own disk, if that and the receiver's are
  *     a quorum; else 0
  * @param after the entry before the first
- * @param skipTo if the receiver may skip all up to {@code after}, where the terms up to there end;
- *     else empty
+ * @param skipTo present if the receiver may skip all up to {@code after}
  */
 record AppendEntries(
     long term,
     long committed,
     long synced,
     LogPosition after,
-    List<TermEnd> skipTo,
+    Optional<SkipPoint> skipTo,
     long[] terms,
     List<LaneEntry> entries) {
   static AppendEntries read(WireReader in) {
@@ -30,9 +30,8 @@ record AppendEntries(
     long committed = LogPosition.natural(in);
     long synced = LogPosition.natural(in);
     LogPosition after = LogPosition.read(in);
-    List<TermEnd> skipTo = in.list(TermEnd::read);
-    if (skipTo.stream().anyMatch(end -> end.number() > after.number())
-        || !skipTo.isEmpty() && skipTo.get(skipTo.size() - 1).number() != after.number()) {
+    Optional<SkipPoint> skipTo = in.bool() ? Optional.of(SkipPoint.read(in)) : Optional.empty();
+    if (skipTo.filter(point -> point.number() != after.number()).isPresent()) {
       throw new MalformedException("A skip does not end at entry " + after.number() + ".");
     }
     long[] terms = new long[in.count()];
@@ -46,7 +45,8 @@ record AppendEntries(
 
   WireWriter writeTo(WireWriter out) {
     after.writeTo(Terms.write(out, term).varint(committed).varint(synced));
-    out.list(skipTo, (to, end) -> end.writeTo(to));
+    out.bool(skipTo.isPresent());
+    skipTo.ifPresent(point -> point.writeTo(out));
     out.varint(terms.length);
     for (int i = 0; i < terms.length; i++) {
       Terms.write(out, terms[i]).bytes(entries.get(i).bytes());

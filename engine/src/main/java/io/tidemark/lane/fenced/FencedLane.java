@@ -225,8 +225,18 @@ final class FencedLane implements Lane {
   }
 
   @Override
-  public Start seek(long timeMicros) {
-    return log.seek(timeMicros);
+  public Start oldest() {
+    return log.oldest();
+  }
+
+  @Override
+  public Start newest() {
+    return new Start(committed(), log.frontierAt(committed()), log.reachAt(committed()), true);
+  }
+
+  @Override
+  public void seek(long timeMicros, Consumer<Start> done) {
+    log.seek(timeMicros, done);
   }
 
   /** Whether the lane needs this node: it votes, or may yet turn out to, or is its home. */

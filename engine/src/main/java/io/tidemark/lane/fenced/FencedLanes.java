@@ -89,7 +89,7 @@ public final class FencedLanes implements Lanes {
       // Whatever it took would pile up in memory. Being deaf, it stops leading, and counts as away.
       return;
     }
-    if (topic == MessageTopic.LANE_REPAIR) {
+    if (topic == MessageTopic.LANE_TAIL) {
       store.receive(from, message);
       return;
     }

@@ -5,11 +5,12 @@ import io.tidemark.host.Timing;
 import io.tidemark.host.Tuning;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.store.LaneLog;
-import io.tidemark.lane.store.TermEnd;
+import io.tidemark.lane.store.SkipPoint;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Streams the leader's log to one follower, without waiting for answers, up to a window of bytes.
@@ -35,10 +36,8 @@ final class FollowerReplicator {
   private long sent;
   private long sentAtMicros;
 
-  /** The committed entry that the follower is to skip to, or -1; and where terms end before it. */
-  private long skipAt = -1;
-
-  private List<TermEnd> skipTo = List.of();
+  /** The committed entry that the follower was last told to skip to. */
+  private Optional<SkipPoint> skipTo = Optional.empty();
 
   private long rewoundAtMicros;
   private boolean reading;
@@ -175,9 +174,8 @@ final class FollowerReplicator {
 
   /** The follower starts from the present, and its store fetches the older entries by itself. */
   private void skip() {
-    skipTo = log.termEnds(sent);
+    skipTo = Optional.of(log.skipPoint());
     sent = log.committed();
-    skipAt = sent;
   }
 
   private void send(List<LaneEntry> entries) {
@@ -194,7 +192,7 @@ final class FollowerReplicator {
             log.committed(),
             isQuorumWithLeader() ? replica.saved().matched() : 0,
             new LogPosition(log.termAt(after), after),
-            after == skipAt ? skipTo : List.of(),
+            skipTo.filter(point -> point.number() == after),
             terms,
             entries);
     sent = after + entries.size();

@@ -55,6 +55,7 @@ final class LaneReplica {
         log.state().length == 0
             ? LaneMembership.NONE
             : LaneMembership.read(new WireReader(log.state()));
+    log.setTimesForced(membership.configuration().loss().count());
     saved = state();
   }
 
@@ -86,6 +87,7 @@ final class LaneReplica {
 
   void save(LaneMembership newer) {
     membership = newer;
+    log.setTimesForced(newer.configuration().loss().count());
     log.saveState(newer.writeTo(new WireWriter()).toBytes());
     save();
   }
@@ -139,13 +141,13 @@ final class LaneReplica {
 
   /** As a follower, from the leader of the current term. */
   void accept(AppendEntries append) {
-    // While this node was no holder, keep may have taken the entries that it had not committed.
-    matched = Math.min(matched, log.last());
+    // While this node was no holder, its store may have committed or dropped its last entries.
+    matched = Math.max(Math.min(matched, log.last()), log.committed());
     LogPosition after = append.after();
     boolean fits = after.number() <= matched || has(after.number(), after.term());
-    if (!fits && !append.skipTo().isEmpty()) {
+    if (!fits && append.skipTo().isPresent()) {
       log.committed(matched);
-      log.skipTo(append.skipTo());
+      log.skipTo(append.skipTo().get());
       fits = true;
     }
     gap = !fits;

@@ -17,7 +17,7 @@ import java.util.TreeSet;
  */
 final class FolderFormat {
   private static final String PREFIX = "format-";
-  private static final String PATH = JournalFolder.NAME + "/" + PREFIX + Disk.FORMAT_VERSION;
+  private static final String PATH = JournalSegment.FOLDER + "/" + PREFIX + Disk.FORMAT_VERSION;
 
   private FolderFormat() {}
 
@@ -28,7 +28,7 @@ final class FolderFormat {
    * @throws UnusableFolderException for any other folder
    */
   static void require(Disk disk, Optional<Integer> saved) throws IOException {
-    List<String> names = disk.list(JournalFolder.NAME);
+    List<String> names = disk.list(JournalSegment.FOLDER);
     Set<String> versions = new TreeSet<>();
     saved.ifPresent(version -> versions.add(version.toString()));
     names.stream()
@@ -54,18 +54,13 @@ final class FolderFormat {
    * @throws UnusableFolderException if there are logs, and no record in them can be read
    */
   static void requireReadableLogs(Disk disk) throws IOException {
-    JournalReplay replay = new JournalReplay(disk);
-    if (!replay.lanes().isEmpty()) {
-      return;
-    }
-    boolean hasLogs = replay.tailScan().damaged();
-    for (long number :
-        JournalFolder.numbers(disk.list(JournalFolder.NAME), JournalFolder.SEGMENT)) {
+    boolean hasLogs = false;
+    for (long number : JournalSegment.list(disk)) {
       try (JournalSegment segment = new JournalSegment(disk, number)) {
-        if (JournalSegment.findHeader(segment.file(), number, 0, header -> true)) {
+        if (segment.findHeader(0, header -> true)) {
           return;
         }
-        hasLogs |= segment.file().sizeBytes() > 0;
+        hasLogs |= !segment.isEmpty();
       }
     }
     if (hasLogs) {

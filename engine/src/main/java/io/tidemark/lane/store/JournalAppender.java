@@ -14,56 +14,45 @@ import java.util.List;
  * next collects meanwhile, so batches grow when the disk is busy.
  */
 final class JournalAppender {
-  static final byte[] NO_BODY = new byte[0];
-
-  /** A segment is closed when it has reached either. */
-  record Limits(long bytes, int records) {}
-
   private record Waiter(long records, Runnable done) {}
 
   private final Host host;
-  private final Limits limits;
   private final Worker writing;
   private final Worker maintenance;
   private final SegmentWriter writer;
   private final Runnable onBatch;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
-  private List<RecordHeader> headers;
-  private List<byte[]> bodies = new ArrayList<>();
+  private List<JournalRecord> batch = new ArrayList<>();
   private long segment;
   private long end;
-  private long batchStart;
+  private long recordsInSegment;
   private long added;
   private long synced;
   private long addedBytes;
   private long syncedBytes;
-  private boolean busy;
+  private int holds;
+  private boolean flushing;
   private boolean nextExists;
 
-  JournalAppender(
-      Host host, JournalReplay replay, Limits limits, Worker maintenance, Runnable onBatch) {
+  JournalAppender(Host host, JournalReplay replay, Worker maintenance, Runnable onBatch) {
     this.host = host;
-    this.limits = limits;
     this.maintenance = maintenance;
     this.onBatch = onBatch;
     writing = host.worker("journal", host.loop());
     writer = new SegmentWriter(host.disk(), host.tuning().get(SizeLimit.JOURNAL_WRITE_BYTES));
-    segment = replay.tail();
-    headers = new ArrayList<>(replay.tailScan().headers());
-    end = replay.tailScan().end();
-    batchStart = end;
+    segment = replay.segment();
+    end = replay.scan().end();
+    recordsInSegment = replay.scan().records().size();
+    if (segment > 1 && !replay.scan().hasCheckpoint()) {
+      // The rest of its checkpoint has been set aside, and must not be missed again.
+      endCheckpoint();
+    }
     createNext();
   }
 
-  RecordHeader add(
-      RecordHeader.Type type,
-      int lane,
-      long number,
-      long term,
-      long frontier,
-      long reachMicros,
-      long committed,
-      byte[] body) {
+  JournalRecord add(
+      RecordHeader.Type type, int lane, long number, long term, long committed, byte[] body) {
+    long batchStart = batch.isEmpty() ? end : batch.get(0).header().offset();
     RecordHeader header =
         new RecordHeader(
             segment,
@@ -72,49 +61,75 @@ final class JournalAppender {
             lane,
             number,
             term,
-            frontier,
-            reachMicros,
             committed,
             Math.toIntExact(end - batchStart),
             body.length,
             Checksums.of(body, 0, body.length));
-    headers.add(header);
-    bodies.add(body);
+    JournalRecord record = new JournalRecord(header, body);
+    batch.add(record);
+    addedBytes += header.end() - end;
     end = header.end();
+    recordsInSegment++;
     added++;
-    addedBytes += header.end() - header.offset();
-    return header;
+    return record;
   }
 
   void sync(Runnable done) {
     waiters.add(new Waiter(added, done));
-    if (!busy) {
-      busy = true;
-      host.loop().execute(this::flush);
-    }
+    flushSoon();
   }
 
-  /** The segment that takes new records. */
-  long segment() {
-    return segment;
+  /** Writes nothing more until the task that this returns has been run. */
+  Runnable hold() {
+    holds++;
+    return () -> {
+      holds--;
+      flushSoon();
+    };
   }
 
-  /** A copy of that segment's headers so far. */
-  List<RecordHeader> headers() {
-    return List.copyOf(headers);
+  boolean canStartSegment() {
+    return nextExists;
   }
 
-  /** Records added since the start; {@link #synced} counts those of them that are on the disk. */
+  /**
+   * Goes on in the next segment, and deletes this one once the checkpoint is synced. Records that
+   * have not been written yet are dropped, since the checkpoint has their effect.
+   *
+   * @param restate adds the records of the checkpoint
+   */
+  void startSegment(Runnable restate) {
+    addedBytes -= batch.isEmpty() ? 0 : end - batch.get(0).header().offset();
+    batch.clear();
+    segment++;
+    end = 0;
+    nextExists = false;
+    restate.run();
+    endCheckpoint();
+    recordsInSegment = 0;
+    sync(this::deleteEarlier);
+  }
+
+  long segmentBytes() {
+    return end;
+  }
+
+  long recordsInSegment() {
+    return recordsInSegment;
+  }
+
+  /** Records added since the start. */
   long added() {
     return added;
   }
 
-  long synced() {
-    return synced;
+  boolean isSynced() {
+    return synced == added;
   }
 
-  boolean busy() {
-    return busy;
+  /** Whether somebody waits for the disk. */
+  boolean isBusy() {
+    return !waiters.isEmpty();
   }
 
   long unwrittenBytes() {
@@ -125,38 +140,38 @@ final class JournalAppender {
     return syncedBytes;
   }
 
+  private void endCheckpoint() {
+    add(RecordHeader.Type.CHECKPOINT, 0, 0, 0, 0, JournalRecord.NO_BODY);
+  }
+
+  private void flushSoon() {
+    if (!flushing && !waiters.isEmpty()) {
+      flushing = true;
+      host.loop().execute(this::flush);
+    }
+  }
+
   private void flush() {
-    if (bodies.isEmpty()) {
+    if (holds > 0) {
+      flushing = false;
+      return;
+    }
+    if (batch.isEmpty()) {
       release();
       return;
     }
-    boolean closes = nextExists && (end >= limits.bytes() || headers.size() >= limits.records());
-    if (closes) {
-      add(RecordHeader.Type.END, -1, 0, 0, 0, 0, 0, NO_BODY);
-    }
-    List<RecordHeader> all = headers;
-    List<RecordHeader> batch = List.copyOf(all.subList(all.size() - bodies.size(), all.size()));
-    List<byte[]> batchBodies = bodies;
-    long bytes = end - batchStart;
-    if (closes) {
-      segment++;
-      headers = new ArrayList<>();
-      end = 0;
-      nextExists = false;
-    }
-    bodies = new ArrayList<>();
-    batchStart = end;
+    List<JournalRecord> records = batch;
+    long upTo = added;
+    long upToBytes = addedBytes;
+    batch = new ArrayList<>();
     writing.submit(
         () -> {
-          writer.write(batch, batchBodies);
+          writer.write(records);
           return null;
         },
         nothing -> {
-          synced += batch.size();
-          syncedBytes += bytes;
-          if (closes) {
-            summarize(all);
-          }
+          synced = upTo;
+          syncedBytes = upToBytes;
           onBatch.run();
           release();
         });
@@ -167,17 +182,16 @@ final class JournalAppender {
     for (int left = waiters.size(); left > 0 && waiters.peek().records() <= synced; left--) {
       waiters.poll().done().run();
     }
-    busy = !waiters.isEmpty();
-    if (busy) {
-      host.loop().execute(this::flush);
-    }
+    flushing = false;
+    flushSoon();
   }
 
-  /** If the summary can't be written now, the scrub or the next start writes it. */
-  private void summarize(List<RecordHeader> closed) {
+  /** What can't be deleted now goes with the next checkpoint, or at the next start. */
+  private void deleteEarlier() {
+    long first = segment;
     maintenance.attempt(
         () -> {
-          SegmentSummary.write(host.disk(), closed.get(0).segment(), closed);
+          JournalSegment.deleteBefore(host.disk(), first);
           return null;
         },
         nothing -> createNext(),
@@ -186,7 +200,7 @@ final class JournalAppender {
 
   /** Creating a file syncs its folder, which no receipt should wait for. */
   private void createNext() {
-    String path = JournalFolder.segment(segment + 1);
+    String path = JournalSegment.path(segment + 1);
     maintenance.attempt(
         () -> {
           host.disk().open(path).close();

@@ -1,157 +1,188 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.history.Boundary;
+import io.tidemark.history.Catalog;
+import io.tidemark.history.Coverage;
+import io.tidemark.history.Ranges;
+import io.tidemark.history.SeriesKind;
+import io.tidemark.history.Span;
 import io.tidemark.host.Host;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Worker;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.WireWriter;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
-/** One lane's view of the journal. Every change is a record, applied just as a replay would. */
+/**
+ * One lane's copy: its newest entries in memory, and the older ones in its chunks. Every change is
+ * a record in the journal, applied just as a replay would.
+ */
 final class JournalLog implements LaneLog {
-  /** What all of a journal's lanes have in common. */
+  /** What an entry in memory takes beside its bytes. */
+  private static final int ENTRY_OVERHEAD_BYTES = 96;
+
+  /**
+   * What all of a journal's lanes have in common.
+   *
+   * @param cacheBytes how much memory each lane that is held may use for entries that are written
+   */
   record Shared(
       Host host,
-      HistoryFiles files,
       JournalAppender appender,
-      EntryCache cache,
+      Worker chunkWriting,
+      long chunkBytes,
       ReadBatcher reading,
-      ColdReader cold,
-      Consumer<RecordHeader> onDamage,
-      LongConsumer onHeadersLost,
+      LongSupplier cacheBytes,
       BooleanSupplier stalled,
       List<QuarantinedSegments.CommittedEntry> setAside,
       IntFunction<List<MissingEntries>> lost) {}
 
-  private static final int MAX_TERM_ENDS = 128;
-
   private final int lane;
-  private final LaneCopy copy;
-  private final LaneIndex index;
+  private final LaneState state;
+  private final Catalog catalog;
   private final Shared shared;
+  private final ChunkWriter chunks;
+  private Optional<int[]> holders = Optional.empty();
+  private int timesForced;
+  private int timesForcedInChunks;
   private long savedMark;
-  private int[] holders;
 
-  JournalLog(int lane, LaneCopy copy, Shared shared) {
+  JournalLog(int lane, LaneState state, Catalog catalog, Shared shared) {
     this.lane = lane;
-    this.copy = copy;
-    index = copy.index;
+    this.state = state;
+    this.catalog = catalog;
     this.shared = shared;
-    savedMark = index.committed();
+    chunks =
+        new ChunkWriter(catalog, state, shared.chunkWriting(), shared.chunkBytes(), this::trim);
+    savedMark = state.committed();
+  }
+
+  /**
+   * Makes the log and the chunks agree after a start. It blocks. The chunks are behind if their
+   * last writes were lost. They are ahead if the journal's were, or if it was damaged. They must
+   * not stay ahead, since the lane might then give their numbers to other entries.
+   */
+  void recover() throws IOException {
+    long end = catalog.coverage().end().position();
+    Chunks.lastReadable(catalog, committed(), end).ifPresent(this::adopt);
+    if (end > committed()) {
+      chunks.truncateToLog(shared.appender().hold());
+    }
+    chunks.flush();
+  }
+
+  /** Goes on from an entry that the chunks have, unless the log has committed it already. */
+  private void adopt(SkipPoint last) {
+    skipTo(last);
+    if (termAt(committed()) > term()) {
+      vote(termAt(committed()), votedFor());
+    }
   }
 
   @Override
   public long removed() {
-    return index.removed();
+    return Math.min(coverage().removed().position(), committed());
   }
 
   @Override
   public long base() {
-    return index.unbrokenAfter();
+    long lastGap = coverage().gaps().within(0, committed()).end();
+    return Math.max(Math.max(removed(), lastGap), state.termsKnownFrom());
   }
 
   @Override
   public boolean has(long number) {
-    return copy.has(number);
+    long inChunksUpTo = Math.max(chunks.written().position(), state.start().position());
+    return number > inChunksUpTo
+        ? number <= last()
+        : coverage().has(number - 1) && !chunks.isTruncating();
   }
 
   @Override
   public long last() {
-    return index.last();
+    return state.last();
   }
 
   @Override
   public long termAt(long number) {
-    return floor(number).term();
+    if (number < state.termsKnownFrom() || number > last()) {
+      throw new IllegalArgumentException(
+          "Lane %d knows the terms of entries %d to %d, not of %d."
+              .formatted(lane, state.termsKnownFrom(), last(), number));
+    }
+    return state.termAt(number);
   }
 
   @Override
   public long frontierAt(long number) {
-    return floor(number).frontier();
+    return state.boundaryAt(number).frontierMicros();
   }
 
   @Override
   public long reachAt(long number) {
-    return floor(number).reachMicros();
+    return state.boundaryAt(number).reachMicros();
   }
 
   @Override
   public void append(long term, LaneEntry entry) {
-    RecordHeader header =
-        record(
-            RecordHeader.Type.ENTRY,
-            last() + 1,
-            term,
-            entry.frontier(),
-            entry.reachMicros(),
-            entry.bytes());
-    shared.cache().put(header, entry, shared.appender().added());
+    record(RecordHeader.Type.ENTRY, last() + 1, term, entry.bytes());
   }
 
   @Override
   public void truncateAfter(long number) {
     if (number < committed()) {
-      copy.files().stream()
-          .filter(file -> file.last().number() > number)
-          .toList()
-          .forEach(shared.files()::delete);
-    }
-    if (number < last()) {
-      EntryRange gap = index.skipped().newestWithin(new EntryRange(0, number));
-      // The entry that a copy skipped to is in the gap too, but its header is known.
-      boolean inGap = gap != null && gap.upTo() == number && index.floor(number).number() < number;
-      recordAt(RecordHeader.Type.TRUNCATE, inGap ? gap.after() : Math.max(number, removed()));
+      // If the journal were written first, a start would take the lost entries from the chunks.
+      Runnable resume = shared.appender().hold();
+      chunks.truncateAfter(
+          number,
+          left -> {
+            left.ifPresent(this::adopt);
+            resume.run();
+          });
+      recordSkip(new SkipPoint(SeriesKind.LANE.origin(), List.of()));
+    } else if (number < last()) {
+      record(RecordHeader.Type.TRUNCATE, number, 0, JournalRecord.NO_BODY);
     }
   }
 
+  /** The follower is about to copy all up to that entry, so none of it may wait in memory. */
   @Override
-  public List<TermEnd> termEnds(long after) {
-    List<TermEnd> ends = new ArrayList<>();
-    for (long number = after; number < committed(); ) {
-      long term = index.ceiling(Math.max(number + 1, removed())).term();
-      RecordHeader end =
-          index.lastWhere(entry -> entry.term() <= term && entry.number() <= committed());
-      boolean isLast = end.term() == termAt(committed());
-      number = isLast ? committed() : end.number();
-      ends.add(new TermEnd(number, end.term(), end.frontier(), end.reachMicros()));
-    }
-    // The oldest tell the follower about its own entries, and the newest about other followers'.
-    if (ends.size() > MAX_TERM_ENDS) {
-      ends.subList(MAX_TERM_ENDS / 2, ends.size() - MAX_TERM_ENDS / 2).clear();
-    }
-    return ends;
+  public SkipPoint skipPoint() {
+    chunks.flush();
+    return new SkipPoint(chunks.committedBoundary(), termEnds());
   }
 
   @Override
-  public void skipTo(List<TermEnd> ends) {
-    for (TermEnd end : ends) {
-      RecordHeader own =
-          index.lastWhere(entry -> entry.term() <= end.term() && entry.number() <= end.number());
-      if (own.term() == end.term()) {
-        committed(own.number());
-      }
-      if (end.number() > committed()) {
-        // Also when there is nothing to drop: it tells a replay where the gap starts.
-        recordAt(RecordHeader.Type.TRUNCATE, committed());
-        record(
-            RecordHeader.Type.SKIP,
-            end.number(),
-            end.term(),
-            end.frontier(),
-            end.reachMicros(),
-            JournalAppender.NO_BODY);
-      }
+  public void skipTo(SkipPoint point) {
+    commitBy(point.terms());
+    if (point.number() > committed()) {
+      // Also when there is nothing to drop: it tells a replay where the gap starts.
+      record(RecordHeader.Type.TRUNCATE, committed(), 0, JournalRecord.NO_BODY);
+      recordSkip(state.withOwnTerms(point));
+      chunks.flush();
     }
+  }
+
+  List<TermEnd> termEnds() {
+    return state.termEnds(committed());
+  }
+
+  /** Commits those of this copy's entries that another copy's terms show to be committed. */
+  void commitBy(List<TermEnd> ends) {
+    committed(state.lastCommittedBy(ends));
   }
 
   @Override
@@ -164,115 +195,117 @@ final class JournalLog implements LaneLog {
 
   @Override
   public byte[] state() {
-    return index.state();
+    return state.membership();
   }
 
   @Override
-  public void saveState(byte[] state) {
-    SavedLaneState.cut(
-        state,
-        (length, offset, firstHalf, secondHalf) ->
-            record(
-                RecordHeader.Type.STATE,
-                length,
-                offset,
-                firstHalf,
-                secondHalf,
-                JournalAppender.NO_BODY));
+  public void saveState(byte[] membership) {
+    record(RecordHeader.Type.MEMBERSHIP, 0, 0, membership.clone());
   }
 
   @Override
   public void heldBy(int[] nodes) {
-    holders = nodes.clone();
+    holders = Optional.of(nodes.clone());
+  }
+
+  @Override
+  public void setTimesForced(int count) {
+    timesForced = count;
+  }
+
+  /** Until the chunks have dropped what was lost, they count as a copy from before the loss. */
+  int timesForced() {
+    if (!chunks.isTruncating()) {
+      timesForcedInChunks = timesForced;
+    }
+    return timesForcedInChunks;
   }
 
   @Override
   public long term() {
-    return index.term();
+    return state.term();
   }
 
   @Override
   public int votedFor() {
-    return index.votedFor();
+    return state.votedFor();
   }
 
   @Override
   public void vote(long term, int votedFor) {
-    record(RecordHeader.Type.VOTE, votedFor, term, 0, 0, JournalAppender.NO_BODY);
+    record(RecordHeader.Type.VOTE, votedFor, term, JournalRecord.NO_BODY);
   }
 
   @Override
   public long committed() {
-    return index.committed();
+    return state.committed();
   }
 
   @Override
   public void committed(long number) {
-    index.commit(number);
+    state.commit(number);
+    flushIfLarge();
   }
 
   @Override
   public void read(long after, long upTo, int maxBytes, Consumer<List<LaneEntry>> done) {
-    if (index.has(after + 1)) {
-      readFromJournal(after, upTo, maxBytes, done);
-    } else {
-      readStored(
-          after,
-          upTo,
-          maxBytes,
-          entries -> done.accept(entries.stream().map(StoredEntry::entry).toList()));
-    }
-  }
-
-  /** As {@link #read}, with each entry's term. */
-  void readStored(long after, long upTo, int maxBytes, Consumer<List<StoredEntry>> done) {
-    if (index.has(after + 1)) {
-      long end = Math.max(after + 1, Math.min(upTo, index.unbrokenUpTo(after)));
-      long endTerm = termAt(end);
-      readFromJournal(
-          after,
-          upTo,
-          maxBytes,
-          // The tail may be replaced during the read. If the last entry is the same, all are.
-          entries ->
-              done.accept(index.hasTerm(end, endTerm) ? withTerms(after, entries) : List.of()));
-    } else if (after < upTo && copy.has(after + 1) && !shared.stalled().getAsBoolean()) {
+    long inMemoryAfter = state.start().position();
+    if (after >= inMemoryAfter) {
+      List<LaneEntry> entries = new ArrayList<>();
+      long bytes = 0;
+      for (long next = after + 1; next <= Math.min(upTo, last()) && bytes <= maxBytes; next++) {
+        entries.add(state.entry(next).entry());
+        bytes += state.entry(next).sizeBytes();
+      }
+      done.accept(entries);
+    } else if (after < upTo && has(after + 1) && !shared.stalled().getAsBoolean()) {
       shared
-          .files()
-          .read(copy.fileWith(after + 1), after, Math.min(upTo, committed()), maxBytes, done);
+          .reading()
+          .read(
+              maxBytes,
+              () -> Chunks.read(catalog, after, Math.min(upTo, inMemoryAfter), maxBytes),
+              entries -> done.accept(entries.stream().map(StoredEntry::entry).toList()),
+              () -> done.accept(List.of()));
     } else {
       done.accept(List.of());
-    }
-  }
-
-  /** Some may have been removed while they were read. */
-  private List<StoredEntry> withTerms(long after, List<LaneEntry> entries) {
-    return IntStream.range(0, entries.size())
-        .takeWhile(i -> index.has(after + 1 + i))
-        .mapToObj(i -> new StoredEntry(termAt(after + 1 + i), entries.get(i)))
-        .toList();
-  }
-
-  private void readFromJournal(
-      long after, long upTo, int maxBytes, Consumer<List<LaneEntry>> done) {
-    long end = Math.min(upTo, index.unbrokenUpTo(after));
-    if (after >= end) {
-      done.accept(List.of());
-      return;
-    }
-    EntryCache cache = shared.cache();
-    List<RecordHeader> cached =
-        ColdReader.listed(index, after, end, maxBytes, h -> cache.get(h) != null);
-    if (cached.isEmpty() && !shared.stalled().getAsBoolean()) {
-      readFromDisk(after, end, maxBytes, done);
-    } else {
-      done.accept(cached.stream().map(cache::get).toList());
     }
   }
 
   @Override
-  public Lane.Start seek(long timeMicros) {
-    return copy.seek(timeMicros, EntryRanges.of(lost()));
+  public Lane.Start oldest() {
+    return startAt(coverage().removed());
+  }
+
+  @Override
+  public void seek(long timeMicros, Consumer<Lane.Start> done) {
+    Boundary inMemory = state.lastBoundaryBefore(timeMicros);
+    // Another copy knows better than one that can't look.
+    Runnable failed =
+        () -> done.accept(new Lane.Start(0, Micros.BEGINNING, Micros.BEGINNING, false));
+    if (inMemory.position() <= removed()) {
+      done.accept(oldest());
+    } else if (inMemory.reachMicros() < timeMicros) {
+      done.accept(startAt(inMemory));
+    } else if (shared.stalled().getAsBoolean()) {
+      failed.run();
+    } else {
+      shared
+          .reading()
+          .read(
+              0,
+              () -> Chunks.seek(catalog, timeMicros),
+              found -> found.map(this::startAt).ifPresentOrElse(done, failed),
+              failed);
+    }
+  }
+
+  private Lane.Start startAt(Boundary boundary) {
+    Ranges later = gaps().within(boundary.position(), committed());
+    return new Lane.Start(
+        boundary.position(),
+        boundary.frontierMicros(),
+        boundary.reachMicros(),
+        later.isEmpty() || later.without(MissingEntries.ranges(lost())).isEmpty());
   }
 
   @Override
@@ -280,83 +313,77 @@ final class JournalLog implements LaneLog {
     return shared.lost().apply(lane);
   }
 
-  LaneCopy copy() {
-    return copy;
+  /** The committed entries that were skipped or lost here, and not copied or removed since. */
+  Ranges gaps() {
+    Coverage coverage = coverage();
+    return coverage
+        .gaps()
+        .with(coverage.end().position(), state.start().position())
+        .within(0, committed());
+  }
+
+  /** As {@link LaneStore#missingEntries}. */
+  Ranges missing() {
+    return gaps().with(catalog.damaged().within(removed(), committed()));
+  }
+
+  /** The entries in that range, with the narrowest times that are known here for their events. */
+  MissingEntries withTimes(long after, long upTo) {
+    Coverage coverage = coverage();
+    Boundary from = coverage.end().position() <= after ? coverage.end() : coverage.removed();
+    Boundary until = state.boundaryAt(Math.max(upTo, state.start().position()));
+    for (Span gap : coverage.gapSpans()) {
+      from = gap.start().position() <= after && after < gap.end().position() ? gap.start() : from;
+      until = gap.start().position() < upTo && upTo <= gap.end().position() ? gap.end() : until;
+    }
+    return new MissingEntries(after, upTo, from.frontierMicros(), until.reachMicros());
   }
 
   /** The nodes that hold the lane now. */
   int[] holders() {
     Layout layout = shared.host().layout();
-    return holders != null
-        ? holders
-        : lane < layout.cluster().size() ? layout.holders(lane) : new int[0];
+    return holders.orElseGet(
+        () -> lane < layout.cluster().size() ? layout.holders(lane) : new int[0]);
   }
 
   boolean isHeldHere() {
-    return CopyPolicy.contains(holders(), shared.host().self());
+    return IntStream.of(holders()).anyMatch(node -> node == shared.host().self());
   }
 
-  /** Puts sound bodies in the place of damaged ones, and calls back with whether it could. */
-  void rewrite(Map<RecordHeader, byte[]> bodies, Consumer<Boolean> done) {
-    shared
-        .reading()
-        .attempt(
-            () -> {
-              JournalSegment.rewriteAll(shared.host().disk(), bodies);
-              return true;
-            },
-            done,
-            error -> done.accept(false));
+  boolean isWritten() {
+    return state.isWritten();
   }
 
-  /** Applies {@code keep} to gaps and copied files, which need not wait for a whole segment. */
-  void expire(long timeMicros) {
-    // Nobody will tell a former holder what became of these, and they would pin their segment.
-    if (last() > committed()
-        && EntryBoundary.of(floor(last())).isBefore(timeMicros)
-        && !isHeldHere()) {
-      truncateAfter(committed());
+  ChunkWriter chunks() {
+    return chunks;
+  }
+
+  Catalog catalog() {
+    return catalog;
+  }
+
+  /** Forgets the oldest entries that the chunks have, as far as memory is short. */
+  void trim() {
+    long upTo = state.start().position();
+    long excess =
+        state.entryBytes()
+            + (last() - upTo) * ENTRY_OVERHEAD_BYTES
+            - (isHeldHere() ? shared.cacheBytes().getAsLong() : 0);
+    while (excess > 0 && upTo < Math.min(chunks.written().position(), committed())) {
+      excess -= state.entry(++upTo).sizeBytes() + ENTRY_OVERHEAD_BYTES;
     }
-    removeUpTo(copy.lastBoundaryBefore(timeMicros));
+    state.evictUpTo(upTo);
+    flushIfLarge();
   }
 
-  /**
-   * Makes a gap of the removed entries, unless all are before {@code timeMicros}. Their times are
-   * no longer known, so the gap starts with the lane, and {@code keep} then cuts it to size.
-   */
-  void undoRemovalUnlessBefore(long timeMicros) {
-    if (removed() > 0 && !copy.removed().isBefore(timeMicros)) {
-      record(
-          RecordHeader.Type.REMOVE,
-          0,
-          0,
-          Micros.BEGINNING,
-          Micros.BEGINNING,
-          JournalAppender.NO_BODY);
-    }
+  private void flushIfLarge() {
+    int writeBytes = shared.host().tuning().get(SizeLimit.JOURNAL_WRITE_BYTES);
+    int unwrittenBytes = shared.host().tuning().get(SizeLimit.UNWRITTEN_BYTES);
+    chunks.flushBeyond(
+        Math.min(Math.min(writeBytes, unwrittenBytes / 4), shared.cacheBytes().getAsLong()));
   }
 
-  /** Gives up a committed entry, which may be in a gap, and all before it. */
-  void removeUpTo(EntryBoundary entry) {
-    if (entry.number() > removed()) {
-      // In a gap, the term is that of the next term's end.
-      long term =
-          index.has(entry.number()) ? termAt(entry.number()) : index.ceiling(entry.number()).term();
-      record(
-          RecordHeader.Type.REMOVE,
-          entry.number(),
-          term,
-          entry.frontier(),
-          entry.reachMicros(),
-          JournalAppender.NO_BODY);
-    }
-    copy.files().stream()
-        .takeWhile(file -> file.last().number() <= removed())
-        .toList()
-        .forEach(shared.files()::delete);
-  }
-
-  /** The committed mark rides on every record. This is for a lane that has gone quiet. */
+  /** The committed number rides on every record. This is for a lane that has gone quiet. */
   void saveMark() {
     if (savedMark != committed()) {
       writeMark();
@@ -364,74 +391,53 @@ final class JournalLog implements LaneLog {
   }
 
   void writeMark() {
-    recordAt(RecordHeader.Type.MARK, last());
+    record(RecordHeader.Type.MARK, 0, 0, JournalRecord.NO_BODY);
   }
 
-  /** The oldest segment with an entry that must outlast {@code timeMicros}. */
-  long neededFrom(long timeMicros) {
-    long expired =
-        index
-            .lastWhere(
-                entry ->
-                    EntryBoundary.of(entry).isBefore(timeMicros) && entry.number() <= committed())
-            .number();
-    return expired == last() ? Long.MAX_VALUE : index.segmentOf(expired + 1);
+  /** Whether the journal need keep only the entries after the chunks' end, once that is synced. */
+  boolean canBeRestated() {
+    return chunks.isContiguous() && chunks.written().position() >= state.termsKnownFrom();
   }
 
-  /** Records again whatever would be lost with the segments before this one. */
-  void leaveSegmentsBefore(long segment) {
-    recordAt(
-        RecordHeader.Type.REMOVE, index.lastWhere(entry -> entry.segment() < segment).number());
-    vote(term(), votedFor());
-    if (state().length > 0) {
-      saveState(state());
+  /** For a checkpoint: where the chunks end, the membership and the vote. */
+  void restateState() {
+    Boundary end = chunks.written();
+    var point = new SkipPoint(end, state.termEnds(end.position()));
+    addSkip(point, state.termsKnownFrom());
+    add(RecordHeader.Type.MEMBERSHIP, 0, 0, state.membership());
+    add(RecordHeader.Type.VOTE, votedFor(), term(), JournalRecord.NO_BODY);
+  }
+
+  /** For a checkpoint: the entries that the chunks do not have. */
+  void restateEntries() {
+    for (StoredEntry entry : state.entries(chunks.written().position(), last())) {
+      add(RecordHeader.Type.ENTRY, entry.number(), entry.term(), entry.entry().bytes());
     }
   }
 
-  private void readFromDisk(long after, long upTo, int maxBytes, Consumer<List<LaneEntry>> done) {
-    long segment = index.floor(after + 1).segment();
-    ColdReader.Plan plan =
-        shared.cold().plan(index, after, upTo, maxBytes, h -> shared.cache().get(h) == null);
-    shared
-        .reading()
-        .read(
-            plan.mostBytes(),
-            plan.job(),
-            found -> {
-              if (found.damaged() != null) {
-                shared.onDamage().accept(found.damaged());
-              } else if (found.entries().isEmpty()) {
-                shared.onHeadersLost().accept(segment);
-              }
-              done.accept(found.entries());
-            },
-            () -> done.accept(List.of()));
+  long uncommittedBytes() {
+    return state.entries(committed(), last()).stream().mapToLong(StoredEntry::sizeBytes).sum();
   }
 
-  private RecordHeader floor(long number) {
-    if (number < removed() || number > last()) {
-      throw new IllegalArgumentException(
-          "Lane %d has entries %d to %d, not %d.".formatted(lane, removed(), last(), number));
-    }
-    return index.floor(number);
+  private Coverage coverage() {
+    return catalog.coverage();
   }
 
-  private void recordAt(RecordHeader.Type type, long number) {
-    RecordHeader at = floor(number);
-    record(type, number, at.term(), at.frontier(), at.reachMicros(), JournalAppender.NO_BODY);
+  private void recordSkip(SkipPoint point) {
+    state.apply(addSkip(point, point.number()));
   }
 
-  private RecordHeader record(
-      RecordHeader.Type type,
-      long number,
-      long term,
-      long frontier,
-      long reachMicros,
-      byte[] body) {
+  private JournalRecord addSkip(SkipPoint point, long termsKnownFrom) {
+    byte[] body = point.writeTo(new WireWriter()).varint(termsKnownFrom).toBytes();
+    return add(RecordHeader.Type.SKIP, point.number(), point.term(), body);
+  }
+
+  private void record(RecordHeader.Type type, long number, long term, byte[] body) {
+    state.apply(add(type, number, term, body));
+  }
+
+  private JournalRecord add(RecordHeader.Type type, long number, long term, byte[] body) {
     savedMark = committed();
-    RecordHeader header =
-        shared.appender().add(type, lane, number, term, frontier, reachMicros, savedMark, body);
-    index.apply(header);
-    return header;
+    return shared.appender().add(type, lane, number, term, savedMark, body);
   }
 }

@@ -1,146 +1,111 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.host.Disk;
+import io.tidemark.wire.MalformedException;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Reads a journal's state from its summaries and its newest segment, and changes nothing. */
-final class JournalReplay {
-  private final Disk disk;
-  private final TreeSet<Long> segments;
-  private final TreeSet<Long> summaries;
-  private final TreeSet<Long> idle;
-  private final long first;
-  private final Map<Integer, LaneIndex> lanes = new TreeMap<>();
-  private final List<Long> unsummarized = new ArrayList<>();
-  private final List<Long> missing = new ArrayList<>();
-  private final List<Long> halfDamaged = new ArrayList<>();
-  private long tail;
-  private JournalSegment.Scan tailScan = new JournalSegment.Scan(List.of(), false);
+/**
+ * The one segment of a journal that counts, and what is wrong with it. Every segment but the first
+ * begins with a checkpoint, which restates every lane. So only the newest is read, unless a crash
+ * has torn its checkpoint. The one before it has then not been deleted yet.
+ *
+ * @param damaged whether records that were once synced are missing after the scan's end
+ */
+record JournalReplay(long segment, JournalSegment.Scan scan, boolean damaged) {
+  private static final Logger LOG = LoggerFactory.getLogger(JournalReplay.class);
 
-  JournalReplay(Disk disk) throws IOException {
-    this.disk = disk;
-    List<String> names = disk.list(JournalFolder.NAME);
-    segments = JournalFolder.numbers(names, JournalFolder.SEGMENT);
-    summaries = JournalFolder.numbers(names, JournalFolder.SUMMARY);
-    idle = JournalFolder.numbers(names, JournalFolder.IDLE);
-    first = JournalFolder.first(names);
-    long newest = newestWritten();
-    tail = first;
-    while (tail <= newest && replay(tail, newest)) {
-      tail++;
+  /** It blocks, and changes nothing. */
+  static JournalReplay read(Disk disk, JournalSegment.SecondCopy secondCopy) throws IOException {
+    SyncedMark synced = SyncedMark.read(disk);
+    TreeSet<Long> segments = JournalSegment.list(disk);
+    for (long number : segments.descendingSet()) {
+      JournalSegment.Scan scan;
+      try (JournalSegment segment = new JournalSegment(disk, number)) {
+        scan = segment.scan(secondCopy);
+        if (segment.isEmpty() && segments.contains(number - 1)) {
+          continue;
+        }
+      }
+      boolean complete = number == 1 || scan.hasCheckpoint();
+      // Without the mark, a log of which nothing can be read would pass for one torn write.
+      boolean damaged = scan.damaged() || synced.isBeyond(number, scan.end());
+      if (complete || damaged || !segments.contains(number - 1)) {
+        return new JournalReplay(number, scan, damaged || !complete);
+      }
     }
+    return new JournalReplay(1, JournalSegment.Scan.EMPTY, synced.isBeyond(1, 0));
   }
 
-  Map<Integer, LaneIndex> lanes() {
+  /**
+   * @throws UnusableFolderException if the records are sound, but no node can have written them
+   */
+  Map<Integer, LaneState> lanes() {
+    Map<Integer, LaneState> lanes = new TreeMap<>();
+    for (JournalRecord record : scan.records()) {
+      try {
+        if (record.header().type() != RecordHeader.Type.CHECKPOINT) {
+          lanes.computeIfAbsent(record.header().lane(), lane -> new LaneState()).apply(record);
+        }
+      } catch (MalformedException e) {
+        throw new UnusableFolderException(
+            "%s makes no sense at byte %d, though its checksums are right. %s"
+                .formatted(path(), record.header().offset(), e.getMessage()));
+      }
+    }
     return lanes;
   }
 
-  long first() {
-    return first;
+  String path() {
+    return JournalSegment.path(segment);
   }
 
-  /** The segment in which the journal goes on. If it is damaged, nothing after that counts. */
-  long tail() {
-    return tail;
-  }
-
-  JournalSegment.Scan tailScan() {
-    return tailScan;
-  }
-
-  /** Closed segments whose summary is not yet written, or is damaged. */
-  List<Long> unsummarized() {
-    return unsummarized;
-  }
-
-  /** Closed segments of which only the summary is left. */
-  List<Long> missing() {
-    return missing;
-  }
-
-  /** Idle segments of which one copy is damaged. */
-  List<Long> halfDamaged() {
-    return halfDamaged;
-  }
-
-  /** Whether no segment has been packed since the folder was listed, as a running node may do. */
-  boolean isCurrent() throws IOException {
-    return idle.containsAll(
-        JournalFolder.numbers(disk.list(JournalFolder.NAME), JournalFolder.IDLE));
-  }
-
-  private long newestWritten() throws IOException {
-    long summarized =
-        Math.max(summaries.isEmpty() ? 0 : summaries.last(), idle.isEmpty() ? 0 : idle.last());
-    for (long number : segments.tailSet(summarized, false).descendingSet()) {
-      try (JournalSegment segment = new JournalSegment(disk, number)) {
-        if (segment.file().sizeBytes() > 0) {
-          return number;
+  /**
+   * Makes the folder fit to be written again. It blocks. Unless the folder is damaged it takes no
+   * room, so a node can start on a full disk.
+   */
+  void recover(Disk disk, boolean hasOtherCopies) throws IOException {
+    if (damaged) {
+      setAside(disk, hasOtherCopies);
+    }
+    for (long torn : JournalSegment.list(disk).tailSet(segment, false)) {
+      try (JournalSegment later = new JournalSegment(disk, torn)) {
+        if (!later.isEmpty()) {
+          later.restore(JournalSegment.Scan.EMPTY);
         }
       }
     }
-    return summarized;
+    // A killed process leaves writes that can be read but are not yet on the disk.
+    try (JournalSegment newest = new JournalSegment(disk, segment)) {
+      newest.restore(scan);
+    }
+    JournalSegment.deleteBefore(disk, segment);
   }
 
-  /** Returns whether the segment was whole and closed. */
-  private boolean replay(long number, long newest) throws IOException {
-    if (idle.contains(number)) {
-      return replayIdle(number);
+  /**
+   * Nobody can say what a damaged record changed, so the disk becomes an older one, which the
+   * chunks and replication bring up to date. What is cut off stays in the folder under another
+   * name.
+   */
+  private void setAside(Disk disk, boolean hasOtherCopies) throws IOException {
+    if (!hasOtherCopies) {
+      throw new UnusableFolderException(
+          "%s is damaged at byte %d, and no other node has a copy. Restore the data folder from a backup."
+              .formatted(path(), scan.end()));
     }
-    List<RecordHeader> headers = null;
-    if (summaries.contains(number)) {
-      boolean inFull = number >= newest - 1 || !segments.contains(number);
-      headers = inFull ? SegmentSummary.index(disk, number) : SegmentSummary.outline(disk, number);
+    LOG.warn(
+        "{} is damaged at byte {}. All after that is set aside as *{}, and fetched again.",
+        path(),
+        scan.end(),
+        QuarantinedSegments.SUFFIX);
+    QuarantinedSegments.copy(disk, path());
+    for (long earlier : JournalSegment.list(disk).headSet(segment)) {
+      QuarantinedSegments.move(disk, JournalSegment.path(earlier));
     }
-    if (headers == null) {
-      JournalSegment.Scan scan = scan(number, number < newest || summaries.contains(number));
-      headers = scan.headers();
-      if (!scan.closed()) {
-        tailScan = scan;
-        apply(headers);
-        return false;
-      }
-      unsummarized.add(number);
-    } else if (!segments.contains(number)) {
-      missing.add(number);
-    }
-    apply(headers);
-    lanes.values().forEach(lane -> lane.thinBefore(newest - 1));
-    return true;
-  }
-
-  private boolean replayIdle(long number) throws IOException {
-    IdleSegment segment = IdleSegment.read(disk, number);
-    if (segment == null) {
-      tailScan = new JournalSegment.Scan(List.of(), true);
-      return false;
-    }
-    if (!segment.isWhole()) {
-      halfDamaged.add(number);
-    }
-    apply(segment.outline());
-    return true;
-  }
-
-  private JournalSegment.Scan scan(long number, boolean wasClosed) throws IOException {
-    if (!segments.contains(number)) {
-      return new JournalSegment.Scan(List.of(), true);
-    }
-    try (JournalSegment segment = new JournalSegment(disk, number)) {
-      return wasClosed ? segment.scanClosed() : segment.scanOpen();
-    }
-  }
-
-  private void apply(List<RecordHeader> headers) {
-    for (RecordHeader header : headers) {
-      if (header.lane() >= 0) {
-        lanes.computeIfAbsent(header.lane(), lane -> new LaneIndex()).apply(header);
-      }
-    }
+    SyncedMark.forget(disk);
   }
 }

@@ -7,24 +7,41 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** One open segment file: headers and bodies, back to back. Its calls block. */
+/** One file of the journal: headers and bodies, back to back. Its calls block. */
 final class JournalSegment implements Closeable {
+  static final String FOLDER = "lanes";
+
+  private static final Pattern NAME = Pattern.compile("(\\d{10})\\.log");
   private static final int SEARCH_BYTES = 1 << 18;
 
+  /** Another place where an entry may be found, if its bytes in the journal are damaged. */
+  interface SecondCopy {
+    SecondCopy NONE = (lane, number) -> Optional.empty();
+
+    Optional<StoredEntry> find(int lane, long number) throws IOException;
+  }
+
   /**
-   * @param headers the records that count, from the start
+   * @param records those that count, from the start
+   * @param mended those among them whose bodies came from the second copy
    * @param damaged whether they end at a record that was once synced, and not at a torn write
    */
-  record Scan(List<RecordHeader> headers, boolean damaged) {
+  record Scan(List<JournalRecord> records, List<JournalRecord> mended, boolean damaged) {
+    static final Scan EMPTY = new Scan(List.of(), List.of(), false);
+
     long end() {
-      return headers.isEmpty() ? 0 : headers.get(headers.size() - 1).end();
+      return endOf(records);
     }
 
-    boolean closed() {
-      return !headers.isEmpty() && headers.get(headers.size() - 1).type() == RecordHeader.Type.END;
+    boolean hasCheckpoint() {
+      return records.stream().anyMatch(one -> one.header().type() == RecordHeader.Type.CHECKPOINT);
     }
   }
 
@@ -32,90 +49,128 @@ final class JournalSegment implements Closeable {
   private final Disk.File file;
 
   JournalSegment(Disk disk, long number) throws IOException {
+    this(disk, number, path(number));
+  }
+
+  /** For a segment that has been given another name. */
+  JournalSegment(Disk disk, long number, String path) throws IOException {
     this.number = number;
-    this.file = disk.open(JournalFolder.segment(number));
+    this.file = disk.open(path);
   }
 
-  /** The record's body, or null if any of the record is damaged. */
-  byte[] read(RecordHeader header) throws IOException {
-    if (!header.equals(headerAt(header.offset())) || header.end() > file.sizeBytes()) {
-      return null;
+  static String path(long number) {
+    return String.format(Locale.ROOT, "%s/%010d.log", FOLDER, number);
+  }
+
+  /** The numbers of the segments in a data folder. */
+  static TreeSet<Long> list(Disk disk) throws IOException {
+    TreeSet<Long> numbers = new TreeSet<>();
+    for (String name : disk.list(FOLDER)) {
+      Matcher match = NAME.matcher(name);
+      if (match.matches()) {
+        numbers.add(Long.parseLong(match.group(1)));
+      }
     }
-    byte[] body = new byte[header.lengthBytes()];
-    file.read(header.offset() + RecordHeader.BYTES, body, 0, body.length);
-    return header.describes(body) ? body : null;
+    return numbers;
   }
 
-  void rewrite(RecordHeader header, byte[] body) throws IOException {
-    WireWriter out = header.writeTo(new WireWriter(RecordHeader.BYTES + body.length)).raw(body);
-    file.write(header.offset(), out.array(), 0, out.size());
+  static void deleteBefore(Disk disk, long first) throws IOException {
+    for (long number : list(disk).headSet(first)) {
+      disk.delete(path(number));
+    }
   }
 
   /**
-   * Makes sure that the disk has the last batch of these records, as it has all earlier ones. A
-   * sync alone would not do. After a failed sync, Linux keeps the unwritten pages in its cache and
-   * marks them clean, so they can be read but are never written. Writing them again marks them
-   * dirty.
+   * Reads the records up to the first fault. A batch is written only when the one before it is
+   * synced. So a fault is a torn write if it lies in the last batch, and damage if a later follows.
    */
-  void saveLastBatch(List<RecordHeader> headers) throws IOException {
-    long lastBatch = headers.isEmpty() ? 0 : headers.get(headers.size() - 1).batchStart();
-    for (RecordHeader header : headers) {
-      byte[] body = header.offset() >= lastBatch ? read(header) : null;
-      if (body != null) {
-        rewrite(header, body);
+  Scan scan(SecondCopy secondCopy) throws IOException {
+    List<JournalRecord> records = new ArrayList<>();
+    List<JournalRecord> mended = new ArrayList<>();
+    readOn(records, mended, secondCopy);
+    while (isSyncedBeyond(endOf(records))) {
+      // Beside a running node, the fault may have been a write that was under way.
+      int before = records.size();
+      readOn(records, mended, secondCopy);
+      if (records.size() == before) {
+        return new Scan(records, mended, true);
+      }
+    }
+    return new Scan(records, mended, false);
+  }
+
+  private void readOn(
+      List<JournalRecord> records, List<JournalRecord> mended, SecondCopy secondCopy)
+      throws IOException {
+    for (RecordHeader header = headerAt(endOf(records));
+        header != null;
+        header = headerAt(header.end())) {
+      Optional<byte[]> body = body(header);
+      boolean mends = body.isEmpty() && header.type() == RecordHeader.Type.ENTRY;
+      if (mends) {
+        body =
+            secondCopy
+                .find(header.lane(), header.number())
+                .map(found -> found.entry().bytes())
+                .filter(header::describes);
+      }
+      if (body.isEmpty()) {
+        return;
+      }
+      JournalRecord record = new JournalRecord(header, body.get());
+      records.add(record);
+      if (mends) {
+        mended.add(record);
+      }
+    }
+  }
+
+  /**
+   * Makes the disk hold just what was scanned. A sync alone would not do for the last batch. After
+   * a failed sync, Linux keeps the unwritten pages in its cache and marks them clean, so they can
+   * be read but are never written. Writing them again marks them dirty.
+   */
+  void restore(Scan scan) throws IOException {
+    file.truncate(scan.end());
+    List<JournalRecord> all = scan.records();
+    long lastBatch = all.isEmpty() ? 0 : all.get(all.size() - 1).header().batchStart();
+    for (JournalRecord record : all) {
+      if (record.header().offset() >= lastBatch || scan.mended().contains(record)) {
+        WireWriter out = record.writeTo(new WireWriter());
+        file.write(record.header().offset(), out.array(), 0, out.size());
       }
     }
     file.sync();
   }
 
-  /** Writes records again in their places, in whichever segments, and syncs them. */
-  static void rewriteAll(Disk disk, Map<RecordHeader, byte[]> bodies) throws IOException {
-    for (long number :
-        bodies.keySet().stream().mapToLong(RecordHeader::segment).distinct().toArray()) {
-      try (JournalSegment segment = new JournalSegment(disk, number)) {
-        for (Map.Entry<RecordHeader, byte[]> body : bodies.entrySet()) {
-          if (body.getKey().segment() == number) {
-            segment.rewrite(body.getKey(), body.getValue());
-          }
+  /** Tests each sound header from a position on, whatever lies between them, until one passes. */
+  boolean findHeader(long position, Predicate<RecordHeader> wanted) throws IOException {
+    long size = file.sizeBytes();
+    for (long start = position; start < size; start += SEARCH_BYTES) {
+      byte[] bytes = new byte[(int) Math.min(SEARCH_BYTES + RecordHeader.BYTES, size - start)];
+      file.read(start, bytes, 0, bytes.length);
+      for (int at = 0; at < Math.min(bytes.length, SEARCH_BYTES); at++) {
+        RecordHeader header = RecordHeader.parse(bytes, at, number, start + at);
+        if (header != null && wanted.test(header)) {
+          return true;
         }
-        segment.file().sync();
       }
     }
+    return false;
   }
 
-  /** Reads the headers of a segment that is known to have been synced to its end. */
-  Scan scanClosed() throws IOException {
-    List<RecordHeader> headers = new ArrayList<>();
-    walk(0, headers);
-    return new Scan(headers, !new Scan(headers, false).closed());
-  }
-
-  /**
-   * Reads the headers of the newest segment. A batch is written only when the one before it is
-   * synced. So a fault is a torn write if it lies in the last batch, and damage if a later follows.
-   */
-  Scan scanOpen() throws IOException {
-    List<RecordHeader> headers = new ArrayList<>();
-    long end = walk(0, headers);
-    while (syncedBeyond(end)) {
-      // Beside a running node, the gap may have been filled meanwhile.
-      long further = walk(end, headers);
-      if (further == end) {
-        return new Scan(headers, true);
-      }
-      end = further;
+  /** Empty if it is damaged. */
+  Optional<byte[]> body(RecordHeader header) throws IOException {
+    if (header.end() > file.sizeBytes()) {
+      return Optional.empty();
     }
-    long lastBatch = headers.isEmpty() ? 0 : headers.get(headers.size() - 1).batchStart();
-    for (int i = 0; i < headers.size(); i++) {
-      if (headers.get(i).offset() >= lastBatch && read(headers.get(i)) == null) {
-        return new Scan(headers.subList(0, i), false);
-      }
-    }
-    return new Scan(headers, false);
+    byte[] body = new byte[header.lengthBytes()];
+    file.read(header.offset() + RecordHeader.BYTES, body, 0, body.length);
+    return Optional.of(body).filter(header::describes);
   }
 
-  Disk.File file() {
-    return file;
+  boolean isEmpty() throws IOException {
+    return file.sizeBytes() == 0;
   }
 
   @Override
@@ -123,17 +178,8 @@ final class JournalSegment implements Closeable {
     file.close();
   }
 
-  private long walk(long from, List<RecordHeader> into) throws IOException {
-    long end = from;
-    for (RecordHeader header = headerAt(end); header != null; header = headerAt(end)) {
-      into.add(header);
-      end = header.end();
-    }
-    return end;
-  }
-
   /** Null if there is none. */
-  RecordHeader headerAt(long offset) throws IOException {
+  private RecordHeader headerAt(long offset) throws IOException {
     byte[] bytes = new byte[RecordHeader.BYTES];
     try {
       file.read(offset, bytes, 0, bytes.length);
@@ -143,25 +189,11 @@ final class JournalSegment implements Closeable {
     return RecordHeader.parse(bytes, 0, number, offset);
   }
 
-  private boolean syncedBeyond(long position) throws IOException {
-    return findHeader(file, number, position, header -> header.batchStart() > position);
+  private boolean isSyncedBeyond(long position) throws IOException {
+    return findHeader(position, header -> header.batchStart() > position);
   }
 
-  /** Tests each sound header from a position on, whatever lies between them, until one passes. */
-  static boolean findHeader(
-      Disk.File file, long segment, long position, Predicate<RecordHeader> wanted)
-      throws IOException {
-    long size = file.sizeBytes();
-    for (long start = position; start < size; start += SEARCH_BYTES) {
-      byte[] bytes = new byte[(int) Math.min(SEARCH_BYTES + RecordHeader.BYTES, size - start)];
-      file.read(start, bytes, 0, bytes.length);
-      for (int at = 0; at < Math.min(bytes.length, SEARCH_BYTES); at++) {
-        RecordHeader header = RecordHeader.parse(bytes, at, segment, start + at);
-        if (header != null && wanted.test(header)) {
-          return true;
-        }
-      }
-    }
-    return false;
+  private static long endOf(List<JournalRecord> records) {
+    return records.isEmpty() ? 0 : records.get(records.size() - 1).header().end();
   }
 }

@@ -11,19 +11,15 @@ import java.util.function.Consumer;
  * One lane's part of the {@link LaneStore}, for the node's loop. Changes show at once, and last
  * once a later {@link LaneStore#sync} has called back. Entries are numbered from 1.
  *
- * <p>A copy may have gaps, where it {@linkplain #skipTo skipped ahead}. All entries in a gap are
- * committed, and the store fetches them from other nodes by itself. Replication is concerned only
- * with those after {@link #base}.
+ * <p>A copy may have gaps, where it {@linkplain #skipTo skipped ahead} or was damaged. All entries
+ * in a gap are committed, and are fetched from other nodes in the background. Replication is
+ * concerned only with those after {@link #base}.
  */
 public interface LaneLog {
-  int MAX_STATE_BYTES = 4 << 10;
-
-  /**
-   * The last entry that {@code keep} has removed, or 0. Its term, frontier and reach stay known.
-   */
+  /** The last entry that {@code keep} has removed, or 0. */
   long removed();
 
-  /** The last entry that was skipped or removed, or 0. The log has no gap after it. */
+  /** The log has no gap after this committed entry, and knows every term from there on. */
   long base();
 
   /** Whether this copy has that entry, though perhaps damaged. */
@@ -32,10 +28,10 @@ public interface LaneLog {
   /** The last entry's number; {@link #base} if there is none. */
   long last();
 
-  /** For {@code base() <= number <= last()}. At 0, the term is 0 and the times are BEGINNING. */
+  /** For {@code base() <= number <= last()}. At 0, the term is 0. */
   long termAt(long number);
 
-  /** Exact at {@link #base} and from {@link #committed} on; between them, a lower bound. */
+  /** For {@code committed() <= number <= last()}. At 0, both times are BEGINNING. */
   long frontierAt(long number);
 
   long reachAt(long number);
@@ -44,22 +40,19 @@ public interface LaneLog {
 
   /**
    * Drops the entries after that one. They are committed only if an operator has accepted their
-   * loss; then the number may lie in a gap, and the log ends before that gap.
+   * loss. The log is then empty for a moment, until the disk has found the last entry that is left.
    */
   void truncateAfter(long number);
 
-  /**
-   * For a follower that has committed {@code after} and is to skip ahead: where each term since
-   * then ends. The last is this copy's {@link #committed} entry.
-   */
-  List<TermEnd> termEnds(long after);
+  /** For a follower that is to skip ahead: the last committed entry. */
+  SkipPoint skipPoint();
 
   /**
-   * Goes on after the last of a leader's {@link #termEnds}, which becomes this copy's committed
-   * entry. Of its own entries it keeps all that the terms show to be committed: it may have
-   * acknowledged them, and be one of only two nodes that have them. The rest is a gap.
+   * Goes on after a leader's {@link #skipPoint}, which becomes this copy's committed entry. Of its
+   * own entries it keeps all that the terms show to be committed: it may have acknowledged them,
+   * and be one of only two nodes that have them. The rest is a gap.
    */
-  void skipTo(List<TermEnd> ends);
+  void skipTo(SkipPoint point);
 
   /**
    * The newest entry that logs which were set aside show to have been committed, if there is one. A
@@ -70,15 +63,21 @@ public interface LaneLog {
   /** What was last given to {@link #saveState}, or no bytes. */
   byte[] state();
 
-  /** Saves up to {@link #MAX_STATE_BYTES}, whole or not at all, in order with the entries. */
+  /** Saves the lane's membership, whole or not at all, in order with the entries. */
   void saveState(byte[] state);
 
   /**
    * Says which nodes hold the lane now, whether or not this one is among them. It is not saved.
    * Until it is called, they are taken to be the layout's. While this node is not among them, the
-   * store may drop the entries after {@link #committed}, once they are older than {@code keep}.
+   * store learns from them which of its last entries are committed, and drops the others.
    */
   void heldBy(int[] nodes);
+
+  /**
+   * Says how often the lane has gone on after an accepted loss, once this copy has dropped what was
+   * lost. Copies that differ in this may have different entries under one number. It is not saved.
+   */
+  void setTimesForced(int count);
 
   /** The highest term seen, and whom this node voted for in it, or -1. */
   long term();
@@ -98,6 +97,9 @@ public interface LaneLog {
   /** As {@link Lane#lost}. */
   List<MissingEntries> lost();
 
+  /** As {@link Lane#oldest}. */
+  Lane.Start oldest();
+
   /** As {@link Lane#seek}. */
-  Lane.Start seek(long timeMicros);
+  void seek(long timeMicros, Consumer<Lane.Start> done);
 }

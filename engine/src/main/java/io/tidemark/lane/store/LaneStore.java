@@ -1,14 +1,12 @@
 package io.tidemark.lane.store;
 
-import io.tidemark.host.CopyThrottle;
+import io.tidemark.history.NodeConditions;
 import io.tidemark.lane.Lane;
-import io.tidemark.lane.LaneStart;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.UnavailableEntries;
 import io.tidemark.wire.WireReader;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
 /** All of a node's lane copies on its disk, written and synced together. */
@@ -26,13 +24,10 @@ public interface LaneStore {
   List<String> missingHistory();
 
   /**
-   * Gives the store what it needs to tell which gaps are urgent. Wrong hints change only when
-   * entries are copied.
-   *
-   * @param oldestReplayed the earliest time from which an owner may read the lanes, or {@code
-   *     BEGINNING} while that is not known
+   * Tells the store how to find the earliest time from which an owner may read the lanes, which is
+   * {@code BEGINNING} while that is not known. A wrong time changes only when entries are copied.
    */
-  void takeHints(LongSupplier oldestReplayed, IntPredicate isAway);
+  void takeHints(LongSupplier oldestReplayedMicros, NodeConditions conditions);
 
   /** As {@link Lane#noteAwaited}. */
   void noteAwaited(int lane, long after);
@@ -49,13 +44,10 @@ public interface LaneStore {
    */
   void takeLostEntries(IntFunction<List<MissingEntries>> lostByLane);
 
-  /** The node's one limit on fetching old history. */
-  CopyThrottle copyThrottle();
-
   /** Calls back, in the order asked, once every change made before this call is on the disk. */
   void sync(Runnable done);
 
-  /** Takes a message of topic {@code LANE_REPAIR}. */
+  /** Takes a message of topic {@code LANE_TAIL}. */
   void receive(int from, WireReader message);
 
   /** As {@link Lanes#diskFull}. */
@@ -68,12 +60,6 @@ public interface LaneStore {
    * Whether the disk has finished no write for several seconds, because it hangs or has no room.
    */
   boolean isStalled();
-
-  /** Where each copy on this disk begins, whether or not this node still holds the lane. */
-  List<LaneStart> laneStarts();
-
-  /** Tells the store how to find the nodes whose disks an operator has declared gone. */
-  void takeGoneNodes(IntPredicate isGone);
 
   /** As {@link Lanes#removeBefore}. */
   void removeBefore(long timeMicros);

@@ -1,15 +1,15 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.host.Disk;
+import io.tidemark.lane.LaneEntry;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -20,18 +20,22 @@ import java.util.regex.Pattern;
 public final class QuarantinedSegments {
   static final String SUFFIX = ".damaged";
 
-  private static final String TEMPORARY_FILE = JournalFolder.NAME + "/set-aside.new";
-  private static final Pattern SEGMENT = Pattern.compile("(\\d{10})(\\.log(\\.\\d+)?\\.damaged)");
+  private static final String TEMPORARY_FILE = JournalSegment.FOLDER + "/set-aside.new";
+  private static final Pattern SEGMENT = Pattern.compile("(\\d{10})\\.log(\\.\\d+)?\\.damaged");
   private static final int BUFFER_BYTES = 1 << 16;
 
-  /** An entry that the file at {@code path} shows to have been committed. */
-  public record CommittedEntry(String path, int lane, TermEnd end) {}
+  /**
+   * An entry that the file at {@code path} shows to have been committed.
+   *
+   * @param entry empty unless its bytes can still be read there
+   */
+  public record CommittedEntry(String path, int lane, TermEnd end, Optional<LaneEntry> entry) {}
 
   private QuarantinedSegments() {}
 
   /** Whether the folder has any such file. */
   public static boolean exists(Disk disk) throws IOException {
-    return disk.list(JournalFolder.NAME).stream().anyMatch(name -> name.endsWith(SUFFIX));
+    return disk.list(JournalSegment.FOLDER).stream().anyMatch(name -> name.endsWith(SUFFIX));
   }
 
   static void move(Disk disk, String path) throws IOException {
@@ -62,57 +66,59 @@ public final class QuarantinedSegments {
   }
 
   /**
-   * For each lane, the last committed entries whose headers can still be read. The lane has lost
-   * saved entries unless some holder has these. Months of segments may have been set aside at once,
-   * so only the last two of each unbroken row are read. The very last may be nearly empty.
+   * For each lane and file, the last committed entry whose header can still be read. The lane has
+   * lost saved entries unless some holder has these.
    */
   public static List<CommittedEntry> lastCommittedEntries(Disk disk) throws IOException {
     List<CommittedEntry> entries = new ArrayList<>();
-    Set<String> names = new TreeSet<>(disk.list(JournalFolder.NAME));
-    for (String name : names) {
+    for (String name : disk.list(JournalSegment.FOLDER)) {
       Matcher match = SEGMENT.matcher(name);
       if (match.matches()) {
-        long segment = Long.parseLong(match.group(1));
-        if (!names.contains(String.format(Locale.ROOT, "%010d%s", segment + 2, match.group(2)))) {
-          entries.addAll(scan(disk, JournalFolder.NAME + "/" + name, segment));
+        String path = JournalSegment.FOLDER + "/" + name;
+        try (var segment = new JournalSegment(disk, Long.parseLong(match.group(1)), path)) {
+          for (RecordHeader last : lastCommitted(segment)) {
+            entries.add(
+                new CommittedEntry(
+                    path,
+                    last.lane(),
+                    new TermEnd(last.number(), last.term()),
+                    segment
+                        .body(last)
+                        .filter(body -> last.type() == RecordHeader.Type.ENTRY)
+                        .map(LaneEntry::new)));
+          }
         }
       }
     }
     return entries;
   }
 
-  private static List<CommittedEntry> scan(Disk disk, String path, long segment)
-      throws IOException {
-    Map<Integer, CommittedEntry> last = new TreeMap<>();
+  private static Collection<RecordHeader> lastCommitted(JournalSegment segment) throws IOException {
+    Map<Integer, RecordHeader> last = new TreeMap<>();
     Map<Integer, TreeMap<Long, RecordHeader>> uncommitted = new HashMap<>();
-    try (Disk.File file = disk.open(path)) {
-      JournalSegment.findHeader(
-          file,
-          segment,
-          0,
-          header -> {
-            TreeMap<Long, RecordHeader> tail =
-                uncommitted.computeIfAbsent(header.lane(), lane -> new TreeMap<>());
-            switch (header.type()) {
-              case ENTRY -> tail.put(header.number(), header);
-              case TRUNCATE -> tail.tailMap(header.number(), false).clear();
-              case SKIP -> tail.clear();
-              default -> {}
+    segment.findHeader(
+        0,
+        header -> {
+          TreeMap<Long, RecordHeader> tail =
+              uncommitted.computeIfAbsent(header.lane(), lane -> new TreeMap<>());
+          switch (header.type()) {
+            case ENTRY -> {
+              tail.tailMap(header.number(), true).clear();
+              tail.put(header.number(), header);
             }
-            Map<Long, RecordHeader> committed = tail.headMap(header.committed(), true);
-            for (RecordHeader entry : committed.values()) {
-              last.put(
-                  entry.lane(),
-                  new CommittedEntry(
-                      path,
-                      entry.lane(),
-                      new TermEnd(
-                          entry.number(), entry.term(), entry.frontier(), entry.reachMicros())));
+            case TRUNCATE -> tail.tailMap(header.number(), false).clear();
+            case SKIP -> {
+              tail.clear();
+              last.put(header.lane(), header);
             }
-            committed.clear();
-            return false;
-          });
-    }
-    return List.copyOf(last.values());
+            default -> {}
+          }
+          Map<Long, RecordHeader> committed = tail.headMap(header.committed(), true);
+          committed.values().forEach(entry -> last.put(entry.lane(), entry));
+          committed.clear();
+          return false;
+        });
+    last.values().removeIf(header -> header.number() == 0);
+    return last.values();
   }
 }

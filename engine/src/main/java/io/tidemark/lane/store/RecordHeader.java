@@ -8,10 +8,10 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 
 /**
- * What stands before each record in a segment. Only entries have a body. The header's checksum
- * covers its place as well, so it is valid nowhere else.
+ * What stands before each record's body in a segment. The header's checksum covers its place as
+ * well, so it is valid nowhere else.
  *
- * @param committed the lane's committed mark when the record was made
+ * @param committed the lane's committed number when the record was made
  * @param intoBatch bytes since the start of its write. All before those had been synced
  */
 record RecordHeader(
@@ -21,33 +21,34 @@ record RecordHeader(
     int lane,
     long number,
     long term,
-    long frontier,
-    long reachMicros,
     long committed,
     int intoBatch,
     int lengthBytes,
     int bodyChecksum) {
 
-  static final int VERSION = 1;
-  static final int BYTES = 62;
+  static final int BYTES = 46;
+
+  private static final int VERSION = 2;
 
   /** The order is part of the format. */
   enum Type {
+    /** The body is entry {@code number}, which was appended in {@code term}. */
     ENTRY,
     /** Entries after {@code number} are void. */
     TRUNCATE,
-    /** The lane goes on after the committed entry {@code number}, and has a gap up to there. */
+    /**
+     * The lane goes on after the committed entry {@code number} of {@code term}. The body is its
+     * {@link SkipPoint}, and then the number from which all terms are known.
+     */
     SKIP,
-    /** Entries up to {@code number} have expired. Later ones that had been removed are a gap. */
-    REMOVE,
     /** In {@code term}, this node voted for node {@code number}. */
     VOTE,
-    /** Carries only the committed mark. */
+    /** The body is the lane's membership. */
+    MEMBERSHIP,
+    /** Carries only the committed number. */
     MARK,
-    /** Closes a segment. */
-    END,
-    /** A piece of the lane's {@link SavedLaneState}. */
-    STATE
+    /** The records before this one restate every lane, so no earlier segment is needed. */
+    CHECKPOINT
   }
 
   private static final Type[] TYPES = Type.values();
@@ -71,16 +72,14 @@ record RecordHeader(
             in.int64(),
             in.int64(),
             in.int64(),
-            in.int64(),
-            in.int64(),
             in.int32(),
             in.int32(),
             in.int32());
-    return in.int32() == header.seal(bytes, at) && header.isPossible() ? header : null;
+    return in.int32() == header.checksum(bytes, at) && header.isPossible() ? header : null;
   }
 
   private boolean isPossible() {
-    return isCount(offset)
+    return lane >= 0
         && isCount(term)
         && isCount(committed)
         && (isCount(number) || type == Type.VOTE)
@@ -90,21 +89,14 @@ record RecordHeader(
   }
 
   private static boolean isCount(long value) {
-    return value >= 0 && value <= Micros.NEVER;
+    return value >= 0 && value < Micros.NEVER;
   }
 
   WireWriter writeTo(WireWriter out) {
     int start = out.size();
-    out.int8(VERSION).int8(type.ordinal()).int32(lane).int64(number).int64(term);
-    out.int64(frontier).int64(reachMicros).int64(committed);
+    out.int8(VERSION).int8(type.ordinal()).int32(lane).int64(number).int64(term).int64(committed);
     out.int32(intoBatch).int32(lengthBytes).int32(bodyChecksum);
-    return out.int32(seal(out.array(), start));
-  }
-
-  /** The record of a gap that ends with this record's entry. It is in no file. */
-  RecordHeader asSkipIn(long segment) {
-    return new RecordHeader(
-        segment, 0, Type.SKIP, lane, number, term, frontier, reachMicros, committed, 0, 0, 0);
+    return out.int32(checksum(out.array(), start));
   }
 
   boolean describes(byte[] body) {
@@ -119,15 +111,7 @@ record RecordHeader(
     return offset - intoBatch;
   }
 
-  /** Whether both are entries of one run: the same term, in the same segment. */
-  boolean sharesRunWith(RecordHeader other) {
-    return type == Type.ENTRY
-        && other.type == Type.ENTRY
-        && segment == other.segment
-        && term == other.term;
-  }
-
-  private int seal(byte[] bytes, int at) {
+  private int checksum(byte[] bytes, int at) {
     return Checksums.of(bytes, at, BYTES - 4)
         ^ Long.hashCode((segment << 32 ^ offset) * 0x9E3779B97F4A7C15L);
   }

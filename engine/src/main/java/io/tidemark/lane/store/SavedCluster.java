@@ -27,7 +27,8 @@ import java.util.function.Supplier;
  */
 public record SavedCluster(String clusterId, Cluster cluster, int node) {
   private static final StateFile<SavedCluster> FILE =
-      new StateFile<>(JournalFolder.NAME + "/cluster", SavedCluster::decode, SavedCluster::encode);
+      new StateFile<>(
+          JournalSegment.FOLDER + "/cluster", SavedCluster::decode, SavedCluster::encode);
 
   static SavedCluster of(Host host) {
     Cluster now = host.layout().cluster();

@@ -19,6 +19,7 @@ final class SegmentWriter {
   private Disk.File file;
   private Disk.File markFile;
   private boolean markIsSynced;
+  private long segment;
   private long size;
 
   SegmentWriter(Disk disk, int bufferBytes) {
@@ -27,36 +28,37 @@ final class SegmentWriter {
   }
 
   /** If it fails before the sync, it may be called again with the same batch. */
-  void write(List<RecordHeader> headers, List<byte[]> bodies) throws IOException {
-    buffer.clear();
-    RecordHeader first = headers.get(0);
-    RecordHeader last = headers.get(headers.size() - 1);
-    if (file == null) {
-      file = disk.open(JournalFolder.segment(first.segment()));
+  void write(List<JournalRecord> batch) throws IOException {
+    RecordHeader first = batch.get(0).header();
+    RecordHeader last = batch.get(batch.size() - 1).header();
+    if (first.segment() != segment) {
+      Disk.File previous = file;
+      file = disk.open(JournalSegment.path(first.segment()));
+      segment = first.segment();
       size = first.offset();
+      if (previous != null) {
+        previous.close();
+      }
     }
-    for (int i = 0; i < headers.size(); i++) {
-      RecordHeader header = headers.get(i);
-      header.writeTo(buffer).raw(bodies.get(i));
-      if (buffer.size() >= bufferBytes || i == headers.size() - 1) {
-        file.writeOnce(header.end() - buffer.size(), buffer.array(), 0, buffer.size());
+    buffer.clear();
+    for (JournalRecord record : batch) {
+      record.writeTo(buffer);
+      if (buffer.size() >= bufferBytes || record.header() == last) {
+        file.writeOnce(record.header().end() - buffer.size(), buffer.array(), 0, buffer.size());
         buffer.clear();
       }
     }
-    boolean closes = last.type() == RecordHeader.Type.END;
     if (last.end() > size) {
       size = last.end();
-      if (!closes && last.end() - first.offset() < SMALL_BATCH_BYTES) {
+      if (last.end() - first.offset() < SMALL_BATCH_BYTES) {
         writeAhead();
       }
     }
     file.sync();
-    if (!markIsSynced || first.offset() / MARK_BYTES != last.end() / MARK_BYTES) {
+    if (!markIsSynced
+        || first.offset() == 0
+        || first.offset() / MARK_BYTES != last.end() / MARK_BYTES) {
       mark(last);
-    }
-    if (closes) {
-      file.close();
-      file = null;
     }
   }
 

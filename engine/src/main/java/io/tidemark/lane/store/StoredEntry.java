@@ -1,33 +1,45 @@
 package io.tidemark.lane.store;
 
+import io.tidemark.history.HistoryRecord;
 import io.tidemark.lane.LaneEntry;
-import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 
-/** An entry, and the term in which it was appended. */
-record StoredEntry(long term, LaneEntry entry) {
-  static StoredEntry read(WireReader in) {
-    long term = HistoryMessageHeader.natural(in);
-    byte[] bytes = in.bytes();
-    if (bytes.length < LaneEntry.HEADER_BYTES) {
-      throw new MalformedException("An entry has only " + bytes.length + " bytes.");
-    }
-    return new StoredEntry(term, new LaneEntry(bytes));
+/**
+ * An entry, with its number and the term in which it was appended. In a chunk it is the record at
+ * position {@code number - 1}. The record has the entry's frontier and reach, and this body, which
+ * is so short for an entry without events that thousands of those pack into a few bytes:
+ *
+ * <pre>
+ * term:varint  (writtenAfter - frontier):zigzag  sections
+ * </pre>
+ */
+public record StoredEntry(long number, long term, LaneEntry entry) {
+  public static StoredEntry of(HistoryRecord record) {
+    WireReader in = new WireReader(record.body());
+    long term = TermEnd.readNumber(in);
+    long writtenAfterMicros = record.frontierMicros() + in.zigzag();
+    WireWriter out =
+        LaneEntry.header(
+            record.frontierMicros(), record.reachMicros(), writtenAfterMicros, in.remaining());
+    out.raw(in.array(), in.position(), in.remaining());
+    return new StoredEntry(record.position() + 1, term, new LaneEntry(out.toBytes()));
   }
 
-  void writeTo(WireWriter out) {
-    out.varint(term).bytes(entry.bytes());
+  public HistoryRecord toRecord() {
+    WireWriter head = new WireWriter(20);
+    head.varint(term).zigzag(entry.writtenAfterMicros() - entry.frontier());
+    byte[] body = new byte[head.size() + sectionBytes()];
+    System.arraycopy(head.array(), 0, body, 0, head.size());
+    System.arraycopy(entry.bytes(), LaneEntry.HEADER_BYTES, body, head.size(), sectionBytes());
+    return new HistoryRecord(number - 1, entry.frontier(), entry.reachMicros(), body);
   }
 
-  int length() {
+  int sizeBytes() {
     return entry.bytes().length;
   }
 
-  /** Whether this could come after that one in a lane, where none of the three ever falls. */
-  boolean mayFollow(StoredEntry earlier) {
-    return term >= earlier.term
-        && entry.frontier() >= earlier.entry.frontier()
-        && entry.reachMicros() >= earlier.entry.reachMicros();
+  int sectionBytes() {
+    return sizeBytes() - LaneEntry.HEADER_BYTES;
   }
 }

@@ -19,13 +19,13 @@ import java.util.Arrays;
  */
 record SyncedMark(long segment, long offset) {
   private static final String FILE = "synced";
-  static final String PATH = JournalFolder.NAME + "/" + FILE;
+  static final String PATH = JournalSegment.FOLDER + "/" + FILE;
 
   private static final SyncedMark NONE = new SyncedMark(0, 0);
   private static final int BYTES = 24;
 
   static SyncedMark read(Disk disk) throws IOException {
-    if (!disk.list(JournalFolder.NAME).contains(FILE)) {
+    if (!disk.list(JournalSegment.FOLDER).contains(FILE)) {
       return NONE;
     }
     byte[] bytes = new byte[BYTES];
@@ -40,14 +40,12 @@ record SyncedMark(long segment, long offset) {
       return mark;
     }
     // A mark is first written after a sync, so even a garbled one shows that the log is not empty.
-    return Arrays.equals(bytes, new byte[BYTES])
-        ? NONE
-        : new SyncedMark(JournalFolder.first(disk.list(JournalFolder.NAME)), 1);
+    return Arrays.equals(bytes, new byte[BYTES]) ? NONE : new SyncedMark(1, 1);
   }
 
   /** For a journal that is about to go on from an earlier place. */
   static void forget(Disk disk) throws IOException {
-    if (disk.list(JournalFolder.NAME).contains(FILE)) {
+    if (disk.list(JournalSegment.FOLDER).contains(FILE)) {
       disk.delete(PATH);
     }
   }

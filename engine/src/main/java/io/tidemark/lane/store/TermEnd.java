@@ -10,21 +10,21 @@ import io.tidemark.wire.WireWriter;
  * entries of that term are committed too, up to this number. Kafka's leader epochs serve the same
  * purpose.
  */
-public record TermEnd(long number, long term, long frontier, long reachMicros) {
-  public static TermEnd read(WireReader in) {
-    TermEnd end =
-        new TermEnd(
-            HistoryMessageHeader.natural(in),
-            HistoryMessageHeader.natural(in),
-            in.int64(),
-            in.int64());
-    if (!Micros.isTime(end.frontier) || !Micros.isTime(end.reachMicros)) {
-      throw new MalformedException("The times of entry " + end.number + " are out of range.");
-    }
-    return end;
+public record TermEnd(long number, long term) {
+  static TermEnd read(WireReader in) {
+    return new TermEnd(readNumber(in), readNumber(in));
   }
 
-  public void writeTo(WireWriter out) {
-    out.varint(number).varint(term).int64(frontier).int64(reachMicros);
+  /** An entry's number or a term, with room to count on. */
+  static long readNumber(WireReader in) {
+    long value = in.varint();
+    if (value < 0 || value >= Micros.NEVER) {
+      throw new MalformedException("The number " + value + " is out of range.");
+    }
+    return value;
+  }
+
+  void writeTo(WireWriter out) {
+    out.varint(number).varint(term);
   }
 }

@@ -10,14 +10,16 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
+import io.tidemark.history.Boundary;
+import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
+import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.wire.Checksums;
-import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -26,23 +28,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Three journals with no replication above them. Segments and caches hold a few dozen entries. */
+/**
+ * Three journals with no replication above them. Segments hold a few dozen entries, and chunks
+ * about ten.
+ */
 class JournalTest {
   private static final int SEEDS = Integer.getInteger("seeds", 40);
-  private static final String SECOND_SEGMENT = "lanes/0000000002.log";
-  private static final String SECOND_SUMMARY = "lanes/0000000002.sum";
-
-  private static final String SECOND_IDLE = "lanes/0000000002.idle";
+  private static final String FIRST_SEGMENT = "lanes/0000000001.log";
 
   /** With a longer one, a start wants back what these tests have removed. */
   private static final Settings SHORT_KEEP = Settings.of(Map.of("keep", "1us"));
 
   private final Journal[] journals = new Journal[3];
+  private long segmentBytes = 8 << 10;
   private World world = boot(1, Settings.DEFAULTS, 3);
 
   private World boot(long seed, Settings settings, int nodes) {
@@ -50,10 +54,9 @@ class JournalTest {
     booted.machines().forEach(machine -> machine.setMemoryBudget(32 << 10));
     booted.boot(
         host -> {
-          Journal journal = Journal.open(host, 8 << 10);
-          journals[host.self()] = journal;
-          return (from, message) ->
-              journal.receive(from, new WireReader(message, 1, message.length - 1));
+          JournalFixture opened = JournalFixture.open(host, segmentBytes);
+          journals[host.self()] = opened.journal();
+          return opened::receive;
         });
     return booted;
   }
@@ -65,17 +68,26 @@ class JournalTest {
     assertThat(readAll()).isEqualTo(LongStream.rangeClosed(1, 300).boxed().toList());
     assertThat(log().termAt(149)).isEqualTo(2);
     assertThat(log().termAt(150)).isEqualTo(3);
-    assertThat(log().seek(200).after()).isBetween(150L, 199L);
+    assertThat(seek(200).after()).isEqualTo(199);
     assertThat(damage()).isEmpty();
   }
 
   @Test
-  void aDamagedEntryIsNeverServedAndIsRepairedInPlace() throws IOException {
+  void theJournalStaysShortHoweverLongTheLanesGrow() {
+    fill(1_000);
+    assertThat(
+            disk().paths().stream().filter(path -> path.endsWith(".log")).mapToLong(disk()::size))
+        .hasSize(2)
+        .allMatch(size -> size < 2 * segmentBytes);
+  }
+
+  @Test
+  void aDamagedEntryIsNeverServedAndIsFetchedAgain() throws IOException {
     fill(300);
     restart();
     world.runFor(2 * SECOND);
-    disk().corrupt(SECOND_SEGMENT, 100);
-    assertThat(damage()).singleElement().asString().contains(SECOND_SEGMENT);
+    disk().corrupt(chunks(0).get(2), 300);
+    assertThat(damage()).singleElement().asString().contains("history/lane-0 is damaged");
     assertThat(readAll()).hasSizeLessThan(300);
     assertRepaired(SECOND);
     assertThat(world.machine(0).host().counters().get(Counter.ENTRIES_REPAIRED)).isOne();
@@ -84,46 +96,100 @@ class JournalTest {
   @Test
   void theScrubFindsWhatNobodyReads() throws IOException {
     fill(300);
-    disk().corrupt(SECOND_SEGMENT, 5);
-    disk().corrupt(SECOND_SEGMENT, 100);
-    disk().corrupt("lanes/0000000003.sum", 30);
+    disk().corrupt(chunks(0).get(2), 5);
+    disk().corrupt(chunks(0).get(2), 300);
+    disk().corrupt(chunks(0).get(5), 30);
+    assertThat(damage()).isNotEmpty();
     assertRepaired(60 * SECOND);
   }
 
   @Test
-  void aSegmentAndItsSummaryRepairEachOther() throws IOException {
+  void damageInDifferentPlacesOnEveryHolderIsMended() throws IOException {
     fill(300);
-    disk().corrupt(SECOND_SEGMENT, 5);
-    disk().corrupt(SECOND_SUMMARY, disk().open(SECOND_SUMMARY).sizeBytes() - 100);
-    restart();
-    assertRepaired(2 * SECOND);
+    for (SimulatedMachine machine : world.machines()) {
+      machine.kill();
+      machine.disk().corrupt(chunks(machine.node()).get(2 + machine.node()), 300);
+      machine.start();
+    }
+    assertRepaired(3 * SECOND);
   }
 
   @Test
-  void aMissingSegmentIsRebuiltFromWhicheverHolderAnswers() throws IOException {
+  void aMissingChunkIsFetchedFromWhicheverHolderAnswers() throws IOException {
     fill(300);
     world.machine(1).kill();
     world.machine(0).kill();
-    disk().delete(SECOND_SEGMENT);
-    assertThat(damage()).contains(SECOND_SEGMENT + " is missing");
+    disk().delete(chunks(0).get(2));
+    assertThat(damage()).isNotEmpty();
     restart();
     assertRepaired(2 * SECOND);
   }
 
   @Test
-  void whatCannotBeRepairedMakesTheDiskAnOldOne() throws IOException {
+  void aDamagedEntryOfTheJournalIsMendedFromItsChunk() throws IOException {
+    startWithOneLongSegment();
+    fill(300);
+    world.runFor(10 * SECOND);
+    world.machine(0).kill();
+    disk().corrupt(FIRST_SEGMENT, 100);
+    assertThat(damage()).singleElement().asString().contains(FIRST_SEGMENT);
+    world.machine(0).start();
+
+    assertThat(journals[0].hasSetAsideData()).isFalse();
+    assertThat(world.machine(0).host().counters().get(Counter.ENTRIES_REPAIRED)).isOne();
+    restart();
+    assertRepaired(0);
+  }
+
+  @Test
+  void aDamagedHeaderMakesTheDiskAnOldOneButWhatTheChunksHaveStays() throws IOException {
+    startWithOneLongSegment();
+    log().vote(1, 0);
+    fill(300);
+    log().append(7, entry(301));
+    journals[0].sync(() -> {});
+    world.runFor(10 * SECOND);
+    world.machine(0).kill();
+    disk().corrupt(FIRST_SEGMENT, RecordHeader.BYTES + 5);
+    world.machine(0).start();
+
+    assertThat(disk().paths()).contains(FIRST_SEGMENT + ".damaged");
+    assertThat(log().last()).isEqualTo(300).isEqualTo(log().committed());
+    assertThat(log().termAt(300)).isEqualTo(6).isEqualTo(log().term());
+    assertThat(readAll()).hasSize(300);
+  }
+
+  @Test
+  void aCopyWhoseCheckpointIsDamagedHasForgottenItsVote() throws IOException {
+    log().vote(7, 2);
     fill(300);
     world.machine(0).kill();
-    disk().delete(SECOND_SUMMARY);
-    disk().corrupt(SECOND_SEGMENT, 5);
+    String segment = newestSegment();
+    disk().corrupt(segment, 5);
     restart();
-    assertThat(readAll()).hasSize((int) log().last()).hasSizeBetween(20, 60);
+    world.runFor(SECOND);
+    restart();
+
     assertThat(disk().paths())
-        .contains(SECOND_SEGMENT + ".damaged", "lanes/0000000003.log.damaged");
+        .filteredOn(path -> path.endsWith(".damaged"))
+        .containsExactly(segment + ".damaged");
+    assertThat(log().votedFor()).isEqualTo(-1);
+    assertThat(log().committedInSetAsideData().orElseThrow().number()).isEqualTo(300);
+    assertThat(readAll()).hasSize((int) log().last()).hasSizeGreaterThan(250);
+  }
+
+  @Test
+  void aDeletedSegmentIsNoticed() {
+    fill(300);
+    world.machine(0).kill();
+    disk().delete(newestSegment());
+    restart();
+    assertThat(journals[0].hasSetAsideData()).isTrue();
   }
 
   @Test
   void whatIsSetAsideIsNeverOverwrittenAndIsRememberedUntilItIsDeleted() throws IOException {
+    startWithOneLongSegment();
     assertThat(journals[0].hasSetAsideData()).isFalse();
     Map<String, String> setAside = new TreeMap<>();
     for (int time = 1; time <= 3; time++) {
@@ -133,15 +199,14 @@ class JournalTest {
         world.runFor(SECOND / 100);
       }
       world.machine(0).kill();
-      disk().lose("lanes/0000000001.sum");
-      disk().corrupt("lanes/0000000001.log", 5);
+      disk().corrupt(newestSegment(), 5);
       restart();
       restart();
 
       assertThat(journals[0].hasSetAsideData()).isTrue();
       Map<String, String> now = contents();
       now.keySet().removeIf(path -> !path.endsWith(".damaged"));
-      assertThat(now).containsAllEntriesOf(setAside).hasSizeGreaterThan(setAside.size() + 1);
+      assertThat(now).containsAllEntriesOf(setAside).hasSizeGreaterThan(setAside.size());
       setAside = now;
     }
     setAside.keySet().forEach(disk()::delete);
@@ -173,8 +238,7 @@ class JournalTest {
       disk().open(otherMark).close();
     }
     disk().corrupt("lanes/cluster", 5);
-    disk().delete(SECOND_SUMMARY);
-    disk().corrupt(SECOND_SEGMENT, 5);
+    disk().corrupt(newestSegment(), 5);
     Map<String, String> before = contents();
 
     assertThatThrownBy(world.machine(0)::start)
@@ -188,7 +252,9 @@ class JournalTest {
   void aFolderOfTheFirstFormatIsRefusedByItsNumber() throws IOException {
     world.machine(0).kill();
     disk().lose("lanes/format-");
-    AtomicFiles.replace(disk(), "lanes/cluster", Checksums.prefixed(new byte[] {1}));
+    byte[] firstFormat = Checksums.prefixed(new byte[] {1}).toBytes();
+    disk().delete("lanes/cluster");
+    disk().open("lanes/cluster").write(0, firstFormat, 0, firstFormat.length);
     Map<String, String> before = contents();
 
     assertThatThrownBy(world.machine(0)::start).cause().hasMessageContaining("format is 1,");
@@ -264,7 +330,7 @@ class JournalTest {
     MemberChange join =
         new MemberChange.Join(List.of(new MemberChange.Joiner("added", 0, Map.of())));
     host.adopt(host.layout().after(new Proposal(World.EPOCH_MICROS, 1, join)));
-    assertThatCode(() -> Journal.open(host)).doesNotThrowAnyException();
+    assertThatCode(() -> JournalFixture.open(host, segmentBytes)).doesNotThrowAnyException();
   }
 
   @Test
@@ -275,36 +341,79 @@ class JournalTest {
   }
 
   @Test
-  void segmentsWithoutEventsArePackedAndStillGiveEveryEntry() throws IOException {
-    fillIdle(1_000);
-    assertThat(disk().paths()).contains(SECOND_IDLE).doesNotContain(SECOND_SEGMENT, SECOND_SUMMARY);
-    assertThat(readAll()).isEqualTo(LongStream.rangeClosed(1, 1_000).boxed().toList());
+  void entriesWithoutEventsArePackedAndStillGivenInFull() throws IOException {
+    segmentBytes = 32 << 10;
+    world.machine(0).setMemoryBudget(1 << 20);
     restart();
-    assertThat(readAll()).isEqualTo(LongStream.rangeClosed(1, 1_000).boxed().toList());
+    fillIdle(2_000);
+    restart();
+    assertThat(chunks(0).stream().mapToLong(disk()::size).sum()).isBetween(1L, 2_000L * 8);
+    assertThat(readAll()).isEqualTo(LongStream.rangeClosed(1, 2_000).boxed().toList());
     assertThat(log().termAt(149)).isEqualTo(2);
-    JournalReader.Cursor cursor = JournalReader.open(disk()).entries(0, 0);
-    while (cursor.next()) {
-      assertThat(cursor.entry().bytes()).isEqualTo(idleEntry(cursor.number()).bytes());
+    SavedLane saved = JournalReader.open(disk()).lane(0);
+    for (long number = 1; number <= 2_000; number++) {
+      assertThat(saved.entry(number).orElseThrow().entry().bytes())
+          .isEqualTo(idleEntry(number).bytes());
     }
   }
 
   @Test
-  void thePackedCopiesRepairEachOtherAndWithoutBothTheDiskIsAnOldOne() throws IOException {
-    fillIdle(1_000);
-    long size = disk().size(SECOND_IDLE);
-    for (long position : new long[] {5, size - 5}) {
-      disk().corrupt(SECOND_IDLE, position);
-      assertThat(damage()).containsExactly(SECOND_IDLE + " is damaged");
-      restart();
-      assertThat(readAll()).hasSize(1_000);
-      world.runFor(2 * SECOND);
-      assertThat(damage()).isEmpty();
-    }
-    disk().corrupt(SECOND_IDLE, 20);
-    disk().corrupt(SECOND_IDLE, size - 5);
+  void holdersCloseTheSameChunksEvenAfterASkipOrARestart() {
+    fill(100, 0, 1);
+    journals[2].log(0).skipTo(log().skipPoint());
+    fill(150);
     restart();
-    assertThat(readAll()).hasSize((int) log().last()).hasSizeBetween(50, 150);
-    assertThat(disk().paths()).noneMatch(path -> path.endsWith("3.idle"));
+    fill(300);
+
+    assertThat(chunks(0)).hasSizeGreaterThan(20).isEqualTo(chunks(1));
+    List<String> whole = new ArrayList<>(chunks(0));
+    whole.removeAll(chunks(2));
+    assertThat(whole).as("not on the holder that skipped into it").hasSizeLessThan(2);
+    assertThat(journals)
+        .extracting(one -> one.log(0).skipPoint().boundary())
+        .containsOnly(log().skipPoint().boundary());
+  }
+
+  @Test
+  void chunksWithEventsEndEveryThreeMinutesAndOthersEveryHour() {
+    startWithOneLongSegment();
+    for (long second = 1; second <= 7_200; second++) {
+      long reach = Math.min(second, 500) * SECOND;
+      log().append(1, new LaneEntry(LaneEntry.header(second * SECOND, reach, 0).toBytes()));
+      log().committed(second);
+    }
+    world.runFor(SECOND);
+    log().skipPoint();
+    world.runFor(SECOND);
+    assertThat(chunks(0))
+        .map(path -> path.split("_")[1])
+        .containsExactly("180", "360", "540", "3600", "7200");
+  }
+
+  @Test
+  void entriesThatWereGivenUpStayGoneWhereverThePowerFails() {
+    for (int change = 1; change <= 40; change++) {
+      world = boot(change, Settings.DEFAULTS, 3);
+      fill(100, 0);
+      disk().cutPowerAtChange(change);
+      log().truncateAfter(42);
+      log().saveState(new byte[] {1});
+      journals[0].sync(() -> {});
+      world.runFor(SECOND);
+      disk().repair();
+      restart();
+      world.runFor(SECOND);
+
+      boolean knowsOfTheLoss = log().state().length > 0;
+      assertThat(log().last()).as("change %d", change).isEqualTo(knowsOfTheLoss ? 42 : 100);
+      assertThat(readAll()).startsWith(LongStream.rangeClosed(1, 42).boxed().toArray(Long[]::new));
+      assertThat(knowsOfTheLoss || change < 40).isTrue();
+    }
+    log().append(9, entry(1_043));
+    log().committed(43);
+    fill(100, 0);
+    restart();
+    assertThat(readAll()).hasSize(100).contains(42L, 1_043L).doesNotContain(43L);
   }
 
   private void fillIdle(int count) {
@@ -322,15 +431,16 @@ class JournalTest {
   }
 
   @Test
-  void keepFreesWholeSegmentsAndRemembersWhereTheyEnded() throws IOException {
+  void keepFreesWholeChunksAndRemembersWhereTheyEnded() throws IOException {
     world = boot(1, SHORT_KEEP, 3);
     log().vote(7, 2);
     fill(300);
+    String early = chunks(0).get(2);
     journals[0].removeBefore(200);
     world.runFor(SECOND);
     restart();
-    assertThat(disk().paths()).doesNotContain(SECOND_SEGMENT, SECOND_SUMMARY);
-    assertThat(log().removed()).isBetween(150L, 199L).isEqualTo(log().frontierAt(log().removed()));
+    assertThat(disk().paths()).doesNotContain(early);
+    assertThat(log().removed()).isBetween(150L, 199L).isEqualTo(log().oldest().frontier());
     assertThat(readAll()).hasSize(300 - (int) log().removed());
     assertThat(log().term()).isEqualTo(7);
     assertThat(damage()).isEmpty();
@@ -347,7 +457,7 @@ class JournalTest {
     world.runFor(SECOND);
     restart();
 
-    assertThat(disk().paths()).doesNotContain(SECOND_SEGMENT);
+    assertThat(disk().paths()).doesNotContain(FIRST_SEGMENT);
     assertThat(journals[0].lanes()).containsExactly(0, 9);
     assertThat(journals[0].log(9).state()).isEqualTo(state);
   }
@@ -360,7 +470,7 @@ class JournalTest {
       log().append(1, entry(number));
     }
     log().committed(7);
-    log().skipTo(List.of(new TermEnd(100, 2, 100, 100)));
+    log().skipTo(skipPoint(100, 2));
     for (long number = 101; number <= 300; number++) {
       log().append(2, entry(number));
       log().committed(number);
@@ -381,7 +491,7 @@ class JournalTest {
   void theFirstEntryAfterASkipCanBeReplaced() {
     world.machine(1).kill();
     world.machine(2).kill();
-    log().skipTo(List.of(new TermEnd(100, 1, 100, 100)));
+    log().skipTo(skipPoint(100, 1));
     log().append(1, entry(101));
     log().truncateAfter(100);
     log().append(2, entry(101));
@@ -457,12 +567,28 @@ class JournalTest {
     }
   }
 
-  /** Gives all nodes the same committed entries, each named by its number. */
-  private void fill(int count) {
-    for (long number = 1; number <= count; number++) {
-      for (SimulatedMachine machine : world.machines()) {
-        Journal journal = journals[machine.node()];
-        journal.log(0).append(number / 50, entry(number));
+  private void startWithOneLongSegment() {
+    segmentBytes = Journal.SEGMENT_BYTES;
+    world = boot(1, Settings.DEFAULTS, 3);
+  }
+
+  private static SkipPoint skipPoint(long number, long term) {
+    Boundary boundary = new Boundary(number, number, number, SeriesKind.LANE.origin().hash());
+    return new SkipPoint(boundary, List.of(new TermEnd(number, term)));
+  }
+
+  private void fill(int upTo) {
+    fill(upTo, IntStream.range(0, world.machines().size()).toArray());
+  }
+
+  /** Gives those nodes the same committed entries, each named by its number. */
+  private void fill(int upTo, int... nodes) {
+    for (long number = log().last() + 1; number <= upTo; number++) {
+      for (int node : nodes) {
+        Journal journal = journals[node];
+        journal
+            .log(0)
+            .append(Math.max(number / 50, journal.log(0).termAt(number - 1)), entry(number));
         journal.log(0).committed(number);
         journal.sync(() -> {});
       }
@@ -501,13 +627,28 @@ class JournalTest {
     return names;
   }
 
+  private Lane.Start seek(long timeMicros) {
+    List<Lane.Start> found = new ArrayList<>();
+    log().seek(timeMicros, found::add);
+    world.runUntil(() -> !found.isEmpty(), SECOND);
+    return found.get(0);
+  }
+
   private List<String> damage() throws IOException {
-    JournalReader reader = JournalReader.open(disk().snapshot());
-    JournalReader.Cursor cursor = reader.entries(0, 0);
-    while (cursor.next()) {
-      assertThat(cursor.number()).isLessThanOrEqualTo(reader.last(0));
-    }
-    return reader.damage();
+    return JournalFixture.damage(disk());
+  }
+
+  /** The closed ones, oldest first. */
+  private List<String> chunks(int node) {
+    return JournalFixture.chunks(world.machine(node).disk());
+  }
+
+  /** The last that has records. */
+  private String newestSegment() {
+    return disk().paths().stream()
+        .filter(path -> path.endsWith(".log") && disk().size(path) > 0)
+        .reduce((earlier, later) -> later)
+        .orElseThrow();
   }
 
   /** Each file's bytes, in hexadecimal. */

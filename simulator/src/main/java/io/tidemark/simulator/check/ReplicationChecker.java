@@ -121,7 +121,10 @@ public final class ReplicationChecker {
       requireSynced(
           lane,
           everHolders(lane),
-          List.of(disk -> disk.hasSyncedLately(bytes), disk -> disk.hasSynced(bytes)),
+          List.of(
+              disk -> disk.hasSyncedLately(bytes),
+              disk -> disk.hasSynced(bytes),
+              disk -> journal(disk).hasEntryWith(lane, bytes)),
           copy);
     }
   }
@@ -160,12 +163,13 @@ public final class ReplicationChecker {
     }
     return IntStream.of(history.holders())
         .filter(lost.negate())
-        .anyMatch(voter -> world.machine(voter).disk().hasSynced(history.entry(number).bytes()));
+        .mapToObj(voter -> journal(world.machine(voter).disk()))
+        .anyMatch(synced -> synced.has(histories.indexOf(history), number, history.entry(number)));
   }
 
   /**
-   * An entry without events may have been packed by now, and is then read back from a copy of the
-   * synced files.
+   * An entry may have moved to a chunk by now, and is then read back from a copy of the synced
+   * files.
    */
   private void requireSynced(int lane, long number, LaneEntry entry) {
     requireSynced(
@@ -173,8 +177,7 @@ public final class ReplicationChecker {
         histories.get(lane).votersOf(number),
         List.of(
             disk -> disk.hasSyncedLately(entry.bytes()),
-            disk -> journal(disk).hasPackedLately(lane, number, entry),
-            disk -> journal(disk).hasPacked(lane, number, entry),
+            disk -> journal(disk).has(lane, number, entry),
             disk -> disk.hasSynced(entry.bytes())),
         "entry " + number);
   }
@@ -282,7 +285,7 @@ public final class ReplicationChecker {
   }
 
   private long removed(Lane lane) {
-    return world.layout().settings().keepMicros() == 0 ? 0 : lane.seek(Micros.BEGINNING).after();
+    return world.layout().settings().keepMicros() == 0 ? 0 : lane.oldest().after();
   }
 
   private void read(Host host, Lane lane, long after, LongConsumer reached) {

@@ -12,7 +12,6 @@ import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.Lanes;
-import io.tidemark.lane.store.BeyondRepairException;
 import io.tidemark.lane.store.UnusableFolderException;
 import io.tidemark.node.Node;
 import io.tidemark.node.NodeService;
@@ -469,8 +468,7 @@ public final class SimulatedCluster {
       return;
     }
     for (Throwable link = cause; link != null; link = link.getCause()) {
-      if (link instanceof SimulatedDisk.Failure
-          || link instanceof BeyondRepairException && allowances.isCorrupt(node)) {
+      if (link instanceof SimulatedDisk.Failure) {
         return;
       }
     }

@@ -1,107 +1,85 @@
 package io.tidemark.simulator.check;
 
+import io.tidemark.history.Range;
+import io.tidemark.history.SeriesId;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.store.JournalReader;
+import io.tidemark.lane.store.SavedLane;
+import io.tidemark.lane.store.StoredEntry;
 import io.tidemark.testkit.world.SimulatedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Finds packed entries in what one disk has synced of its journal. A closed segment without events
- * is compressed, so a search for an entry's bytes does not find it there. The entry is instead read
- * back from a copy of the synced files, as it would be after a power cut.
+ * Finds entries in what one disk has synced of its lanes. A chunk stores an entry in another form,
+ * perhaps compressed, so a search for its bytes does not find it there. It is instead read back
+ * from a copy of the synced files, as it would be after a power cut.
  */
 final class SyncedJournal {
-  /** An entry is usually committed before this many further segments have been written. */
-  private static final int RECENT_SEGMENTS = 32;
-
-  private static final String FOLDER = "lanes/";
-  private static final String BEFORE_ALL_SEGMENTS = segmentPrefix(0);
+  /** It serves for as long as none of those files changes. */
+  private record Copy(List<SimulatedDisk.FileVersion> versions, SavedLane lane) {}
 
   private final SimulatedDisk disk;
-
-  /** An earlier read went through all segments before this one, when they had those versions. */
-  private long firstRecent = 1;
-
-  private List<SimulatedDisk.FileVersion> olderVersions = List.of();
-
-  /** The last read of the whole disk, which serves for as long as no synced file changes. */
-  private JournalReader whole;
-
-  private List<SimulatedDisk.FileVersion> wholeVersions;
+  private final Map<Integer, Copy> copies = new HashMap<>();
 
   SyncedJournal(SimulatedDisk disk) {
     this.disk = disk;
   }
 
-  boolean hasPacked(int lane, long number, LaneEntry entry) {
+  boolean has(int lane, long number, LaneEntry entry) {
     try {
-      return mayBePacked(entry) && has(readWhole(), lane, number, entry);
+      Optional<SavedLane> saved = read(lane);
+      return saved.isPresent()
+          && saved
+              .get()
+              .entry(number)
+              .filter(found -> Arrays.equals(found.entry().bytes(), entry.bytes()))
+              .isPresent();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** A quick form of {@link #hasPacked}, which may miss an old entry but never finds more. */
-  boolean hasPackedLately(int lane, long number, LaneEntry entry) {
+  /** Whether these bytes lie together in any entry of the lane. */
+  boolean hasEntryWith(int lane, byte[] bytes) {
     try {
-      return mayBePacked(entry) && has(readRecent(), lane, number, entry);
+      Optional<SavedLane> saved = read(lane);
+      for (Range range : saved.map(one -> one.ranges().newestFirst()).orElse(List.of())) {
+        for (long number = range.from() + 1; number <= range.until(); number++) {
+          Optional<StoredEntry> found = saved.get().entry(number);
+          if (found.isPresent() && text(found.get().entry().bytes()).contains(text(bytes))) {
+            return true;
+          }
+        }
+      }
+      return false;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private boolean mayBePacked(LaneEntry entry) {
-    return entry.bytes().length <= LaneEntry.HEADER_BYTES
-        && disk.paths().stream().anyMatch(path -> path.endsWith(".idle"));
+  private static String text(byte[] bytes) {
+    return new String(bytes, StandardCharsets.ISO_8859_1);
   }
 
-  private static boolean has(JournalReader reader, int lane, long number, LaneEntry entry)
-      throws IOException {
-    JournalReader.Cursor cursor = reader.entries(lane, number - 1);
-    return cursor.next()
-        && cursor.number() == number
-        && cursor.entry() != null
-        && Arrays.equals(cursor.entry().bytes(), entry.bytes());
-  }
-
-  private JournalReader readWhole() throws IOException {
-    List<SimulatedDisk.FileVersion> versions = disk.syncedVersions(any -> true);
-    if (!versions.equals(wholeVersions)) {
-      whole = JournalReader.open(disk.snapshot());
-      wholeVersions = versions;
+  /** Empty if the disk has been emptied. */
+  private Optional<SavedLane> read(int lane) throws IOException {
+    String chunks = SeriesId.lane(lane).folder() + "/";
+    Predicate<String> isOfLane = path -> path.startsWith("lanes/") || path.startsWith(chunks);
+    List<SimulatedDisk.FileVersion> versions = disk.syncedVersions(isOfLane);
+    if (versions.stream().noneMatch(file -> file.path().equals("lanes/cluster"))) {
+      return Optional.empty();
     }
-    return whole;
-  }
-
-  /**
-   * A journal ends at its first broken segment, so the older segments are left out only if they
-   * have been read before and none has changed since.
-   */
-  private JournalReader readRecent() throws IOException {
-    if (!olderVersions.equals(disk.syncedVersions(segmentsBefore(firstRecent)))) {
-      firstRecent = 1;
+    if (!copies.containsKey(lane) || !copies.get(lane).versions().equals(versions)) {
+      copies.put(lane, new Copy(versions, JournalReader.open(disk.snapshot(isOfLane)).lane(lane)));
     }
-    Predicate<String> isOlder = segmentsBefore(firstRecent);
-    SimulatedDisk copy = disk.snapshot(path -> path.startsWith(FOLDER) && !isOlder.test(path));
-    // This file tells the reader that the older segments were removed on purpose.
-    copy.open(segmentPrefix(firstRecent) + ".first").close();
-    JournalReader reader = JournalReader.open(copy);
-    firstRecent = Math.max(firstRecent, reader.lastSegment() - RECENT_SEGMENTS);
-    olderVersions = disk.syncedVersions(segmentsBefore(firstRecent));
-    return reader;
-  }
-
-  private static Predicate<String> segmentsBefore(long segment) {
-    String end = segmentPrefix(segment);
-    return path -> path.compareTo(BEFORE_ALL_SEGMENTS) >= 0 && path.compareTo(end) < 0;
-  }
-
-  private static String segmentPrefix(long segment) {
-    return String.format(Locale.ROOT, "%s%010d", FOLDER, segment);
+    return Optional.of(copies.get(lane).lane());
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
+import io.tidemark.history.History;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.testkit.world.SimulatedDisk;
@@ -12,7 +13,7 @@ import io.tidemark.time.Micros;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A journal of over a hundred packed segments, which has been searched while it grew. */
+/** A lane of many chunks, which has been searched while it grew. */
 class SyncedJournalTest {
   private static final int LAST = 1_500;
   private static final int RECENT = LAST - 50;
@@ -26,28 +27,25 @@ class SyncedJournalTest {
   void fill() {
     world.boot(
         host -> {
-          journal = Journal.open(host, 1 << 10);
+          journal = Journal.open(host, History.open(host), 16 << 10);
           return (from, message) -> {};
         });
     for (long number = 1; number <= LAST; number++) {
       journal.log(0).append(1, entry(number));
+      journal.log(0).committed(number);
       journal.sync(() -> {});
       world.runFor(5 * Micros.MILLI);
       if (number % 500 == 0) {
-        assertThat(synced.hasPackedLately(0, number - 50, entry(number - 50))).isTrue();
+        assertThat(synced.has(0, number - 50, entry(number - 50))).isTrue();
       }
     }
     world.runFor(Micros.SECOND);
   }
 
   @Test
-  void theQuickSearchReadsOnlyTheNewestSegments() {
-    assertThat(disk.hasSynced(entry(RECENT).bytes()))
-        .as("found by its bytes, though packed")
-        .isFalse();
-    assertThat(synced.hasPackedLately(0, RECENT, entry(RECENT))).isTrue();
-    assertThat(synced.hasPackedLately(0, 100, entry(100))).isFalse();
-    assertThat(synced.hasPacked(0, 100, entry(100))).isTrue();
+  void entriesAreFoundInChunksThoughTheirBytesAreNot() {
+    assertThat(disk.hasSynced(entry(100).bytes())).isFalse();
+    assertFound(0, 100, entry(100), true);
   }
 
   @Test
@@ -66,18 +64,17 @@ class SyncedJournalTest {
   }
 
   @Test
-  void anEntryNoLongerCountsOnceAnOlderSegmentIsBroken() {
-    assertFound(0, RECENT, entry(RECENT), true);
-    String path = "lanes/0000000002.idle";
-    // The file holds two copies.
-    disk.corrupt(path, 5);
-    disk.corrupt(path, disk.size(path) - 5);
-    assertFound(0, RECENT, entry(RECENT), false);
+  void anEntryNoLongerCountsOnceItsChunkIsLost() {
+    assertFound(0, 100, entry(100), true);
+    disk.lose("history/lane-0/0/");
+    assertFound(0, 100, entry(100), false);
   }
 
   private void assertFound(int lane, long number, LaneEntry entry, boolean expected) {
-    assertThat(synced.hasPackedLately(lane, number, entry)).as("quickly").isEqualTo(expected);
-    assertThat(synced.hasPacked(lane, number, entry)).as("in full").isEqualTo(expected);
+    assertThat(synced.has(lane, number, entry)).isEqualTo(expected);
+    if (expected || number != RECENT) {
+      assertThat(synced.hasEntryWith(lane, entry.bytes())).as("by its bytes").isEqualTo(expected);
+    }
   }
 
   private static LaneEntry entry(long number) {

@@ -12,12 +12,10 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.store.Journal;
+import io.tidemark.lane.store.JournalFixture;
 import io.tidemark.lane.store.LaneLog;
-import io.tidemark.lane.store.TermEnd;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
-import io.tidemark.time.Micros;
-import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +28,7 @@ import org.junit.jupiter.api.Test;
  * Journals with no replication above them, and one lane. Its entry {@code n} has the time of {@code
  * n} seconds, so of its 600 entries, about the last 90 are recent.
  */
-class HistoryTransferTest {
+class ChunkCopyingTest {
   private static final int NODES = 12;
   private static final int LAST = 600;
   private static final int ENTRY_BYTES = 8 << 10;
@@ -51,15 +49,14 @@ class HistoryTransferTest {
   private long segmentBytes = 1 << 20;
   private IntPredicate isAway = node -> false;
 
-  HistoryTransferTest() {
+  ChunkCopyingTest() {
     world.machines().forEach(machine -> machine.setMemoryBudget(32 << 10));
     world.boot(
         host -> {
-          Journal journal = Journal.open(host, segmentBytes);
-          journal.takeHints(() -> Micros.BEGINNING, node -> isAway.test(node));
-          journals[host.self()] = journal;
-          return (from, message) ->
-              journal.receive(from, new WireReader(message, 1, message.length - 1));
+          JournalFixture opened =
+              JournalFixture.open(host, segmentBytes, node -> isAway.test(node));
+          journals[host.self()] = opened.journal();
+          return opened::receive;
         });
   }
 
@@ -72,8 +69,8 @@ class HistoryTransferTest {
     assertThat(lacking(third)).contains(1L).doesNotContain(510L, 600L);
     assertThat(missing(third)).singleElement().asString().contains("entries 1 to", "is copying");
     assertThat(log(third).removed()).isZero();
-    assertThat(log(third).seek(550 * SECOND).unbroken()).isTrue();
-    assertThat(log(third).seek(50 * SECOND).unbroken()).isFalse();
+    assertThat(seek(third, 550 * SECOND).unbroken()).isTrue();
+    assertThat(seek(third, 50 * SECOND).unbroken()).isFalse();
 
     world.runFor(2 * SECOND);
     assertThat(lacking(third)).as("4 MB at 1 MB/s").isNotEmpty();
@@ -84,10 +81,9 @@ class HistoryTransferTest {
 
   @Test
   void smallFilesDoNotCostARoundTripEach() {
-    replicate(LAST, first, second);
     segmentBytes = ENTRY_BYTES;
-    restart(third);
-    world.runFor(SECOND);
+    IntStream.of(holders).forEach(this::restart);
+    replicate(LAST, first, second);
     skip(third, first);
 
     world.runFor(8 * SECOND);
@@ -176,7 +172,8 @@ class HistoryTransferTest {
             .filter(node -> IntStream.of(holders).noneMatch(holder -> holder == node))
             .toArray();
     replicate(300, former[0]);
-    log(former[5]).skipTo(List.of(end(300)));
+    log(former[5]).heldBy(new int[0]);
+    skip(former[5], former[0]);
     replicate(LAST, former[5]);
     skip(first, former[5]);
 
@@ -192,7 +189,7 @@ class HistoryTransferTest {
       world.network().cutOneWay(third, other);
       world.network().cutOneWay(other, third);
     }
-    disk(third).corrupt("lanes/0000000001.log", 20_000);
+    disk(third).corrupt(copiedFiles(third).get(0), 20_000);
     restart(third);
     skip(third, first);
 
@@ -305,18 +302,25 @@ class HistoryTransferTest {
   }
 
   @Test
-  void aFormerHoldersUncommittedTailDoesNotStopKeep() {
-    replicate(10, standIn);
-    log(standIn).append(term(11), entry(11));
-    for (long number = 1; number <= LAST; number++) {
+  void aFormerHolderFreesAllThatItHadOfTheLane() {
+    replicate(LAST, first, second, third);
+    replicate(190, standIn);
+    LongStream.rangeClosed(191, 199).forEach(n -> log(standIn).append(term(n), entry(n)));
+    LongStream.rangeClosed(200, 205).forEach(n -> log(standIn).append(term(199), entry(199)));
+    world.runFor(15 * SECOND);
+    assertThat(log(standIn).last()).isEqualTo(199).isEqualTo(log(standIn).committed());
+
+    // The journal's segment goes once the node's other lanes have filled it.
+    for (long number = 1; number <= 200; number++) {
       journals[standIn].log(standIn).append(1, entry(number));
       journals[standIn].log(standIn).committed(number);
       journals[standIn].sync(() -> {});
-      world.runFor(MILLI);
+      world.runFor(5 * MILLI);
     }
-    journals[standIn].removeBefore(500 * SECOND);
-    world.runFor(SECOND);
-    assertThat(disk(standIn).paths()).doesNotContain("lanes/0000000001.log");
+    restart(standIn);
+    assertThat(lacking(standIn)).hasSize(LAST);
+    assertThat(disk(standIn).paths().stream().filter(path -> path.startsWith("history/lane-0/")))
+        .allMatch(path -> disk(standIn).size(path) < ENTRY_BYTES);
   }
 
   /** The leader's disk and this one were the majority that saved them. */
@@ -329,16 +333,17 @@ class HistoryTransferTest {
     world.machine(first).kill();
 
     skip(second, third);
+    world.runFor(10 * MILLI);
     assertThat(log(second).has(205)).isTrue();
     assertThat(log(second).has(206)).isFalse();
   }
 
   @Test
-  void termsTellWhichOfASendersUncommittedEntriesAreTheLanes() {
+  void termsTellAFormerHolderWhichOfItsLastEntriesAreTheLanes() {
     replicate(LAST, first);
-    replicate(190, second);
-    LongStream.rangeClosed(191, 199).forEach(n -> log(second).append(term(n), entry(n)));
-    LongStream.rangeClosed(200, 205).forEach(n -> log(second).append(term(199), entry(199)));
+    replicate(190, standIn);
+    LongStream.rangeClosed(191, 199).forEach(n -> log(standIn).append(term(n), entry(n)));
+    LongStream.rangeClosed(200, 205).forEach(n -> log(standIn).append(term(199), entry(199)));
     skip(third, first);
     world.machine(first).kill();
 
@@ -365,21 +370,21 @@ class HistoryTransferTest {
   }
 
   @Test
-  void aFormerHolderRejoinsAfterKeepTookItsUncommittedEntries() {
+  void aFormerHolderRejoinsAfterItsStoreHasSettledItsLastEntries() {
     LaneFixture fixture = new LaneFixture(1, 6, Map.of("away_after", "1s"));
     fixture.assertRecovers();
-    int[] usual = fixture.world.layout().holders(0);
-    int farthest = usual[2];
+    int farthest = fixture.world.layout().holders(0)[2];
     fixture.world.network().isolate(farthest);
     fixture.away.add(farthest);
     fixture.world.runFor(3 * SECOND);
+    Lane copy = fixture.lane(farthest, 0);
+    long committed = copy.committed();
+    assertThat(copy.has(committed + 1)).isTrue();
+
     fixture.world.network().heal();
     fixture.world.runFor(3 * SECOND);
-    Lane copy = fixture.lane(farthest, 0);
-    assertThat(copy.has(copy.committed() + 1)).isTrue();
-
-    fixture.lanes(farthest).removeBefore(fixture.lane(0, 0).promisedMicros());
-    assertThat(copy.has(copy.committed() + 1)).isFalse();
+    assertThat(copy.committed()).isGreaterThan(committed);
+    assertThat(copy.holders()).doesNotContain(farthest);
     fixture.away.clear();
     fixture.assertRecovers();
   }
@@ -390,7 +395,7 @@ class HistoryTransferTest {
   }
 
   private void skip(int node, int leader) {
-    log(node).skipTo(log(leader).termEnds(log(node).committed()));
+    log(node).skipTo(log(leader).skipPoint());
   }
 
   private void replicate(long upTo, int... nodes) {
@@ -415,8 +420,11 @@ class HistoryTransferTest {
         LaneEntry.header(time, time, ENTRY_BYTES).raw(new byte[ENTRY_BYTES]).toBytes());
   }
 
-  private static TermEnd end(long number) {
-    return new TermEnd(number, term(number), number * SECOND, number * SECOND);
+  private Lane.Start seek(int node, long timeMicros) {
+    List<Lane.Start> found = new ArrayList<>();
+    log(node).seek(timeMicros, found::add);
+    world.runUntil(() -> !found.isEmpty(), SECOND);
+    return found.get(0);
   }
 
   private void assertWhole(int node) {
@@ -450,7 +458,7 @@ class HistoryTransferTest {
   }
 
   private List<String> copiedFiles(int node) {
-    return disk(node).paths().stream().filter(path -> path.endsWith(".entries")).toList();
+    return JournalFixture.chunks(disk(node));
   }
 
   private void restart(int node) {

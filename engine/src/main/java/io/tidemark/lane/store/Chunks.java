@@ -1,0 +1,132 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.history.Block;
+import io.tidemark.history.Boundary;
+import io.tidemark.history.Catalog;
+import io.tidemark.history.HistoryReader;
+import io.tidemark.history.HistoryRecord;
+import io.tidemark.history.MissingHistoryException;
+import io.tidemark.history.Ranges;
+import io.tidemark.history.SeriesKind;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Reads and writes a lane's history files, which hold its committed entries. All calls block, and
+ * may be repeated if the disk was unavailable.
+ *
+ * <p>Whether a chunk ends with an entry depends only on that entry and the one before. So all
+ * holders close the same chunks without agreeing on anything, and one that has skipped ahead or
+ * restarted is in step again at the next cut.
+ */
+final class Chunks {
+  /** A chunk with events ends when the frontier passes a multiple of this. */
+  private static final long PERIOD_MICROS = 180 * Micros.SECOND;
+
+  /** A chunk without events ends when the frontier passes a multiple of this. */
+  private static final long IDLE_PERIOD_MICROS = 20 * PERIOD_MICROS;
+
+  /** The golden ratio's fraction, whose multiples spread most evenly between 0 and 1. */
+  private static final long GOLDEN_FRACTION = 0x9E3779B97F4A7C15L;
+
+  private Chunks() {}
+
+  /** Appends what the chunks do not have yet, and returns where they then end. */
+  static Boundary append(Catalog catalog, LaneState.Run run, long chunkBytes) throws IOException {
+    if (run.start().position() > catalog.coverage().end().position()) {
+      catalog.skipTo(run.start());
+    }
+    List<HistoryRecord> records = new ArrayList<>();
+    long frontierBefore = run.start().frontierMicros();
+    for (StoredEntry entry : run.entries()) {
+      long end = catalog.coverage().end().position();
+      if (entry.number() > end) {
+        records.add(entry.toRecord());
+      }
+      if (entry.number() >= end && endsChunk(frontierBefore, entry, chunkBytes)) {
+        catalog.append(records, entry.number());
+        catalog.closeFile();
+        records = new ArrayList<>();
+      }
+      frontierBefore = entry.entry().frontier();
+    }
+    if (!records.isEmpty()) {
+      catalog.append(records, records.get(records.size() - 1).position() + 1);
+    }
+    return catalog.coverage().end();
+  }
+
+  /**
+   * Counting bytes would need to know where the chunk began. Instead each number stands for a point
+   * between 0 and 1, and ends a chunk if that is less than the entry's share of a chunk's size.
+   */
+  private static boolean endsChunk(long frontierBefore, StoredEntry entry, long chunkBytes) {
+    double point = (entry.number() * GOLDEN_FRACTION >>> 11) / (double) (1L << 53);
+    long periodStart = Math.floorDiv(frontierBefore, PERIOD_MICROS) * PERIOD_MICROS;
+    long period = entry.entry().reachMicros() >= periodStart ? PERIOD_MICROS : IDLE_PERIOD_MICROS;
+    return point * chunkBytes < entry.sizeBytes()
+        || frontierBefore != Micros.BEGINNING
+            && Math.floorDiv(entry.entry().frontier(), period)
+                > Math.floorDiv(frontierBefore, period);
+  }
+
+  /** The entries from {@code after + 1} on, until they pass {@code maxBytes} or one is missing. */
+  static List<StoredEntry> read(Catalog catalog, long after, long upTo, int maxBytes)
+      throws IOException {
+    List<StoredEntry> entries = new ArrayList<>();
+    long bytes = 0;
+    try (HistoryReader reader = catalog.reader()) {
+      for (long next = after; next < upTo && bytes <= maxBytes; ) {
+        for (HistoryRecord record : reader.block(next).records()) {
+          if (record.position() == next && next < upTo && bytes <= maxBytes) {
+            entries.add(StoredEntry.of(record));
+            bytes += entries.get(entries.size() - 1).sizeBytes();
+            next++;
+          }
+        }
+      }
+    } catch (MissingHistoryException e) {
+      // If it is damage, the catalog has taken note. The caller asks again for the rest.
+    }
+    return entries;
+  }
+
+  /** The last boundary that is known to have a reach before that time, or else the first. */
+  static Optional<Boundary> seek(Catalog catalog, long timeMicros) throws IOException {
+    try (HistoryReader reader = catalog.reader()) {
+      return Optional.of(reader.lastBoundaryBefore(timeMicros));
+    } catch (MissingHistoryException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** The last entry in that range of numbers that can be read, as a place to go on from. */
+  static Optional<SkipPoint> lastReadable(Catalog catalog, long after, long upTo)
+      throws IOException {
+    try (HistoryReader reader = catalog.reader()) {
+      for (Ranges left = catalog.coverage().present().within(after, upTo); !left.isEmpty(); ) {
+        long number = left.end();
+        try {
+          Block block = reader.block(number - 1);
+          int index = Math.toIntExact(number - 1 - block.span().start().position());
+          long term = StoredEntry.of(block.records().get(index)).term();
+          return Optional.of(
+              new SkipPoint(block.boundaryAt(number), List.of(new TermEnd(number, term))));
+        } catch (MissingHistoryException e) {
+          left = left.without(e.range()).without(catalog.damaged());
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Drops the entries after that one, and any gap before those. Returns the last that is left. */
+  static Optional<SkipPoint> truncateAfter(Catalog catalog, long number) throws IOException {
+    Optional<SkipPoint> last = lastReadable(catalog, 0, number);
+    catalog.truncate(last.map(SkipPoint::boundary).orElse(SeriesKind.LANE.origin()));
+    return last;
+  }
+}

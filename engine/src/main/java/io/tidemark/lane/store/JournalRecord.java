@@ -1,0 +1,12 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.wire.WireWriter;
+
+/** One change to one lane, as the journal has it. */
+record JournalRecord(RecordHeader header, byte[] body) {
+  static final byte[] NO_BODY = new byte[0];
+
+  WireWriter writeTo(WireWriter out) {
+    return header.writeTo(out).raw(body);
+  }
+}

@@ -1,0 +1,43 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.history.Boundary;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.List;
+
+/**
+ * All that a copy needs to go on after a committed entry without having the entries up to it. It
+ * plays the part of a snapshot's metadata in Raft.
+ *
+ * @param boundary the number, the times and the running hash of that entry
+ * @param terms where the newest terms end, oldest first. The last of them ends with that entry
+ */
+public record SkipPoint(Boundary boundary, List<TermEnd> terms) {
+  public static SkipPoint read(WireReader in) {
+    SkipPoint point = new SkipPoint(Boundary.read(in), in.list(TermEnd::read));
+    TermEnd previous = new TermEnd(0, -1);
+    for (TermEnd end : point.terms) {
+      if (end.number() <= previous.number() || end.term() <= previous.term()) {
+        throw new MalformedException("The terms before a skip are out of order.");
+      }
+      previous = end;
+    }
+    if (previous.number() != point.number()) {
+      throw new MalformedException("The terms before a skip do not end where it does.");
+    }
+    return point;
+  }
+
+  public WireWriter writeTo(WireWriter out) {
+    return boundary.writeTo(out).list(terms, (to, end) -> end.writeTo(to));
+  }
+
+  public long number() {
+    return boundary.position();
+  }
+
+  long term() {
+    return terms.isEmpty() ? 0 : terms.get(terms.size() - 1).term();
+  }
+}

@@ -1,0 +1,84 @@
+package io.tidemark.lane.store;
+
+import io.tidemark.host.Host;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Lets a former holder learn what became of its last entries. It may have acknowledged them, and
+ * left before it heard that they were committed. It may then have their only copy, and only
+ * committed entries reach its chunks, from where others can fetch them. So it asks the lane's
+ * holders where terms end.
+ *
+ * <pre>
+ * QUESTION  lane  timesForced
+ * ANSWER    lane  timesForced  hasAll:bool  {@link TermEnd}*
+ * </pre>
+ */
+final class TailCheck {
+  /** The order is part of the format. */
+  private enum Kind {
+    QUESTION,
+    ANSWER
+  }
+
+  private final Host host;
+  private final Map<Integer, JournalLog> logs;
+
+  /** The map is the journal's own, and gains lanes as they come. */
+  TailCheck(Host host, Map<Integer, JournalLog> logs) {
+    this.host = host;
+    this.logs = logs;
+  }
+
+  void ask() {
+    logs.forEach(
+        (lane, log) -> {
+          if (hasOpenTail(log)) {
+            for (int holder : log.holders()) {
+              if (holder < host.layout().cluster().size() && host.layout().isMember(holder)) {
+                host.network().send(holder, message(Kind.QUESTION, lane, log));
+              }
+            }
+          }
+        });
+  }
+
+  void receive(int from, WireReader in) {
+    Kind kind = in.oneOf(Kind.values());
+    int lane = in.natural();
+    JournalLog log = logs.get(lane);
+    if (log == null || in.natural() != log.timesForced()) {
+      return;
+    }
+    if (kind == Kind.QUESTION) {
+      WireWriter answer = message(Kind.ANSWER, lane, log).bool(log.missing().isEmpty());
+      host.network().send(from, answer.list(log.termEnds(), (to, end) -> end.writeTo(to)));
+    } else if (hasOpenTail(log)) {
+      settle(log, in.bool(), in.list(TermEnd::read));
+    }
+  }
+
+  /**
+   * What the terms do not vouch for was replaced. But a holder remembers only so many terms, so
+   * such entries are dropped only once it has its own under those numbers.
+   */
+  private static void settle(JournalLog log, boolean holderHasAll, List<TermEnd> ends) {
+    log.commitBy(ends);
+    if (holderHasAll && ends.stream().anyMatch(end -> end.number() >= log.last())) {
+      log.truncateAfter(log.committed());
+    }
+  }
+
+  private static boolean hasOpenTail(JournalLog log) {
+    return log.last() > log.committed() && !log.isHeldHere();
+  }
+
+  private static WireWriter message(Kind kind, int lane, JournalLog log) {
+    WireWriter out = MessageTopic.LANE_TAIL.message(64);
+    return out.varint(kind.ordinal()).varint(lane).varint(log.timesForced());
+  }
+}
