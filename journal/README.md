@@ -33,7 +33,8 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [finding-the-members.md](finding-the-members.md) | How does a process, a command or a client find its place in a cluster that changes? |
 | [slow-start.md](slow-start.md) | How do nodes that return or join get their work back without delaying finals? |
 | [planned-restarts.md](planned-restarts.md) | What does SIGTERM cost, and why? |
-| [journal-format.md](journal-format.md) | How do lanes lie on disk, and how is a torn tail told from damage? |
+| [journal-format.md](journal-format.md) | How did lanes first lie on disk, and how is a torn tail told from damage? |
+| [chunks.md](chunks.md) | Why is each entry of a lane written twice, and what does that cost? |
 | [copying-history.md](copying-history.md) | How does a new holder vote at once, and get a lane's past afterwards? |
 | [lost-history.md](lost-history.md) | How does `--gone` know what it would lose, and what becomes of history that no disk has? |
 | [disks-in-trouble.md](disks-in-trouble.md) | What does a node do when its disk fails a call, hangs or stays full? |

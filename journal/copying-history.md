@@ -63,4 +63,4 @@ for no history, so a busy shared disk is our guess. An hour of history has not b
 ## Not done
 
 A former holder frees the files that it copied, but not its part of the shared journal. Moving all old entries into files of
-one lane each would free that too, at the price of writing every entry twice.
+one lane each would free that too, at the price of writing every entry twice. We [did that later](chunks.md).

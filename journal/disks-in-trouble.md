@@ -36,6 +36,8 @@ sync or the look at free space as the probe, because a file system may answer bo
 
 ## Idle entries take almost no room
 
+Idle segments and summaries have since given way to [chunks](chunks.md), whose blocks are packed in the same way.
+
 Three lanes append ten entries a second each, of 86 bytes, and a summary repeats 62 of those.
 
 | option | verdict |

@@ -1,5 +1,7 @@
 # The journal's format
 
+This was the format until [lanes moved to chunks](chunks.md). Batches, the test for torn writes and the zeros ahead are still as described here.
+
 **Problem.** A node holds several lanes, 400 nodes may share one disk, and every receipt waits for a
 sync. Memory and restart time must not follow history, and damage must be told from a crash.
 

@@ -1,0 +1,61 @@
+# Lanes in chunks, behind a short write-ahead log
+
+**Problem.** All of a node's lanes shared [one row of segment files](journal-format.md), for as long as history was kept. No file was the
+same on two nodes, so none could be uploaded once or compared by hash. A former holder could not free its part. Entries that were
+copied later lay in a second format, and idle segments in a third. With their summaries, indexes, scrubber and copier, that was 5,700 lines.
+
+**Choice.** The journal became a write-ahead log of one segment, and committed entries go to [history files](../docs/history.md) of one lane each.
+[docs/lanes-on-disk.md](../docs/lanes-on-disk.md) has the rules.
+
+## What writing twice costs
+
+We measured that first, with a throwaway change of 60 lines to the old code. It also hashed every entry with SHA-256, and wrote it to a
+file of its lane, 1 MB at a time. The load was `steady.json` on six nodes at 2,000,000 events a second for 30 s, timed alternately, three times each.
+
+| median, and range | written once | written twice |
+|---|---|---|
+| CPU s per million events | 2.68 (2.49–3.09) | 2.50 (2.43–2.89) |
+| acknowledgement p50, ms | 15.1 (14.7–15.3) | 15.0 (14.8–16.3) |
+| acknowledgement p99, ms | 30 (29–239) | 30 (28–37) |
+| totals final p50, ms | 81.7 (81.4–83.1) | 82.5 (80.8–83.5) |
+| bytes written for each event, on all disks | 132 | 193 |
+
+The cost in CPU and time is smaller than the difference between two runs. The bytes are real, and matter only where the disk is the limit.
+
+BENCH
+
+## Options
+
+We built the first of each group, and set the others aside by argument.
+
+| question | option | for and against |
+|---|---|---|
+| How often is an entry written? | **Twice** | Chunks get only committed entries, so they are never truncated, and can be written in large blocks, compressed, and off the way of a receipt |
+| | Once: each lane's open chunk is its log | A third fewer bytes. But each lane needs its own sync, votes need another file, and history files would have to hold entries that may be replaced |
+| | Large entries once, with just their headers in the journal | The same bytes as that at high rates. It has the drawbacks of both, and a receipt waits for two syncs. It would need no change to the chunks' format |
+| Who cuts a chunk? | **Each holder, by a rule on the entries** | Replication does not change, and nothing breaks if a holder cuts elsewhere |
+| | The leader marks an entry, and followers skip only to such entries | This was our first design. Gaps would be whole files. But a mark must be committed before a follower can skip, which fails just when the quorum needs that follower |
+| What does a start read? | **One segment, which begins with a checkpoint** | No segment is ever pinned, and there is no index. Uncommitted entries are written again at each checkpoint |
+| | All segments since the oldest entry that a chunk lacks | Nothing is repeated, but a former holder's last entries would pin their segment |
+
+**Cutting by size without counting.** A holder that has skipped or restarted does not know how many bytes its chunk has. So entry `n` ends a chunk
+if the fraction of `n` times the golden ratio is less than the entry's share of 16 MB. Those fractions are spread so evenly that sizes stay near the
+mean, where a hash would make some chunks five times as large.
+
+## Three ways to lose or invent an entry
+
+We found these while designing, and each has a planted bug or a test.
+
+- **Chunks ahead of the journal.** After damage to the journal, the chunks may have more than it does. If the lane then went on from the shorter log,
+  new entries would reuse numbers that the chunks have. So a start takes over what the chunks have.
+- **But then entries that an operator gave up would come back,** if the journal recorded the loss and the power failed before the chunks were
+  truncated. So the journal writes nothing until they are.
+- **A former holder's last entries** may be the only copy of committed ones. The old copier could take them from its journal, judging them by their
+  terms. Only chunks are copied now, so the former holder asks for the terms itself (`TailCheck`).
+
+## What became weaker
+
+A damaged entry in the old journal was fetched from another node and mended in place. Now that is so once a chunk has the entry, which
+for events is within 5 s. Before that, the damage counts as a damaged header always did: the rest of the segment is set aside, and the disk is an older one.
+A running hash can't be carried across a hole. Putting the hash in every record would allow that, but each entry would be hashed twice, once on the way of its receipt.
+Damage to the first few hundred bytes of a segment makes a copy blank, where it used to make it old.
