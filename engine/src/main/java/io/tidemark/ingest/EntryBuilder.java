@@ -8,17 +8,17 @@ import io.tidemark.event.Receipt;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.time.Micros;
-import io.tidemark.time.Stamp;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The next entry of the home lane: stamped events by partition, and who waits for them. */
 final class EntryBuilder {
   /** A submission, and its receipt if all goes well. */
-  record Waiting(Submission submission, Receipt.Saved saved) {}
+  record Waiting(Submission submission, Receipt saved) {}
 
-  private final EventWriter[] partitions;
+  private final @Nullable EventWriter[] partitions;
   private final List<Proposal> proposals = new ArrayList<>();
   private List<Waiting> waiting = new ArrayList<>();
   private long lowestEarliest = Micros.NEVER;
@@ -49,8 +49,8 @@ final class EntryBuilder {
     highestEarliest = Math.max(highestEarliest, proposal.timeMicros());
   }
 
-  void await(Submission submission, Stamp stamp) {
-    waiting.add(new Waiting(submission, new Receipt.Saved(stamp)));
+  void await(Submission submission, Receipt saved) {
+    waiting.add(new Waiting(submission, saved));
   }
 
   boolean isEmpty() {

@@ -12,6 +12,7 @@ import io.tidemark.wire.LittleEndian;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The contract's reasons to refuse the events of one batch. Each method returns null if there is
@@ -29,7 +30,7 @@ final class EventValidator {
     this.settings = settings;
   }
 
-  Receipt.Refused judgeForm(EventCursor event) {
+  Receipt.@Nullable Refused judgeForm(EventCursor event) {
     if (!isName(event.array(), event.keyOffset(), event.keyLength())) {
       return badName("key");
     }
@@ -62,7 +63,7 @@ final class EventValidator {
    * @param now the node's trusted clock
    * @param earliest what the copy would be saved with
    */
-  Receipt.Refused judgeTimes(EventCursor event, Stamp now, long earliest) {
+  Receipt.@Nullable Refused judgeTimes(EventCursor event, Stamp now, long earliest) {
     long horizon = settings.horizonMicros();
     if (event.hasStamp()) {
       long width = event.latest() - earliest;

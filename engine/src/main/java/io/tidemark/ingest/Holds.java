@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +50,7 @@ public final class Holds {
   }
 
   /** Returns null once the hold is in place. */
-  Receipt.Refused place(String name, long fromMicros, String token) {
+  Receipt.@Nullable Refused place(String name, long fromMicros, String token) {
     dropLapsed();
     Hold old = holds.get(name);
     if (old == null && holds.size() >= MAX) {
@@ -115,7 +116,7 @@ public final class Holds {
     countByFrom.merge(hold.fromMicros(), change, Holds::sumUnlessZero);
   }
 
-  private static Integer sumUnlessZero(int count, int change) {
+  private static @Nullable Integer sumUnlessZero(int count, int change) {
     return count + change == 0 ? null : count + change;
   }
 

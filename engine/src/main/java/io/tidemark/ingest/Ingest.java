@@ -20,9 +20,11 @@ import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes events in: judges each, stamps it, and gives its receipt once the home lane has saved it.
@@ -60,7 +62,7 @@ public final class Ingest {
   private final LaneWriter writer;
 
   /** The trusted reading that has moved the frontier furthest, if any has. */
-  private Clock.Reading furthest;
+  private Clock.@Nullable Reading furthest;
 
   private final IngestThrottle throttle;
   private boolean shuttingDown;
@@ -122,7 +124,7 @@ public final class Ingest {
       Receipt.Refused refused = judge(rules, event, now, stamp, frontier);
       if (refused != null) {
         submission.refuse(position, refused);
-      } else if (blocker != null) {
+      } else if (blocker != null || stamp == null) {
         submission.accept();
       } else if (event.hasStamp()) {
         submission.acceptWithOwnStamp(position, new Stamp(event.earliest(), event.latest()));
@@ -132,12 +134,12 @@ public final class Ingest {
         entryBuilder.add(event, stamp.earliest(), stamp.latest());
       }
     }
-    if (blocker != null) {
-      submission.finish(blocker);
-    } else if (submission.isEmpty()) {
-      submission.finish(new Receipt.Saved(stamp));
+    // Whatever leaves this node without a stamp is also a blocker.
+    Receipt outcome = blocker != null ? blocker : new Receipt.Saved(Objects.requireNonNull(stamp));
+    if (blocker != null || submission.isEmpty()) {
+      submission.finish(outcome);
     } else {
-      entryBuilder.await(submission, stamp);
+      entryBuilder.await(submission, outcome);
       writer.wake();
     }
     return submission.ownReceipts();
@@ -160,7 +162,7 @@ public final class Ingest {
   }
 
   /** Returns null once the hold is in place. */
-  public Receipt.Refused hold(String name, long fromMicros, String token) {
+  public Receipt.@Nullable Refused hold(String name, long fromMicros, String token) {
     if (shuttingDown) {
       return SHUTTING_DOWN;
     }
@@ -192,7 +194,7 @@ public final class Ingest {
   }
 
   /** Why this node takes no events now, overload apart, or null if it does. */
-  public Receipt.Refused blocker() {
+  public Receipt.@Nullable Refused blocker() {
     return blocker(clock.read());
   }
 
@@ -206,7 +208,7 @@ public final class Ingest {
     return writer.owesReceipts();
   }
 
-  private Receipt.Refused blocker(Clock.Reading now) {
+  private Receipt.@Nullable Refused blocker(Clock.@Nullable Reading now) {
     if (shuttingDown) {
       return SHUTTING_DOWN;
     }
@@ -240,7 +242,7 @@ public final class Ingest {
   /**
    * Why this node's lane takes nothing now, or null. Finals would miss what an uncounted one took.
    */
-  private Receipt.Refused laneBlocker() {
+  private Receipt.@Nullable Refused laneBlocker() {
     if (isLeaving(host.self()) || home.leads() && home.promisedMicros() == Micros.NEVER) {
       return LEAVING;
     } else if (!home.leads()) {
@@ -254,7 +256,7 @@ public final class Ingest {
     return host.layout().state(node).compareTo(MemberState.LEAVING) >= 0;
   }
 
-  private String congestion() {
+  private @Nullable String congestion() {
     if (isBackedUp()) {
       return "The lane's disks or links can't keep up";
     }
@@ -273,7 +275,7 @@ public final class Ingest {
         && home.promisedMicros() <= now.narrowed().latest();
   }
 
-  private static Stamp cutAt(long frontier, Stamp now) {
+  private static @Nullable Stamp cutAt(long frontier, Stamp now) {
     return frontier > now.latest()
         ? null
         : new Stamp(Math.max(frontier, now.earliest()), now.latest());
@@ -292,10 +294,14 @@ public final class Ingest {
   }
 
   /** Without a stamp the clock is not trusted, and then no time rule is applied. */
-  private Receipt.Refused judge(
-      EventValidator rules, EventCursor event, Clock.Reading now, Stamp stamp, long frontier) {
+  private Receipt.@Nullable Refused judge(
+      EventValidator rules,
+      EventCursor event,
+      Clock.@Nullable Reading now,
+      @Nullable Stamp stamp,
+      long frontier) {
     Receipt.Refused refused = rules.judgeForm(event);
-    if (refused != null || stamp == null) {
+    if (refused != null || now == null || stamp == null) {
       return refused;
     }
     long earliest = event.hasStamp() ? event.earliest() : stamp.earliest();

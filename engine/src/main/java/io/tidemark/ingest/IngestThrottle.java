@@ -6,6 +6,7 @@ import io.tidemark.host.Tuning;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +36,7 @@ final class IngestThrottle {
   private static final double UNLIMITED = Double.POSITIVE_INFINITY;
 
   private final Loop loop;
-  private final Supplier<String> congestion;
+  private final Supplier<@Nullable String> congestion;
   private final double floor;
 
   /** In bytes per microsecond, as are the floor and the usual rate. */
@@ -52,7 +53,7 @@ final class IngestThrottle {
   private boolean wasLate;
 
   /** {@code congestion} gives what is congested beyond this loop, in words, or null. */
-  IngestThrottle(Loop loop, int nodes, Tuning tuning, Supplier<String> congestion) {
+  IngestThrottle(Loop loop, int nodes, Tuning tuning, Supplier<@Nullable String> congestion) {
     this.loop = loop;
     this.congestion = congestion;
     floor =

@@ -8,16 +8,17 @@ import io.tidemark.time.Stamp;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One producer's batch, from when it was judged until its receipts are out. */
 final class Submission {
   private final Counters counters;
-  private final Stamp ownClock;
+  private final @Nullable Stamp ownClock;
   private final Consumer<Receipts> done;
   private final Map<Integer, Receipt> exceptions = new HashMap<>();
   private int accepted;
 
-  Submission(Counters counters, Stamp ownClock, Consumer<Receipts> done) {
+  Submission(Counters counters, @Nullable Stamp ownClock, Consumer<Receipts> done) {
     this.ownClock = ownClock;
     this.counters = counters;
     this.done = done;

@@ -36,6 +36,18 @@ public final class FrontierSteps {
     return Timing.BATCH_MICROS * Math.min(MAX_MULTIPLES, 1 + multiples);
   }
 
+  /**
+   * How long events wait to be sent if the frontier reaches no step, as under a hold or a stall.
+   */
+  public static long longestBatchMicros(Layout layout) {
+    return 2 * lengthMicros(layout);
+  }
+
+  /** How much longer than usual an idle node's streams may be silent. 0 on a small grid. */
+  public static long restMicros(Layout layout) {
+    return Math.max(0, 5 * lengthMicros(layout) - Timing.HEARTBEAT_MICROS);
+  }
+
   /** The first step that is later than a frontier. */
   public static long after(Layout layout, long frontier) {
     Settings settings = layout.settings();

@@ -14,7 +14,6 @@ public final class PartitionSections {
   /** In place of a partition: the section is one {@link Proposal}. */
   private static final int PROPOSAL = Integer.MAX_VALUE - 1;
 
-  private Consumer<Proposal> onProposal = proposal -> {};
   private final WireReader in;
   private int start;
   private int partition;
@@ -33,14 +32,13 @@ public final class PartitionSections {
     out.varint(PROPOSAL).bytes(proposal.writeTo(new WireWriter()).toBytes());
   }
 
-  /** Has {@link #next} hand over the proposals that it passes. */
-  public PartitionSections onProposal(Consumer<Proposal> listener) {
-    onProposal = listener;
-    return this;
-  }
-
   /** Moves to the next run of events. */
   public boolean next() {
+    return next(proposal -> {});
+  }
+
+  /** The same, and hands over the proposals that it passes on the way. */
+  public boolean next(Consumer<Proposal> onProposal) {
     while (in.remaining() > 0) {
       start = in.position();
       partition = in.below(Integer.MAX_VALUE);

@@ -55,7 +55,6 @@ final class CatchUp implements ShardGroup.State {
   private final OtherOwners others;
   private final PartitionGroup group;
   private final Consumer<ShardHandle> openShard;
-
   private final long startedAtMicros;
   private final Set<Integer> opened = new HashSet<>();
   private final Map<Integer, SnapshotFetch> fetches = new TreeMap<>();

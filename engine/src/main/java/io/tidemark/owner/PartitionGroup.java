@@ -50,14 +50,12 @@ final class PartitionGroup extends ShardGroup {
   final int column;
 
   private final Context context;
-
   private final InfluenceBounds influence;
   private final Clock clock;
   private boolean neededForReady;
-
   private @Nullable ProvisionalPreview preview;
 
-  /** When the shards were made, or if it had a catch-up, when that ended. */
+  /** When the shards were made, or if they had a catch-up, when that ended. */
   private long startedAtMicros;
 
   /** After a snapshot has failed, the next is put off, for twice as long each time. */
@@ -160,11 +158,8 @@ final class PartitionGroup extends ShardGroup {
 
   /** How far the shards have come, or {@code NEVER} while it is too early to tell. */
   private long knownFrontierMicros() {
-    if (state()
-        instanceof
-        CatchUp
-            catchUp) { // Its own delays are not held against a catch-up, or it might never get to a
-      // replay. It is
+    if (state() instanceof CatchUp catchUp) {
+      // Its own delays are not held against a catch-up, or it might never get to a replay. It is
       // far behind only if it began before this node knew how much is stored.
       return catchUp.frontierMicros()
           + host.loop().nowMicros()

@@ -21,7 +21,6 @@ final class ProvisionalPreview extends ShardGroup {
   private static final long HEAD_START_MICROS = Timing.FAILOVER_MICROS + Timing.REFRESH_MICROS;
 
   private final Clock clock;
-
   private long fromMicros;
   private long nextStepAtMicros;
 

@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -84,9 +85,9 @@ final class SnapshotFetch {
   private FeedPosition levelWith = FeedPosition.at(Micros.BEGINNING);
 
   /** Each is null while no such request is under way. */
-  private Asked chunkAsked;
+  private @Nullable Asked chunkAsked;
 
-  private Asked digestAsked;
+  private @Nullable Asked digestAsked;
   private boolean comparing;
 
   /** The shard must be open, and need the events from {@code fromMicros} on. */
@@ -121,11 +122,11 @@ final class SnapshotFetch {
     if (state == State.MISMATCH) {
       return;
     }
-    if (isOverdue(chunkAsked, sourceFailures)) {
+    if (chunkAsked != null && isOverdue(chunkAsked, sourceFailures)) {
       sourceFailures.addTo(chunkAsked.node, 1);
       chunkAsked = null;
     }
-    if (isOverdue(digestAsked, checkerFailures)) {
+    if (digestAsked != null && isOverdue(digestAsked, checkerFailures)) {
       checkerFailures.addTo(digestAsked.node, 1);
       digestAsked = null;
     }
@@ -136,8 +137,7 @@ final class SnapshotFetch {
   }
 
   private boolean isOverdue(Asked asked, Int2IntOpenHashMap failures) {
-    return asked != null
-        && host.loop().nowMicros() - asked.atMicros > timeoutMicros(asked, failures);
+    return host.loop().nowMicros() - asked.atMicros > timeoutMicros(asked, failures);
   }
 
   /** It doubles with each failure of the node that was asked. */

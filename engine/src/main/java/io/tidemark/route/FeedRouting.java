@@ -50,7 +50,6 @@ public final class FeedRouting implements Feeds.Opener {
   private final BackpressureSignal backpressure;
   private final Map<Integer, LaneFeeds> laneFeeds = new HashMap<>();
   private final Map<Crossing, Relay> relays = new HashMap<>();
-
   private final ChangeLog changes;
   private final List<RowFeeds> feeds = new ArrayList<>();
   private final FrontierFeed changeScan = new FrontierFeed(this);
@@ -65,9 +64,7 @@ public final class FeedRouting implements Feeds.Opener {
       EventActivity activity,
       ChangeLog changes) {
     this.changes = changes;
-
     this.host = host;
-
     this.backpressure = new BackpressureSignal(host);
     this.streams = new StreamMultiplexer(host, failureDetector, this::serve);
     this.context = new Context(host, clock, streams, progress, failureDetector, activity, changes);

@@ -251,8 +251,8 @@ final class LaneFeed implements StreamSender.Producer {
     Consumer<Proposal> passOn = proposal -> PartitionSections.write(out, proposal);
     for (LaneEntry entry : entries) {
       host.counters().add(Counter.LANE_BYTES_READ, entry.bytes().length);
-      PartitionSections sections = entry.sections().onProposal(passOn);
-      while (sections.next() && sections.partition() < request.partitions().end()) {
+      PartitionSections sections = entry.sections();
+      while (sections.next(passOn) && sections.partition() < request.partitions().end()) {
         if (request.partitions().contains(sections.partition())) {
           sections.copyTo(out);
         }

@@ -25,7 +25,6 @@ final class LaneFeeds {
   private final Lane lane;
   private final BackpressureSignal backpressure;
   private final EventActivity activity;
-
   private final Alarm alarm;
   private final List<LaneFeed> laneFeeds = new ArrayList<>();
   private final WireWriter scratch = new WireWriter();
@@ -41,7 +40,6 @@ final class LaneFeeds {
     this.backpressure = backpressure;
     this.host = host;
     this.lane = lane;
-
     this.alarm = new Alarm(host.loop(), this::pump);
     lane.onCommit(this::committed);
     lane.onHoldersChange(this::announceHolders);
@@ -67,7 +65,7 @@ final class LaneFeeds {
           pumpedAtMicros
               + (restMicros > 0
                   ? Timing.HEARTBEAT_MICROS + restMicros
-                  : FeedPacing.longestBatchMicros(host.layout())));
+                  : FrontierSteps.longestBatchMicros(host.layout())));
       lane.read(lane.committed() - 1, 1, entries -> entries.forEach(this::promised));
     }
   }
@@ -79,7 +77,7 @@ final class LaneFeeds {
     }
     if (entry.reachMicros() > reachMicros || entry.bytes().length > LaneEntry.HEADER_BYTES) {
       activity.sawEvents();
-      alarm.ringBy(pumpedAtMicros + FeedPacing.longestBatchMicros(host.layout()));
+      alarm.ringBy(pumpedAtMicros + FrontierSteps.longestBatchMicros(host.layout()));
     }
     if (restMicros == 0 && FrontierSteps.passes(host.layout(), frontier, entry.frontier())) {
       alarm.ringBy(host.loop().nowMicros());
@@ -91,7 +89,7 @@ final class LaneFeeds {
   private void pump() {
     pumpedAtMicros = host.loop().nowMicros();
     pumpedUpTo = lane.committed();
-    restMicros = activity.isIdle() ? FeedPacing.restMicros(host.layout()) : 0;
+    restMicros = activity.isIdle() ? FrontierSteps.restMicros(host.layout()) : 0;
     for (LaneFeed laneFeed : laneFeeds) {
       laneFeed.pump();
       laneFeed.beat(pumpedAtMicros - BEAT_PERIOD_MICROS);

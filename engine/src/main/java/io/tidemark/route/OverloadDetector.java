@@ -4,7 +4,6 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
-import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.util.function.LongSupplier;
 
@@ -21,7 +20,6 @@ final class OverloadDetector {
   private static final long MAX_GAIN_MICROS = 2 * Timing.SILENCE_MICROS;
 
   private final Host host;
-  private final Loop loop;
   private final LongSupplier workedBefore;
   private final LongSupplier backlogBytes;
   private long checkedAtMicros;
@@ -32,14 +30,13 @@ final class OverloadDetector {
 
   OverloadDetector(Host host, LongSupplier workedBefore, LongSupplier backlogBytes) {
     this.host = host;
-    this.loop = host.loop();
     this.workedBefore = workedBefore;
     this.backlogBytes = backlogBytes;
-    checkedAtMicros = loop.nowMicros();
+    checkedAtMicros = host.loop().nowMicros();
   }
 
   boolean isOverloaded(long fedMicros) {
-    long now = loop.nowMicros();
+    long now = host.loop().nowMicros();
     if (now - checkedAtMicros >= 2 * Timing.HEARTBEAT_MICROS) {
       long newDone = workedBefore.getAsLong();
       boolean queued =

@@ -77,7 +77,7 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
     if (!pump() && !(source instanceof OwnMerge)) {
       // A row with a stalled lane may keep it waiting for long, but owes it nothing without events.
       boolean current = batch.mark().current() && batch.reachMicros() == Micros.BEGINNING;
-      sender.offer(batch.mark().heldAt(sentFrontier, Micros.BEGINNING, current));
+      sender.offer(batch.mark().at(sentFrontier, Micros.BEGINNING, 0, current));
     }
   }
 
@@ -137,13 +137,10 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
     source = new Cursor(next);
     StreamMark mark = batch.mark();
     StreamMark newest = backlog.get(backlog.end() - 1).mark();
-    StreamMark sent =
-        next == backlog.end()
-            ? mark
-            : newest.heldAt(mark.frontier(), mark.completeAsOfMicros(), false);
+    boolean current = next == backlog.end() && mark.current();
     // In calm the frontier says all that the batch's number would, in fewer bytes.
     boolean heldBack = batch.reachMicros() - RowFeeds.MIN_LEAD_MICROS > mark.frontier().micros();
-    send(heldBack ? sent.before(next) : sent, out);
+    send(newest.at(mark.frontier(), mark.completeAsOfMicros(), heldBack ? next : 0, current), out);
   }
 
   private void send(StreamMark mark, WireWriter sections) {
@@ -210,8 +207,8 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
 
   /** All that its merge has asked for ends up at the owner, beside that of each other row. */
   @Override
-  public int peers() {
-    return host.layout().rows();
+  public int streamCount() {
+    return host.layout().rows() * request.lanes().size();
   }
 
   @Override

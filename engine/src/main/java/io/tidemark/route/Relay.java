@@ -204,8 +204,8 @@ final class Relay implements RowMerge.Sink {
   }
 
   @Override
-  public int peers() {
-    return 2;
+  public int streamCount() {
+    return 2 * lanes.size();
   }
 
   /** The shared merge never waits for an owner. */

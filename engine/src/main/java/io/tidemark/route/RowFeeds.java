@@ -2,19 +2,16 @@ package io.tidemark.route;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
-import io.tidemark.gossip.ClusterProgress;
-import io.tidemark.gossip.FailureDetector;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
-import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Frontier;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.membership.ChangeLog;
 import io.tidemark.route.stream.StreamConsumer;
 import io.tidemark.route.stream.StreamCredit;
 import io.tidemark.route.stream.StreamMark;
-import io.tidemark.route.stream.StreamMultiplexer;
 import io.tidemark.route.stream.StreamRequest;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -23,6 +20,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -50,11 +48,8 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     IN_TOUCH
   }
 
+  private final FeedRouting.Context context;
   private final Host host;
-  private final ClusterProgress progress;
-  private final StreamMultiplexer streams;
-  private final FailureDetector failureDetector;
-  private final EventActivity activity;
   private final ChangeLog changes;
   private final int column;
   private final PartitionSet partitions;
@@ -76,11 +71,8 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
       int column,
       FeedPosition start,
       FeedSink sink) {
+    this.context = context;
     this.host = context.host();
-    this.progress = context.progress();
-    this.streams = context.streams();
-    this.failureDetector = context.failureDetector();
-    this.activity = context.activity();
     this.changes = context.changes();
     this.column = column;
     this.partitions = partitions;
@@ -164,7 +156,6 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
 
   @Override
   public long completeAsOfMicros() {
-
     // With a gap in the log of changes, there may be lanes that these feeds do not follow.
     return changes.lanesKnownBeforeMicros() < slowestRow().micros()
         ? Micros.BEGINNING
@@ -216,6 +207,11 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   }
 
   @Override
+  public int streamCount() {
+    return followed.rows();
+  }
+
+  @Override
   public void close() {
     closed = true;
     rows.forEach(Row::close);
@@ -257,15 +253,13 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
         consumer = Optional.empty();
         finish();
       } else {
-        consumer =
-            Optional.of(
-                streams.follow(this, RowFeeds.this, FeedPacing.windowBytes(host, followed.rows())));
+        consumer = Optional.of(context.streams().follow(this, RowFeeds.this));
       }
     }
 
     @Override
     public int[] servers() {
-      return host.layout().relays(number, column, failureDetector.inService());
+      return host.layout().relays(number, column, context.failureDetector().inService());
     }
 
     /** All events of these lanes before this have come. */
@@ -330,10 +324,10 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
         sink.removedBefore(removedBeforeMicros);
       }
 
-      events.onProposal(changes::add);
-      while (events.next()) {
+      Consumer<Proposal> onProposal = changes::add;
+      while (events.next(onProposal)) {
         if (partitions.contains(events.partition())) {
-          activity.sawEvents();
+          context.activity().sawEvents();
           sink.events(events.partition(), events.array(), events.offset(), events.length());
         }
       }
@@ -346,7 +340,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
         finish();
       } else if (mark.frontier().isAfter(frontier)) {
         frontier = mark.frontier();
-        progress.rowReached(number, frontier.micros());
+        context.progress().rowReached(number, frontier.micros());
       }
       if (predecessor.isPresent() && !reached().isAfter(frontier)) {
         closePredecessor();
@@ -360,14 +354,16 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
       if (!mark.stale()) {
         shown.add(Shown.SOUND);
       }
-      if (failureDetector.inTouchMicros() > host.layout().settings().paced(LANES_ANSWER_MICROS)) {
+      if (context.failureDetector().inTouchMicros()
+          > host.layout().settings().paced(LANES_ANSWER_MICROS)) {
         shown.add(Shown.IN_TOUCH);
       }
     }
 
     @Override
     public long expectedMicros() {
-      return progress.rowFrontier(number) - host.layout().settings().paced(BEHIND_GOSSIP_MICROS);
+      return context.progress().rowFrontier(number)
+          - host.layout().settings().paced(BEHIND_GOSSIP_MICROS);
     }
   }
 }

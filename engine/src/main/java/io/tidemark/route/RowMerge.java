@@ -1,21 +1,17 @@
 package io.tidemark.route;
 
-import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Proposal;
-import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
-import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Frontier;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.route.stream.StreamConsumer;
 import io.tidemark.route.stream.StreamMark;
-import io.tidemark.route.stream.StreamMultiplexer;
 import io.tidemark.route.stream.StreamRequest;
 import io.tidemark.time.Alarm;
 import io.tidemark.time.Micros;
@@ -25,6 +21,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -43,9 +40,6 @@ final class RowMerge {
   /** Where the batches go. */
   interface Sink extends StreamConsumer.FlowControl {
     void take(FeedBatch batch);
-
-    /** About how many merges fill the memory that this one does, itself included. */
-    int peers();
   }
 
   /**
@@ -55,17 +49,15 @@ final class RowMerge {
    */
   private record OnlyTrimmed(long sinceMicros, long leastPosition) {}
 
+  private final FeedRouting.Context context;
   private final Host host;
-  private final Clock clock;
   private final PartitionSet partitions;
   private final long fromMicros;
   private final Sink sink;
-  private final StreamMultiplexer streams;
-  private final FailureDetector failureDetector;
-  private final EventActivity activity;
   private final List<Source> sources = new ArrayList<>();
   private final WireWriter[] pending;
   private final WireWriter pendingProposals = new WireWriter(0);
+  private final Consumer<Proposal> passOn = this::passOn;
   private final Alarm alarm;
   private final long openedAtMicros;
   private int pendingBytes;
@@ -82,11 +74,8 @@ final class RowMerge {
       PartitionSet partitions,
       long fromMicros,
       Sink sink) {
+    this.context = context;
     this.host = context.host();
-    this.clock = context.clock();
-    this.streams = context.streams();
-    this.failureDetector = context.failureDetector();
-    this.activity = context.activity();
     this.partitions = partitions;
     this.fromMicros = fromMicros;
     this.sink = sink;
@@ -97,8 +86,7 @@ final class RowMerge {
     alarm = new Alarm(host.loop(), this::flushUnlessIsolated);
     openedAtMicros = flushedAtMicros = host.loop().nowMicros();
 
-    long windowBytes = FeedPacing.windowBytes(host, sink.peers() * lanes.size());
-    lanes.forEach(lane -> sources.add(new Source(lane, windowBytes)));
+    lanes.forEach(lane -> sources.add(new Source(lane)));
     alarm.ringBy(openedAtMicros + Timing.HEARTBEAT_MICROS);
   }
 
@@ -147,7 +135,7 @@ final class RowMerge {
 
   /** A relay that hears nobody falls silent, so that its owners ask a stand-in soon. */
   private void flushUnlessIsolated() {
-    if (pendingBytes == 0 && streams.isIsolated() && mark().stale()) {
+    if (pendingBytes == 0 && context.streams().isIsolated() && mark().stale()) {
       alarm.ringBy(host.loop().nowMicros() + Timing.HEARTBEAT_MICROS);
     } else {
       flush();
@@ -164,7 +152,7 @@ final class RowMerge {
     pendingProposals.clear();
     flushedAtMicros = host.loop().nowMicros();
     if (pendingBytes > 0) {
-      activity.sawEvents();
+      context.activity().sawEvents();
     }
     pendingBytes = 0;
     flushedFrontier = frontier();
@@ -178,7 +166,7 @@ final class RowMerge {
 
   /** Whether the row has reached a step. An idle node sends only those that end a window. */
   private boolean isAtStep() {
-    return pendingBytes > 0 || !activity.isIdle()
+    return pendingBytes > 0 || !context.activity().isIdle()
         ? FrontierSteps.passes(host.layout(), flushedFrontier.micros(), frontier().micros())
         : host.layout().settings().endsWindow(flushedFrontier.micros(), frontier().micros());
   }
@@ -198,12 +186,12 @@ final class RowMerge {
   }
 
   private StreamMark mark() {
-    long due = clock.passedMicros() - host.layout().settings().graceMicros();
+    long due = context.clock().passedMicros() - host.layout().settings().graceMicros();
     boolean settledIn = flushedAtMicros - openedAtMicros > FAR_BEHIND_MICROS;
     boolean current = true;
     boolean stale = false;
     long completeAsOf = Micros.NEVER;
-    long rest = FeedPacing.restMicros(host.layout());
+    long rest = FrontierSteps.restMicros(host.layout());
     int[] stragglers = StreamMark.NOBODY;
     for (Source source : sources) {
       if (source.frontier.isClosed()) {
@@ -250,11 +238,11 @@ final class RowMerge {
 
     private Optional<OnlyTrimmed> onlyTrimmed = Optional.empty();
 
-    Source(int lane, long windowBytes) {
+    Source(int lane) {
       this.lane = lane;
-      holders = host.layout().holders(lane, failureDetector);
+      holders = host.layout().holders(lane, context.failureDetector());
       holdersAtMicros = host.loop().nowMicros();
-      consumer = streams.follow(this, sink, windowBytes);
+      consumer = context.streams().follow(this, sink);
     }
 
     /** Whether some holder has told at which entry the merge starts. */
@@ -270,7 +258,7 @@ final class RowMerge {
         return known;
       }
       Layout layout = host.layout();
-      return Stream.of(known, layout.holders(lane, failureDetector), layout.holders(lane))
+      return Stream.of(known, layout.holders(lane, context.failureDetector()), layout.holders(lane))
           .flatMapToInt(IntStream::of)
           .distinct()
           .toArray();
@@ -322,7 +310,7 @@ final class RowMerge {
      */
     @Override
     public boolean declines(StreamMark first) {
-      if (!isPositioned() && first.stale() && streams.regions().isCutOff()) {
+      if (!isPositioned() && first.stale() && context.streams().regions().isCutOff()) {
         return true;
       }
       long offered = first.position();
@@ -348,8 +336,8 @@ final class RowMerge {
       if (mark.position() < position) {
         return;
       }
-      events.onProposal(RowMerge.this::passOn);
-      while (mark.position() > position && events.next()) {
+
+      while (mark.position() > position && events.next(passOn)) {
         if (partitions.contains(events.partition())) {
           pending[events.partition() - partitions.first()].raw(
               events.array(), events.offset(), events.length());
@@ -371,7 +359,7 @@ final class RowMerge {
       if (pendingBytes >= host.tuning().get(SizeLimit.RELAY_BATCH_BYTES) || stepped && isAtStep()) {
         flush();
       } else if (pendingBytes > 0) {
-        alarm.ringBy(flushedAtMicros + FeedPacing.longestBatchMicros(host.layout()));
+        alarm.ringBy(flushedAtMicros + FrontierSteps.longestBatchMicros(host.layout()));
       } else {
         alarm.ringBy(flushedAtMicros + Timing.HEARTBEAT_MICROS + restMicros);
       }

@@ -63,7 +63,7 @@ class AcceptedLossTest {
               StreamMultiplexer streams =
                   new StreamMultiplexer(
                       host, new FailureDetector(host), (request, sender) -> Optional.empty());
-              streams.follow(reading, reading, 1 << 20);
+              streams.follow(reading, reading);
               return (from, message) -> {
                 nodes[2].receive(from, message);
                 WireReader in = new WireReader(message);
@@ -100,6 +100,11 @@ class AcceptedLossTest {
         position = mark.position();
         frontier = Math.max(frontier, mark.frontier().micros());
       }
+    }
+
+    @Override
+    public int streamCount() {
+      return 1;
     }
 
     @Override

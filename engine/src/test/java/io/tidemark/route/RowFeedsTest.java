@@ -54,7 +54,7 @@ class RowFeedsTest {
 
   private static Optional<StreamSender.Producer> serveClosedRow(
       StreamRequest request, StreamSender sender) {
-    sender.offer(StreamMark.NOTHING_YET.heldAt(Frontier.CLOSED, Micros.NEVER, false));
+    sender.offer(StreamMark.NOTHING_YET.at(Frontier.CLOSED, Micros.NEVER, 0, false));
     return Optional.empty();
   }
 }

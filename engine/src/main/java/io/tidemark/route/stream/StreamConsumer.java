@@ -2,6 +2,7 @@ package io.tidemark.route.stream;
 
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.time.Alarm;
@@ -93,12 +94,17 @@ public final class StreamConsumer {
     StreamCredit credit(long bytes);
 
     Hedging hedging();
+
+    /** About how many streams fill that memory. */
+    int streamCount();
   }
 
   final Host host;
   final StreamMultiplexer streams;
   final Listener listener;
   final FlowControl flow;
+
+  /** How much may be on the way from each server. */
   final long windowBytes;
 
   private final StreamRequest.Source kind;
@@ -115,13 +121,17 @@ public final class StreamConsumer {
   private Trial trial = Trial.NONE;
   private boolean closed;
 
-  StreamConsumer(
-      Host host, StreamMultiplexer streams, Listener listener, FlowControl flow, long windowBytes) {
+  StreamConsumer(Host host, StreamMultiplexer streams, Listener listener, FlowControl flow) {
     this.host = host;
     this.streams = streams;
     this.listener = listener;
     this.flow = flow;
-    this.windowBytes = windowBytes;
+    // It all arrives whether there is room or not, and takes over twice the space at an owner.
+    long shareBytes = Math.min(32 << 20, host.memoryBudget() / 8) / flow.streamCount();
+    this.windowBytes =
+        Math.min(
+            host.tuning().get(SizeLimit.STREAM_CREDIT_BYTES),
+            Math.max(host.tuning().get(SizeLimit.MIN_STREAM_CREDIT_BYTES), shareBytes));
     this.kind = listener.request().kind();
     overdue = new Alarm(host.loop(), () -> review(host.loop().nowMicros()));
     rankServers(host.loop().nowMicros());
@@ -160,7 +170,14 @@ public final class StreamConsumer {
   }
 
   private Optional<StreamReceiver> furthest(long nowMicros) {
-    return answering(nowMicros).max(Comparator.comparing(receiver -> receiver.mark().frontier()));
+    StreamReceiver furthest = null;
+    for (StreamReceiver receiver : receivers) {
+      if (answers(receiver, nowMicros)
+          && (furthest == null || receiver.mark().frontier().isAfter(furthest.mark().frontier()))) {
+        furthest = receiver;
+      }
+    }
+    return Optional.ofNullable(furthest);
   }
 
   private Stream<StreamReceiver> answering(long nowMicros) {

@@ -55,27 +55,12 @@ public record StreamMark(
   private static final int REMOVED = 8;
   private static final int MOVED = 16;
 
-  /** This news of the sender's health, for a stream that has not come as far as the sender. */
-  public StreamMark heldAt(Frontier frontier, long completeAsOfMicros, boolean current) {
+  /** This news of a relay's health, for a stream that may not have come as far as the relay. */
+  public StreamMark at(Frontier frontier, long completeAsOfMicros, long position, boolean current) {
     return new StreamMark(
         frontier,
         completeAsOfMicros,
         position,
-        reachMicros,
-        removedBeforeMicros,
-        current,
-        stale,
-        restMicros,
-        stragglers,
-        holders);
-  }
-
-  /** This mark of a relay, with the number of the next batch. */
-  public StreamMark before(long nextBatch) {
-    return new StreamMark(
-        frontier,
-        completeAsOfMicros,
-        nextBatch,
         reachMicros,
         removedBeforeMicros,
         current,

@@ -70,10 +70,8 @@ public final class StreamMultiplexer {
     host.loop().every(KEEP_ALIVE_PERIOD_MICROS, this::keepStandInsConnected);
   }
 
-  /** Follows a source, with at most {@code windowBytes} on the way from each of its servers. */
-  public StreamConsumer follow(
-      StreamConsumer.Listener listener, StreamConsumer.FlowControl flow, long windowBytes) {
-    StreamConsumer consumer = new StreamConsumer(host, this, listener, flow, windowBytes);
+  public StreamConsumer follow(StreamConsumer.Listener listener, StreamConsumer.FlowControl flow) {
+    StreamConsumer consumer = new StreamConsumer(host, this, listener, flow);
     consumers.add(consumer);
     return consumer;
   }

@@ -33,13 +33,9 @@ final class StreamReceiver {
   }
 
   private final Host host;
-  private final StreamMultiplexer streams;
   private final StreamConsumer consumer;
-  private final StreamConsumer.Listener listener;
-  private final StreamConsumer.FlowControl flow;
   private final int server;
   private final long stream;
-  private final long windowBytes;
   private final boolean isRetry;
 
   private final SilenceLimit silenceLimit = new SilenceLimit(Timing.HEARTBEAT_MICROS);
@@ -67,10 +63,6 @@ final class StreamReceiver {
   StreamReceiver(StreamConsumer consumer, int server, boolean isRetry) {
     this.consumer = consumer;
     this.host = consumer.host;
-    this.streams = consumer.streams;
-    this.listener = consumer.listener;
-    this.flow = consumer.flow;
-    this.windowBytes = consumer.windowBytes;
     this.server = server;
     this.isRetry = isRetry;
     stream = host.random().nextLong();
@@ -79,20 +71,20 @@ final class StreamReceiver {
     heardAtMicros =
         freshAtMicros =
             soundAtMicros = openedAt + host.layout().cluster().roundTripMicros(host.self(), server);
-    credit = flow.credit(windowBytes);
+    credit = consumer.flow.credit(consumer.windowBytes);
     WireWriter out = StreamMultiplexer.message(StreamMultiplexer.FOLLOW, stream);
-    listener.request().writeTo(out);
+    consumer.listener.request().writeTo(out);
     sendCredit(out);
   }
 
   private void sendCredit(WireWriter out) {
-    allowedMessages = expected + streams.windowMessages();
+    allowedMessages = expected + consumer.streams.windowMessages();
     credit.writeTo(out);
     host.network().send(server, out.varint(allowedMessages));
   }
 
   private boolean isShortOfMessages() {
-    return allowedMessages - expected <= streams.windowMessages() / 2;
+    return allowedMessages - expected <= consumer.streams.windowMessages() / 2;
   }
 
   void receive(WireReader in) {
@@ -103,13 +95,13 @@ final class StreamReceiver {
     if (number < expected || state == State.DECLINED) {
       return;
     }
-    if (number == 0 && listener.declines(newer)) {
+    if (number == 0 && consumer.listener.declines(newer)) {
       state = State.DECLINED;
       return;
     }
     if (number > expected
         || number > 0 && itsOpening != opening
-        || number == 0 && !listener.starts(newer)) {
+        || number == 0 && !consumer.listener.starts(newer)) {
       consumer.reopen(this);
       return;
     }
@@ -119,13 +111,14 @@ final class StreamReceiver {
     time(sentAt, newer, in.remaining() > 0);
     mark = newer;
     try {
-      listener.take(newer, new PartitionSections(in.array(), in.position(), in.remaining()));
+      consumer.listener.take(
+          newer, new PartitionSections(in.array(), in.position(), in.remaining()));
     } catch (MalformedException e) {
       // Some of its events are lost, so no later frontier of this stream is proof.
       consumer.reopen(this);
       throw e;
     }
-    if (credit.bytes() - receivedBytes < windowBytes / 2 || isShortOfMessages()) {
+    if (credit.bytes() - receivedBytes < consumer.windowBytes / 2 || isShortOfMessages()) {
       grant();
     }
   }
@@ -151,12 +144,14 @@ final class StreamReceiver {
   /** Sends credit if there is news worth a message, or the stream needs keeping alive. */
   void grant() {
     long now = host.loop().nowMicros();
-    StreamCredit next = flow.credit(flow.hasRoom() ? receivedBytes + windowBytes : credit.bytes());
+    StreamCredit next =
+        consumer.flow.credit(
+            consumer.flow.hasRoom() ? receivedBytes + consumer.windowBytes : credit.bytes());
     if (now - creditedAtMicros
             >= (silenceMicros(now) > PROBE_PERIOD_MICROS
                 ? PROBE_PERIOD_MICROS
                 : Timing.REFRESH_MICROS)
-        || next.bytes() - credit.bytes() >= windowBytes / 2
+        || next.bytes() - credit.bytes() >= consumer.windowBytes / 2
         || isShortOfMessages()
         || next.limitMicros() > credit.limitMicros()
             && mark.frontier().micros()

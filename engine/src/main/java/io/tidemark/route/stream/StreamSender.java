@@ -25,7 +25,6 @@ public final class StreamSender {
   private final int opening;
 
   private final long openedAtMicros;
-
   private StreamCredit credit;
   private long allowedMessages;
   private long creditedAtMicros;
