@@ -16,12 +16,13 @@ had to be merged across it. The test for a name was whether it needs its comment
 A one-off program made the change with the compiler's own symbol table, because words such as `now`, `Report` and `ledger` each
 had many meanings, which a search and replace cannot tell apart. It found the times by following assignments, arguments and
 comparisons from values that were known to be microseconds, and we read its list. Afterwards it resolved every identifier again,
-and required each to mean what it had meant before, since a renamed parameter can silently hide a field. The simulation gave the
-same trace for the same seeds before and after.
+and required each to mean what it had meant before, since a renamed parameter can silently hide a field. Seeds 1 to 150 gave the
+same figures before and after. Their traces, which hash every message and write, differed at first, because a simulated disk error's text
+holds its class's package name and is sent to other nodes. With that one name made equal, the traces were the same.
 
 | Choice | Taken | Not taken |
 |---|---|---|
-| Units | On constants, fields, parameters and accessors. The longer names wrap more lines: the engine grew by about 680 lines, or 2% | On local variables too, whose unit shows a few lines above. On `window`, `frontier`, `earliest`, `latest` and `sent`, which are times by definition |
+| Units | On constants, fields, parameters and accessors. The longer names wrap more lines: the engine grew by about 690 lines, or 2% | On local variables too, whose unit shows a few lines above. On `window`, `frontier`, `earliest`, `latest` and `sent`, which are times by definition |
 | Unique names | For all top-level classes of the build, except `Main` | For nested types such as `Listener` and `Kind`, which their outer class qualifies. For `peer/`, which is outside the build |
 | The engine's tests | Two new modules: `host` has the interfaces, and `testkit` simulates them. The engine's tests use both | A simulated host that depends on `engine`: Maven refuses the cycle. One in the engine's test jar: `tidemark simulate` would then ship test code |
 | HTTP and client tests | Local clusters moved from `cli` to `server.local`, since they need nothing but the server | A second way to start nodes, only for tests |
@@ -33,7 +34,8 @@ is one more, because the rule that checks share no arithmetic with the owners is
 ## What we guessed wrong
 
 We expected the compiler's check to be enough. Two tests fake an interface with a proxy that goes by the names of methods, as
-strings, and failed until those were renamed too.
+strings, and failed until those were renamed too. We also renamed a last few words by plain replacement, outside that check. In a
+rehearsal, one of them hid a field and another changed the name of a file in the data folder.
 
 ## Metrics
 
