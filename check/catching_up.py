@@ -118,8 +118,8 @@ def wait_for_entries(faults):
     gone.kill_in_turn(faults, dead)
     faults.power_cut()
     for node in rest:
-        for folder in ("finals", "progress"):
-            shutil.rmtree(cluster.data(node) / folder)
+        for folder in (*cluster.data(node).glob("history/archive-*"), cluster.data(node) / "progress"):
+            shutil.rmtree(folder)
     cluster.start(rest)
     web.eventually(lambda: all(map(cluster.status, rest)), 3 * PATIENCE)
 

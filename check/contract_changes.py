@@ -126,7 +126,8 @@ def folders(v):
     aside.rename(data)
     yield exits("audit", cluster.command("audit"), 0)
     for node in cluster.names:
-        shutil.rmtree(cluster.data(node) / "finals")
+        for archive in cluster.data(node).glob("history/archive-*"):
+            shutil.rmtree(archive)
     yield exits("an audit with no finals to compare", cluster.command("audit"), 1)
     cluster.up()
     yield same("whole, with every final computed again", cluster.await_whole(), True)

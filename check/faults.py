@@ -134,7 +134,8 @@ class Faults:
             file.write_bytes(content)
 
     def corrupt_finals(self, node):
-        self.corrupt(node, "finals/**/*.data")
+        self.corrupt(node, "history/archive-*/**/*.history")
+        self.corrupt(node, "history/archive-*/*.open")
 
     @contextlib.contextmanager
     def paused(self, victims):

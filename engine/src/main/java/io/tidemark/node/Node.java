@@ -20,8 +20,6 @@ import io.tidemark.gossip.SavedClusterProgress;
 import io.tidemark.gossip.SlowStart;
 import io.tidemark.history.History;
 import io.tidemark.history.NodeConditions;
-import io.tidemark.history.SeriesId;
-import io.tidemark.host.CopyThrottle;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
@@ -32,7 +30,6 @@ import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Frontier;
 import io.tidemark.lane.Lane;
-import io.tidemark.lane.LaneStart;
 import io.tidemark.lane.Lanes;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.FencedLanes;
@@ -143,20 +140,7 @@ public final class Node implements NodeService {
     ingest = new Ingest(host, clock, lanes, activity, routing::ownersOverloaded);
     retention = new Retention(host, clock, progress, this::removeBefore);
     history.restoreRemoved(retention.mayHaveAgedBeforeMicros());
-    owner =
-        Owner.open(
-            host,
-            clock,
-            routing,
-            gossip.failureDetector(),
-            progress,
-            new CopyThrottle(host),
-            retention::mayHaveAgedBeforeMicros);
-    owner.takeLaneStarts(
-        () ->
-            IntStream.of(store.lanes())
-                .mapToObj(lane -> LaneStart.of(history.catalog(SeriesId.lane(lane))))
-                .toList());
+    owner = Owner.open(host, clock, routing, gossip.failureDetector(), progress, history);
     owner.takeLostEntries(lostHistory::entries);
     QueryTransport.Local lookUps = new LinearizableLookUps(host, clock, owner::ask, owner::feeds);
     queries =

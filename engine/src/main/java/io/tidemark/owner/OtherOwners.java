@@ -16,9 +16,9 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
- * What other nodes have lately said about a partition. A stand-in, a former owner and an owner that
- * is not whole announce themselves to the partition's owners, who answer. In calm nothing is sent.
- * All of it is a hint, for where to look and when to let go.
+ * What other nodes have lately said about a partition. A stand-in, and an owner that is catching
+ * up, announce themselves to the partition's owners, who answer. In calm nothing is sent. All of it
+ * is a hint, for where to look and when to let go.
  */
 final class OtherOwners {
   private static final long LIFE_MICROS = 3 * Timing.REFRESH_MICROS + Timing.RETRY_MICROS;
@@ -29,29 +29,18 @@ final class OtherOwners {
   /**
    * How a node stands with a partition.
    *
-   * @param computes false if it only keeps an archive
    * @param storedBeforeMicros all earlier windows are synced in its archive, or in some other
    *     node's
-   * @param whole it has caught up, and its archive has no gap
    */
-  record OwnerStatus(
-      boolean computes, boolean caughtUp, long frontier, long storedBeforeMicros, boolean whole) {
-    static final OwnerStatus ARCHIVE_ONLY =
-        new OwnerStatus(false, false, Micros.BEGINNING, Micros.BEGINNING, false);
-    static final OwnerStatus STARTING =
-        new OwnerStatus(true, false, Micros.BEGINNING, Micros.BEGINNING, false);
+  record OwnerStatus(boolean caughtUp, long frontier, long storedBeforeMicros) {
+    static final OwnerStatus STARTING = new OwnerStatus(false, Micros.BEGINNING, Micros.BEGINNING);
 
     WireWriter writeTo(WireWriter out) {
-      return out.bool(computes)
-          .bool(caughtUp)
-          .int64(frontier)
-          .int64(storedBeforeMicros)
-          .bool(whole);
+      return out.bool(caughtUp).int64(frontier).int64(storedBeforeMicros);
     }
 
     static OwnerStatus read(WireReader in) {
-      OwnerStatus standing =
-          new OwnerStatus(in.bool(), in.bool(), in.int64(), in.int64(), in.bool());
+      OwnerStatus standing = new OwnerStatus(in.bool(), in.int64(), in.int64());
       if (!Micros.isTime(standing.frontier) || !Micros.isTime(standing.storedBeforeMicros)) {
         throw new MalformedException("The times of an owner's standing are out of range.");
       }
@@ -98,21 +87,9 @@ final class OtherOwners {
 
   /** The nodes that a reader may ask. */
   List<Integer> computing(int partition) {
-    return IntStream.concat(IntStream.of(placed(partition)), that(partition, OwnerStatus::computes))
+    return IntStream.concat(IntStream.of(placed(partition)), that(partition, any -> true))
         .distinct()
         .boxed()
-        .toList();
-  }
-
-  /** The other nodes that may have some of a partition's archive, nearest first. */
-  List<Integer> sources(int partition) {
-    return IntStream.concat(
-            IntStream.of(placed(partition)).filter(failureDetector::isAvailable),
-            that(partition, any -> true))
-        .distinct()
-        .filter(node -> node != host.self())
-        .boxed()
-        .sorted(nearestFirst())
         .toList();
   }
 
@@ -176,11 +153,6 @@ final class OtherOwners {
     int[] placed = placed(partition);
     return IntStream.of(placed).noneMatch(failureDetector::isStarting)
         && all(placed, partition, standing -> standing.caughtUp() && standing.frontier() >= level);
-  }
-
-  /** Whether the partition's owners, and not their stand-ins, each have all of its history. */
-  boolean ownersAreWhole(int partition) {
-    return all(host.layout().owners(partition), partition, OwnerStatus::whole);
   }
 
   private boolean all(int[] nodes, int partition, Predicate<OwnerStatus> test) {

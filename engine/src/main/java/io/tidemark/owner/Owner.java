@@ -6,18 +6,15 @@ import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
-import io.tidemark.host.CopyThrottle;
+import io.tidemark.history.History;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
-import io.tidemark.lane.LaneStart;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.owner.SnapshotMessages.ChunkReply;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
 import io.tidemark.owner.SnapshotMessages.DigestRequest;
 import io.tidemark.owner.answers.PendingQueries;
-import io.tidemark.owner.archive.ArchiveFolder;
-import io.tidemark.owner.archive.ArchiveGaps;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.state.ShardContext;
 import io.tidemark.owner.state.ShardMemoryUsage;
@@ -31,16 +28,12 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -52,7 +45,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Any node gets the same results from the lanes, so nodes need not agree on who computes what.
  * This one starts on a partition when it finds itself among those that should compute it. It stops
- * once all who should have caught up, and deletes its archive once the owners have all of theirs.
+ * once all who should have caught up.
  */
 public final class Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Owner.class);
@@ -61,12 +54,10 @@ public final class Owner {
   private final Settings settings;
   private final Clock clock;
   private final FailureDetector failureDetector;
-  private final LongSupplier mayHaveAgedBeforeMicros;
   private final OtherOwners others;
-  private final ArchiveRepair repair;
+  private final Archives archives;
   private final SnapshotSource snapshotSource;
   private final PartitionGroup.Context context;
-  private final Map<ArchiveFolder, ShardContext> contexts = new HashMap<>();
   private final List<PartitionGroup> groups = new ArrayList<>();
 
   /** By partition. */
@@ -74,11 +65,6 @@ public final class Owner {
 
   /** Stands in for the groups' feeds on a node that computes nothing. */
   private final FrontierFeed frontierFeed;
-
-  /**
-   * The archives of partitions that are no longer computed here, and a time that each ends before.
-   */
-  private final Map<Integer, Long> formerArchives = new TreeMap<>();
 
   /** Whether the frontier feed goes on from a group that did not keep the node from being ready. */
   private boolean wasReady;
@@ -94,16 +80,13 @@ public final class Owner {
       Feeds.Opener opener,
       FailureDetector failureDetector,
       ClusterProgress progress,
-      CopyThrottle throttle,
-      LongSupplier mayHaveAgedBeforeMicros) {
+      History history) {
     this.host = host;
     this.settings = host.layout().settings();
     this.clock = clock;
     this.failureDetector = failureDetector;
-    this.mayHaveAgedBeforeMicros = mayHaveAgedBeforeMicros;
     this.others = new OtherOwners(host, failureDetector);
-    this.repair =
-        new ArchiveRepair(host, clock, opener, failureDetector, others, throttle, this::context);
+    this.archives = new Archives(host, clock, opener, failureDetector, history, this::computing);
     this.snapshotSource = new SnapshotSource(host, failureDetector, this::groupOf);
     this.frontierFeed = new FrontierFeed(opener);
     this.ownerships =
@@ -120,14 +103,10 @@ public final class Owner {
       Feeds.Opener opener,
       FailureDetector failureDetector,
       ClusterProgress progress,
-      CopyThrottle throttle,
-      LongSupplier mayHaveAgedBeforeMicros) {
-    Owner owner =
-        new Owner(
-            host, clock, opener, failureDetector, progress, throttle, mayHaveAgedBeforeMicros);
+      History history) {
+    Owner owner = new Owner(host, clock, opener, failureDetector, progress, history);
     owner.startPlacedPartitions(true);
     owner.followFrontier();
-    owner.findFormerArchives();
     host.loop().every(owner.settings.paced(Timing.REFRESH_MICROS / 4), owner::tick);
     host.loop()
         .every(Timing.REFRESH_MICROS, () -> owner.groups.forEach(PartitionGroup::everySecond));
@@ -156,7 +135,7 @@ public final class Owner {
   private Answer withDirections(Query query, PartitionGroup group, Answer answer) {
     if (answer instanceof Answer.Missing missing) {
       if (!(query instanceof Query.Digest)) {
-        repair.demand(query.partition(), missing.fromMicros());
+        archives.demand(query.partition(), missing.fromMicros());
       }
       return new Answer.Missing(
           missing.detail(),
@@ -201,7 +180,6 @@ public final class Owner {
     ArchiveMessage type = in.oneOf(ArchiveMessage.values());
     int partition = in.below(host.layout().partitions());
     switch (type) {
-      case FETCH, CHUNK, SURVEY, OLDEST_HISTORY -> repair.receive(from, type, partition, in);
       case SNAPSHOT_FETCH -> snapshotSource.answer(from, partition, ChunkRequest.read(in));
       case SNAPSHOT_CHECK -> snapshotSource.answer(from, partition, DigestRequest.read(in));
       case SNAPSHOT_CHUNK -> snapshotFetch(partition).ifPresent(to -> to.take(ChunkReply.read(in)));
@@ -239,33 +217,19 @@ public final class Owner {
 
   /** In words, the results that this node should have stored and has not. */
   public List<String> missingHistory() {
-    List<String> missing = new ArrayList<>();
-    IntStream.range(0, ownerships.size())
+    return IntStream.range(0, ownerships.size())
         .filter(partition -> owns(partition) || ownerships.get(partition).isPlacedHere())
-        .filter(repair::fillsAll)
-        .forEach(
-            partition -> {
-              PartitionGroup group = groupOf(partition).orElse(null);
-              ArchiveGaps lacking =
-                  group == null ? ArchiveGaps.NONE : repair.computable(gaps(partition));
-              if (group == null || !group.caughtUp()) {
-                missing.add("Partition " + partition + " is catching up.");
-              } else if (!lacking.isEmpty()) {
-                missing.add(
-                    "Partition %d lacks the windows %s."
-                        .formatted(
-                            partition,
-                            lacking.ranges().stream()
-                                .map(ArchiveGaps.Range::toString)
-                                .collect(Collectors.joining(", and "))));
-              }
-            });
-    return missing;
+        .filter(archives::mustHaveAll)
+        .mapToObj(this::missingHistory)
+        .flatMap(Optional::stream)
+        .toList();
   }
 
-  /** Tells the owner how to find where this node's copies of lanes begin, which others ask. */
-  public void takeLaneStarts(Supplier<List<LaneStart>> laneStarts) {
-    repair.takeLaneStarts(laneStarts);
+  private Optional<String> missingHistory(int partition) {
+    Optional<PartitionGroup> group = groupOf(partition).filter(PartitionGroup::caughtUp);
+    return group.isPresent()
+        ? archives.missing(group.get().shard(partition))
+        : Optional.of("Partition " + partition + " is catching up.");
   }
 
   /**
@@ -274,13 +238,13 @@ public final class Owner {
    * for.
    */
   public void takeLostEntries(Supplier<List<MissingEntries>> lost) {
-    repair.takeLostEntries(lost);
+    archives.takeLostEntries(lost);
   }
 
   /** Stops serving earlier windows, and frees the disk of those that nothing needs any more. */
   public void removeBefore(long timeMicros) {
     groups.forEach(group -> group.tellAll(shard -> shard.removeBefore(timeMicros)));
-    deleteFormerArchives(partition -> formerArchives.get(partition) < timeMicros);
+    archives.removeBefore(timeMicros);
   }
 
   private void tick() {
@@ -297,8 +261,7 @@ public final class Owner {
     }
     mergeLevelGroups();
     followFrontier();
-    deleteFormerArchives(others::ownersAreWhole);
-    repair.tick(shards());
+    archives.tick(shards());
   }
 
   private void startPlacedPartitions(boolean atStart) {
@@ -311,10 +274,9 @@ public final class Owner {
     Map<Integer, List<ShardContext>> byColumn = new TreeMap<>();
     for (int partition = 0; partition < ownerships.size(); partition++) {
       if (ownerships.get(partition).place(failureDetector.mayStandIn())) {
-        formerArchives.remove(partition);
         byColumn
             .computeIfAbsent(layout.columnOfPartition(partition), unused -> new ArrayList<>())
-            .add(context(ArchiveFolder.finals(partition)));
+            .add(archives.context(partition));
       }
     }
     byColumn.forEach(
@@ -331,7 +293,6 @@ public final class Owner {
     List<Integer> released = new ArrayList<>();
     for (int partition : group.partitions()) {
       if (ownerships.get(partition).handOver(group)) {
-        formerArchives.put(partition, group.caughtUp() ? group.frontier().micros() : Micros.NEVER);
         released.add(partition);
       }
     }
@@ -399,68 +360,18 @@ public final class Owner {
   private void announce() {
     for (ShardHandle shard : shards()) {
       OtherOwners.OwnerStatus standing = standing(shard.partition());
-      if (!standing.whole() || !owns(shard.partition())) {
+      if (!standing.caughtUp() || !owns(shard.partition())) {
         others.announce(shard.partition(), standing);
       }
     }
-    formerArchives.replaceAll(
-        (partition, end) ->
-            end == Micros.NEVER && clock.passedMicros() > Micros.BEGINNING
-                ? clock.passedMicros()
-                : end);
-    formerArchives
-        .keySet()
-        .forEach(partition -> others.announce(partition, OtherOwners.OwnerStatus.ARCHIVE_ONLY));
   }
 
   private OtherOwners.OwnerStatus standing(int partition) {
     PartitionGroup group = groupOf(partition).orElseThrow();
     return new OtherOwners.OwnerStatus(
-        true,
         group.caughtUp(),
         group.frontier().micros(),
-        group.shard(partition).report().syncedBeforeMicros(),
-        group.caughtUp() && gaps(partition).isEmpty());
-  }
-
-  private ArchiveGaps gaps(int partition) {
-    Shard.ShardStatus report = groupOf(partition).orElseThrow().shard(partition).report();
-    return report.gaps().within(report.oldestMicros(), Micros.NEVER);
-  }
-
-  /** Scratch archives that a crash has left behind are deleted. */
-  private void findFormerArchives() {
-    int partitions = host.layout().partitions();
-    host.worker("archive-search", host.loop())
-        .submit(
-            () -> ArchiveFolder.findAll(host.disk(), partitions),
-            found -> {
-              for (ArchiveFolder folder : found) {
-                if (contexts.containsKey(folder)) {
-                  continue;
-                } else if (folder.isScratch()) {
-                  context(folder).deleteArchive();
-                } else {
-                  formerArchives.put(folder.partition(), Micros.NEVER);
-                }
-              }
-            });
-  }
-
-  private void deleteFormerArchives(Predicate<Integer> unneeded) {
-    for (int partition : formerArchives.keySet().stream().filter(unneeded).toList()) {
-      LOG.info("It deletes its archive of partition {}, which is no longer needed.", partition);
-      formerArchives.remove(partition);
-      context(ArchiveFolder.finals(partition)).deleteArchive();
-    }
-  }
-
-  private ShardContext context(ArchiveFolder folder) {
-    return contexts.computeIfAbsent(
-        folder,
-        unused ->
-            new ShardContext(
-                host, folder, host.ownerLoop(contexts.size()), mayHaveAgedBeforeMicros));
+        group.shard(partition).report().syncedBeforeMicros());
   }
 
   /** Empty if this node does not compute the partition. */

@@ -18,7 +18,6 @@ import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -74,11 +73,10 @@ final class PartitionGroup extends ShardGroup {
     this.column = column;
     this.neededForReady = neededForReady;
     this.stoodStill = neededForReady;
-    start(contexts, Map.of());
+    start(contexts);
   }
 
-  /** {@code damagedFrom} has the first window that can't be trusted, for some partitions. */
-  private void start(List<ShardContext> contexts, Map<Integer, Long> damagedFrom) {
+  private void start(List<ShardContext> contexts) {
     long idBudget =
         host.memoryBudget()
             / 2
@@ -86,9 +84,8 @@ final class PartitionGroup extends ShardGroup {
                 contexts.size(), Math.max(1, host.layout().partitionsOf(host.self()).length));
     Consumer<ShardHandle> openShard =
         handle -> {
-          long cut = damagedFrom.getOrDefault(handle.partition(), Micros.NEVER);
           long neededFrom = neededFrom(List.of(handle.partition()));
-          handle.tell(shard -> shard.openExact(cut, neededFrom, Micros.BEGINNING, idBudget));
+          handle.tell(shard -> shard.openExact(neededFrom, idBudget));
         };
     startedAtMicros = host.loop().nowMicros();
     if (startedAtMicros < snapshotDueAtMicros) {
@@ -108,7 +105,7 @@ final class PartitionGroup extends ShardGroup {
         };
     snapshotDueAtMicros = host.loop().nowMicros() + snapshotBackoffMicros;
     if (outcome == CatchUp.Outcome.MISMATCH) {
-      restart(Map.of());
+      restart();
       return;
     }
     if (outcome == CatchUp.Outcome.INSTALLED) {
@@ -119,10 +116,10 @@ final class PartitionGroup extends ShardGroup {
     openFeeds(position);
   }
 
-  private void restart(Map<Integer, Long> damagedFrom) {
+  private void restart() {
     // The preview, if there is one, goes on.
     super.close();
-    start(contexts(), damagedFrom);
+    start(contexts());
   }
 
   /**
@@ -149,10 +146,10 @@ final class PartitionGroup extends ShardGroup {
           "Partitions {} are far behind, and skip to {}. Older windows will be copied.",
           partitions(),
           start);
-      restart(Map.of());
+      restart();
     } else if (host.loop().nowMicros() >= snapshotDueAtMicros && isFarBehindOtherOwners()) {
       LOG.info("Partitions {} are far behind their other owners, and start again.", partitions());
-      restart(Map.of());
+      restart();
     }
   }
 
@@ -307,8 +304,8 @@ final class PartitionGroup extends ShardGroup {
 
   @Override
   void damaged(int partition, DamagedException damage) {
-    LOG.error("{} It will be computed again from the lanes.", damage.getMessage());
+    LOG.error("{} The partition starts again.", damage.getMessage());
     host.counters().add(Counter.ARCHIVE_REBUILDS, 1);
-    restart(Map.of(partition, damage.window()));
+    restart();
   }
 }

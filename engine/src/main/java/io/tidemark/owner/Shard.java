@@ -1,16 +1,18 @@
 package io.tidemark.owner;
 
+import io.tidemark.history.Range;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.Timing;
 import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.answers.PendingQuery;
-import io.tidemark.owner.archive.ArchiveChunk;
-import io.tidemark.owner.archive.ArchiveGaps;
 import io.tidemark.owner.archive.ArchiveWriter;
 import io.tidemark.owner.archive.DamagedException;
-import io.tidemark.owner.state.ArchiveScrubber;
+import io.tidemark.owner.archive.InfluenceBounds;
+import io.tidemark.owner.archive.SegmentSink;
+import io.tidemark.owner.archive.SpillFiles;
+import io.tidemark.owner.archive.StoredWindow.Author;
 import io.tidemark.owner.state.Deduplicator;
 import io.tidemark.owner.state.MemoryEvictor;
 import io.tidemark.owner.state.PartitionState;
@@ -18,6 +20,7 @@ import io.tidemark.owner.state.ShardContext;
 import io.tidemark.owner.state.ShardJobs;
 import io.tidemark.owner.state.ShardMemoryUsage;
 import io.tidemark.owner.state.ShardRecovery;
+import io.tidemark.owner.state.ShardRecovery.Recovered;
 import io.tidemark.owner.state.Snapshot;
 import io.tidemark.owner.state.WindowFinalizer;
 import io.tidemark.time.Micros;
@@ -25,8 +28,7 @@ import io.tidemark.wire.WireWriter;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.LongSupplier;
 
 /**
  * Computes one partition, on that partition's loop: copies in, answers out.
@@ -42,7 +44,7 @@ final class Shard {
    * How a shard stands.
    *
    * @param owedBytes work that the shard must get through before it is given more
-   * @param fillableBeforeMicros the gaps before this are ready to be filled
+   * @param exactFromMicros the first window that the shard has the events to compute
    */
   record ShardStatus(
       ShardMemoryUsage usage,
@@ -51,8 +53,7 @@ final class Shard {
       long storedBeforeMicros,
       long syncedBeforeMicros,
       long oldestMicros,
-      ArchiveGaps gaps,
-      long fillableBeforeMicros) {
+      long exactFromMicros) {
     static final ShardStatus NONE =
         new ShardStatus(
             ShardMemoryUsage.NONE,
@@ -61,7 +62,6 @@ final class Shard {
             Micros.BEGINNING,
             Micros.BEGINNING,
             Micros.BEGINNING,
-            ArchiveGaps.NONE,
             Micros.BEGINNING);
   }
 
@@ -84,23 +84,20 @@ final class Shard {
       implements Stage {}
 
   /** The parts that make windows final, and keep them on disk. */
-  private record Storage(
-      WindowFinalizer finalizer, MemoryEvictor evictor, ArchiveScrubber scrubber) {}
-
-  private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
+  private record Storage(WindowFinalizer finalizer, MemoryEvictor evictor, SegmentSink sink) {}
 
   private static final int SHORT_RUN_BYTES = 2048;
 
   private final ShardContext context;
   private final ShardHandle handle;
   private final ShardJobs jobs;
-  private final ArchiveWriter writer;
+  private final SpillFiles spill;
   private final long incarnation;
   private final WireWriter shortRuns = new WireWriter();
   private Stage stage = Idle.OPENING;
   private ShardMemoryUsage nodeUsage = ShardMemoryUsage.NONE;
+  private LongSupplier memoryBudgetBytes;
   private long fedBeforeMicros;
-
   private boolean current;
   private boolean reportDue;
 
@@ -110,44 +107,68 @@ final class Shard {
     this.handle = handle;
     this.incarnation = incarnation;
     this.jobs = new ShardJobs(context, this::damaged);
-    this.writer = new ArchiveWriter(context.host.disk(), context.settings, context.folder);
+    this.spill =
+        new SpillFiles(context.host.disk(), new InfluenceBounds(context.settings), incarnation);
+    this.memoryBudgetBytes = context.host::memoryBudget;
   }
 
-  /**
-   * Goes on from the archive, without what it holds from {@code damagedFromMicros} on. It may leave
-   * out the windows before {@code neededFromMicros}, and stores those before {@code storeByMicros}
-   * without delay.
-   */
-  void openExact(long damagedFromMicros, long neededFromMicros, long storeByMicros, long idBudget) {
-    ShardRecovery recovery = new ShardRecovery(context, writer, idBudget);
+  /** Goes on from the archive. It may leave out the windows before {@code neededFromMicros}. */
+  void openExact(long neededFromMicros, long idBudget) {
+    ShardRecovery recovery = new ShardRecovery(context, spill, newAuthor(), idBudget);
     jobs.run(
         ShardJobs.Line.WRITE,
-        () -> recovery.run(damagedFromMicros, neededFromMicros),
-        recovered -> {
-          Storage storage =
-              new Storage(
-                  new WindowFinalizer(
-                      recovered, jobs, context.loop, writer, storeByMicros, this::advance),
-                  new MemoryEvictor(recovered, jobs, context, writer),
-                  new ArchiveScrubber(recovered, jobs, context.loop, this::damaged));
-          open(recovered, Optional.of(storage), recovered.frontier());
-          storage.scrubber().beginPass();
-        });
+        () -> recovery.run(neededFromMicros),
+        recovered ->
+            open(recovered, new SegmentSink.End(context.catalog), context.host.counters()));
+  }
+
+  /** Computes only the windows of a gap in the archive, within a memory budget of its own. */
+  void openForGap(Range gap, long budgetBytes) {
+    if (stage == Idle.OPENING) {
+      PartitionState empty = context.newState();
+      empty.warmUpFor(gap.from());
+      memoryBudgetBytes = () -> budgetBytes;
+      Recovered nothing = new Recovered(empty, newAuthor(), Micros.BEGINNING);
+      open(nothing, new SegmentSink.Gap(context.catalog, gap), new Counters());
+    }
   }
 
   void openPreview(long fromMicros) {
     if (stage == Idle.OPENING) {
-      open(
-          new PartitionState(context.settings, context.partition, context.host.tableHash()),
-          Optional.empty(),
-          fromMicros);
+      open(context.newState(), Optional.empty(), fromMicros, new Counters());
     }
   }
 
-  private void open(PartitionState state, Optional<Storage> storage, long fromMicros) {
+  private Author newAuthor() {
+    return new Author(context.host.self(), incarnation);
+  }
+
+  private void open(Recovered from, SegmentSink sink, Counters counters) {
+    PartitionState state = from.state();
+    ArchiveWriter writer =
+        new ArchiveWriter(
+            context.host.disk(),
+            context.host.tuning(),
+            state.influence,
+            sink,
+            spill,
+            from.author());
+    WindowFinalizer finalizer =
+        new WindowFinalizer(
+            state,
+            jobs,
+            context.loop,
+            writer,
+            from.syncedBeforeMicros(),
+            sink.untilMicros(),
+            this::advance);
+    MemoryEvictor evictor = new MemoryEvictor(state, jobs, context.loop, spill);
+    open(state, Optional.of(new Storage(finalizer, evictor, sink)), state.frontier(), counters);
+  }
+
+  private void open(
+      PartitionState state, Optional<Storage> storage, long fromMicros, Counters counters) {
     fedBeforeMicros = fromMicros;
-    Counters counters =
-        storage.isEmpty() || context.folder.isScratch() ? new Counters() : context.host.counters();
     Deduplicator deduplicator =
         new Deduplicator(
             state,
@@ -223,7 +244,8 @@ final class Shard {
       return;
     }
     PartitionState state = open.state();
-    open.storage().ifPresent(storage -> storage.evictor().evict(nodeUsage));
+    open.storage()
+        .ifPresent(storage -> storage.evictor().evict(nodeUsage, memoryBudgetBytes.getAsLong()));
     Optional<WindowFinalizer> finalizer = open.storage().map(Storage::finalizer);
     ShardMemoryUsage usage = MemoryEvictor.usageOf(state);
     boolean behind =
@@ -232,7 +254,7 @@ final class Shard {
                 > 2 * context.settings.windowMicros();
     long owed =
         open.deduplicator().pendingCheckBytes()
-            + (behind && nodeUsage.unfinishedBytes() > context.host.memoryBudget() / 4
+            + (behind && nodeUsage.unfinishedBytes() > memoryBudgetBytes.getAsLong() / 4
                 ? usage.unfinishedBytes()
                 : 0);
     handle.reported(
@@ -243,8 +265,7 @@ final class Shard {
             state.storedBeforeMicros(),
             finalizer.map(WindowFinalizer::syncedBeforeMicros).orElse(Micros.BEGINNING),
             state.oldestMicros(),
-            state.gaps(),
-            state.fillableBeforeMicros()));
+            state.exactFromMicros()));
   }
 
   void ask(PendingQuery pending) {
@@ -257,7 +278,7 @@ final class Shard {
 
   /**
    * Reads a snapshot of the windows from {@code fromMicros} on, in a job. Gaps and damage make the
-   * outcome empty; the scrubber finds the damage for itself.
+   * outcome empty.
    */
   <T> void readSnapshot(long fromMicros, Snapshot.Reading<T> reading, Consumer<Optional<T>> done) {
     if (stage instanceof Open open) {
@@ -275,8 +296,6 @@ final class Shard {
   void missesEventsBefore(long timeMicros) {
     if (stage instanceof Open open && timeMicros > fedBeforeMicros) {
       open.state().missEventsBefore(timeMicros);
-      // This saves the gap, ahead of the seals that would else be taken for damage after a crash.
-      report();
     }
   }
 
@@ -289,56 +308,22 @@ final class Shard {
   }
 
   /**
-   * Stores windows from another archive, and then reports. {@code done} gets null if the disk would
-   * not take them.
-   */
-  void copyIn(ArchiveChunk chunk, Consumer<ArchiveWriter.Copied> done) {
-    if (stage instanceof Open open) {
-      jobs.run(
-          ShardJobs.Line.WRITE,
-          () -> writer.copyIn(chunk),
-          copied -> {
-            if (copied != null) {
-              copied.filled().forEach(open.state()::fill);
-            }
-            report();
-            done.accept(copied);
-          });
-    }
-  }
-
-  /**
-   * Damage to what the partition state still relies on takes a rebuild. Older damage is only a gap.
+   * Damage to what the partition state still relies on takes a rebuild. The archive makes a gap of
+   * older damage.
    */
   private void damaged(DamagedException damage) {
-    if (!(stage instanceof Open open)) {
-      return;
-    }
-    PartitionState state = open.state();
-    if (damage.window() >= state.expiredBeforeMicros()) {
+    if (stage instanceof Open open && damage.window() >= open.state().expiredBeforeMicros()) {
       handle.damaged(damage);
-    } else if (damage.untilMicros() > state.neededFromMicros()
-        && !state.gaps().contains(damage.window())) {
-      LOG.error("{} It will be copied from another owner, or computed again.", damage.getMessage());
-      context.host.counters().add(Counter.ARCHIVE_REBUILDS, 1);
-      state.lose(damage.window(), Math.min(damage.untilMicros(), state.expiredBeforeMicros()));
-      report();
     }
   }
 
   void close() {
     jobs.close();
+    jobs.write(() -> spill.deleteBefore(Micros.NEVER));
     if (stage instanceof Open open) {
-      open.storage().ifPresent(storage -> storage.scrubber().stop());
+      open.storage().ifPresent(storage -> jobs.write(storage.sink()::abandon));
       open.queries().close();
     }
     stage = Idle.CLOSED;
-    jobs.run(
-        ShardJobs.Line.WRITE,
-        () -> {
-          writer.close();
-          return writer;
-        },
-        closedWriter -> {});
   }
 }

@@ -3,8 +3,6 @@ package io.tidemark.owner;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.owner.answers.PendingQuery;
-import io.tidemark.owner.archive.ArchiveChunk;
-import io.tidemark.owner.archive.ArchiveWriter;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.state.ShardContext;
 import io.tidemark.owner.state.ShardMemoryUsage;
@@ -114,11 +112,6 @@ final class ShardHandle {
             answer -> host.loop().execute(() -> reply.accept(answer)));
     tell(shard -> shard.ask(pending));
     return () -> post(pending::end, false);
-  }
-
-  /** {@code done} is not called if the shard is closed first. */
-  void copyIn(ArchiveChunk chunk, Consumer<ArchiveWriter.Copied> done) {
-    tell(shard -> shard.copyIn(chunk, copied -> onNodeLoop(() -> done.accept(copied))));
   }
 
   /** The shard must be open. {@code done} is not called if it is closed first. */

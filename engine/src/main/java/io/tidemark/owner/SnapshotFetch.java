@@ -104,7 +104,7 @@ final class SnapshotFetch {
 
     this.cursor = SnapshotCursor.at(fromMicros);
     this.checkedBeforeMicros = fromMicros;
-    this.chunkBytes = host.tuning().get(SizeLimit.ARCHIVE_COPY_BYTES);
+    this.chunkBytes = host.tuning().get(SizeLimit.SNAPSHOT_CHUNK_BYTES);
     this.source = host.self();
   }
 
@@ -201,7 +201,7 @@ final class SnapshotFetch {
     chunkBytes =
         (int)
             Math.max(
-                host.tuning().get(SizeLimit.ARCHIVE_COPY_BYTES),
+                host.tuning().get(SizeLimit.SNAPSHOT_CHUNK_BYTES),
                 Math.min(SnapshotMessages.MAX_CHUNK_BYTES, MIN_SPEED * grownBytes));
     source = node;
     sourceFedBytes = reply.fedBytes();

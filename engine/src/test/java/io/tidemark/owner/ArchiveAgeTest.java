@@ -3,12 +3,19 @@ package io.tidemark.owner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.history.Catalog;
+import io.tidemark.history.Range;
+import io.tidemark.history.SeriesId;
 import io.tidemark.host.TableHash;
+import io.tidemark.host.Tuning;
 import io.tidemark.owner.archive.Archive;
-import io.tidemark.owner.archive.ArchiveFolder;
-import io.tidemark.owner.archive.ArchiveGaps;
 import io.tidemark.owner.archive.ArchiveReader;
 import io.tidemark.owner.archive.ArchiveWriter;
+import io.tidemark.owner.archive.ArchiveWriter.Outcome;
+import io.tidemark.owner.archive.InfluenceBounds;
+import io.tidemark.owner.archive.SegmentSink;
+import io.tidemark.owner.archive.SpillFiles;
+import io.tidemark.owner.archive.StoredWindow;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.testkit.world.SimulatedDisk;
@@ -16,43 +23,65 @@ import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** One archive by itself, with a long past or a long idle stretch. */
 class ArchiveAgeTest {
+  private static final long EPOCH = World.EPOCH_MICROS;
   private static final long HOUR = 3_600 * Micros.SECOND;
   private static final byte[] IDLE = {};
   private static final byte[] BUSY = {1, 2, 3};
-  private static final ArchiveFolder FOLDER = ArchiveFolder.finals(0);
+  private static final SeriesId SERIES = SeriesId.archive(0);
 
   private final SimulatedDisk disk = new SimulatedDisk(1);
-  private ArchiveWriter writer = new ArchiveWriter(disk, Settings.DEFAULTS, FOLDER);
+  private Catalog catalog;
+  private ArchiveWriter writer;
+  private long exactFromMicros = Micros.BEGINNING;
+
+  @BeforeEach
+  void restart() throws IOException {
+    disk.losePower();
+    catalog = Catalog.open(disk, SERIES);
+    InfluenceBounds influence = new InfluenceBounds(Settings.DEFAULTS);
+    writer =
+        new ArchiveWriter(
+            disk,
+            Tuning.USUAL,
+            influence,
+            new SegmentSink.End(catalog),
+            new SpillFiles(disk, influence, 1),
+            new StoredWindow.Author(0, 1));
+  }
 
   @Test
+  @Tag("slow")
   void aStartAndAReadListFewNamesAfterAYear() throws IOException {
     int hours = 365 * 24;
     for (int hour = 0; hour < hours; hour++) {
-      seal(hour * HOUR, BUSY);
+      store(hour * HOUR, BUSY);
     }
+    runANodeForASecond();
     long listed = disk.namesListed();
 
     restart();
-    seal(hours * HOUR, BUSY);
+    store(hours * HOUR, BUSY);
     assertThat(finals(100 * HOUR)).isEqualTo(BUSY);
     assertThat(finals(100 * HOUR + HOUR / 2)).isEmpty();
     assertThat(finals(hours * HOUR)).isEqualTo(BUSY);
 
-    assertThat(disk.namesListed() - listed).as("of %d files", 2 * hours).isLessThan(2_000);
+    assertThat(disk.namesListed() - listed).as("of %d files", hours).isLessThan(2_000);
   }
 
   @Test
   void anIdleStretchTakesNoNewRoomAndOutlastsPowerCuts() throws IOException {
-    seal(0, BUSY);
-    seal(10 * Micros.SECOND, IDLE);
-    seal(20 * Micros.SECOND, IDLE);
+    store(0, BUSY);
+    store(10 * Micros.SECOND, IDLE);
+    store(20 * Micros.SECOND, IDLE);
     disk.fill(0);
     for (long time = 30 * Micros.SECOND; time <= HOUR; time += 10 * Micros.SECOND) {
-      seal(time, IDLE);
+      store(time, IDLE);
       if (time % (600 * Micros.SECOND) == 0) {
         restart();
       }
@@ -60,71 +89,95 @@ class ArchiveAgeTest {
     assertThat(finals(HOUR / 2)).isEmpty();
 
     disk.repair();
-    seal(HOUR + Micros.SECOND, BUSY);
+    store(HOUR + Micros.SECOND, BUSY);
     for (long time = 2 * HOUR; time <= 4 * HOUR; time += HOUR) {
-      seal(time, IDLE);
+      store(time, IDLE);
     }
     restart();
+
     try (ArchiveReader reader = new ArchiveReader(disk, Settings.DEFAULTS, 0)) {
       assertThat(reader.damage()).isEmpty();
-      assertThat(reader.untilMicros()).isEqualTo(World.EPOCH_MICROS + 4 * HOUR + Micros.SECOND);
-      assertThat(reader.nextWindow(World.EPOCH_MICROS + 1))
-          .isEqualTo(World.EPOCH_MICROS + HOUR + Micros.SECOND);
+      assertThat(reader.untilMicros()).isEqualTo(EPOCH + 4 * HOUR + Micros.SECOND);
+      assertThat(reader.nextWindow(EPOCH + 1)).isEqualTo(EPOCH + HOUR + Micros.SECOND);
     }
   }
 
   @Test
-  void nothingIsSealedAfterAGapThatAFullDiskCouldNotList() throws IOException {
-    seal(0, IDLE);
-    seal(HOUR, IDLE);
+  void anIdlePartitionMakesNoFiles() throws IOException {
+    store(0, BUSY);
+    store(HOUR, IDLE);
+    store(HOUR + 10 * Micros.SECOND, IDLE);
+    List<String> files = disk.paths();
+    for (long time = HOUR + 20 * Micros.SECOND; time <= 2 * HOUR; time += 10 * Micros.SECOND) {
+      store(time, IDLE);
+    }
+    assertThat(disk.paths()).isEqualTo(files);
+  }
+
+  @Test
+  void aGapOnAFullDiskIsNeitherDamageNorEmptyWindows() throws IOException {
+    store(0, IDLE);
+    store(HOUR, IDLE);
     restart();
     disk.fill(0);
-    writer.skipTo(World.EPOCH_MICROS + 2 * HOUR);
-    writer.saveGaps(
-        ArchiveGaps.NONE.with(
-            World.EPOCH_MICROS + HOUR + Micros.SECOND, World.EPOCH_MICROS + 2 * HOUR));
-    writer.seal(
-        new ResultBlock(0, World.EPOCH_MICROS + 3 * HOUR, Stage.FINAL, true, IDLE),
-        List.of(),
-        Micros.BEGINNING,
-        Micros.BEGINNING);
+    exactFromMicros = EPOCH + 2 * HOUR;
+    tryToStore(3 * HOUR, IDLE);
     try (ArchiveReader reader = new ArchiveReader(disk, Settings.DEFAULTS, 0)) {
       assertThat(reader.damage()).isEmpty();
+      assertThat(reader.finals(EPOCH + HOUR + Micros.SECOND)).isEmpty();
     }
 
     disk.repair();
-    seal(3 * HOUR, IDLE);
+    store(3 * HOUR, IDLE);
+    restart();
     try (ArchiveReader reader = new ArchiveReader(disk, Settings.DEFAULTS, 0)) {
       assertThat(reader.damage()).isEmpty();
+      assertThat(reader.gaps().list())
+          .containsExactly(new Range(EPOCH + HOUR + Micros.SECOND, EPOCH + 2 * HOUR));
     }
   }
 
   @Test
-  void aTornIdleSealLeavesTheOneBeforeIt() throws IOException {
+  void aTornMarkOfAnIdleStretchLeavesTheOneBeforeIt() throws IOException {
     for (long time = 0; time <= 2 * HOUR; time += HOUR) {
-      seal(time, IDLE);
+      store(time, IDLE);
     }
-    disk.corrupt("finals/0/idle", 20);
-    restart();
-    try (Archive archive = new Archive(disk, Settings.DEFAULTS, FOLDER, TableHash.UNSEEDED)) {
-      assertThat(archive.last().untilMicros()).isEqualTo(World.EPOCH_MICROS + HOUR + Micros.SECOND);
+    SimulatedDisk sound = disk.snapshot();
+    String mark = SERIES.folder() + "/synced";
+
+    for (long at = 0; at < disk.size(mark); at++) {
+      disk.rollBackTo(sound);
+      disk.corrupt(mark, at);
+      restart();
+      assertThat(catalog.coverage().end().position() - Micros.SECOND)
+          .isIn(EPOCH + HOUR, EPOCH + 2 * HOUR);
     }
   }
 
-  private void seal(long time, byte[] finals) throws IOException {
-    ResultBlock block = new ResultBlock(0, World.EPOCH_MICROS + time, Stage.FINAL, true, finals);
-    assertThat(writer.seal(block, List.of(), Micros.BEGINNING, Micros.BEGINNING)).isNotNull();
+  /** It notes which windows the files cover, as it does a moment after each has been closed. */
+  private void runANodeForASecond() {
+    OwnerFixture fixture = new OwnerFixture(List.of());
+    fixture.machine.kill();
+    fixture.machine.disk().rollBackTo(disk);
+    fixture.machine.start();
+    fixture.world.runFor(Micros.SECOND);
+    disk.rollBackTo(fixture.machine.disk());
+  }
+
+  private void store(long time, byte[] finals) throws IOException {
+    assertThat(tryToStore(time, finals)).isInstanceOf(Outcome.Stored.class);
+  }
+
+  private Outcome tryToStore(long time, byte[] finals) throws IOException {
+    ResultBlock block = new ResultBlock(0, EPOCH + time, Stage.FINAL, true, finals);
+    long from = catalog.coverage().end().position();
+    return writer.store(
+        Archive.none(TableHash.UNSEEDED), from, exactFromMicros, block, List.of(), 1);
   }
 
   private byte[] finals(long time) throws IOException {
-    try (Archive archive = new Archive(disk, Settings.DEFAULTS, FOLDER, TableHash.UNSEEDED)) {
-      return archive.finals(World.EPOCH_MICROS + time).bytes();
+    try (Archive archive = new Archive(disk, catalog, Settings.DEFAULTS, TableHash.UNSEEDED)) {
+      return archive.finals(EPOCH + time).bytes();
     }
-  }
-
-  private void restart() throws IOException {
-    disk.losePower();
-    writer = new ArchiveWriter(disk, Settings.DEFAULTS, FOLDER);
-    writer.cutAt(Micros.NEVER);
   }
 }

@@ -10,7 +10,8 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
-import io.tidemark.host.CopyThrottle;
+import io.tidemark.history.History;
+import io.tidemark.history.NodeConditions;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Frontier;
 import io.tidemark.query.Answer;
@@ -52,6 +53,9 @@ final class OwnerFixture implements Clock {
   long removedBefore = Micros.BEGINNING;
   long passed = Micros.BEGINNING;
 
+  /** A node that can't read its disk while it opens its history halts before it has an owner. */
+  Runnable onceHistoryIsOpen = () -> {};
+
   private final List<Event> saved = new ArrayList<>();
 
   OwnerFixture(long seed, Settings settings, long memoryBudget, List<Event> events) {
@@ -75,15 +79,12 @@ final class OwnerFixture implements Clock {
     world.boot(
         host -> {
           feeds.clear();
-          owner =
-              Owner.open(
-                  spy.apply(host),
-                  this,
-                  Feed::new,
-                  new FailureDetector(host),
-                  progress,
-                  new CopyThrottle(host),
-                  () -> Micros.NEVER);
+          Host spied = spy.apply(host);
+          History history = History.open(spied);
+          history.restoreRemoved(Micros.NEVER);
+          onceHistoryIsOpen.run();
+          owner = Owner.open(spied, this, Feed::new, new FailureDetector(host), progress, history);
+          history.start(new NodeConditions(node -> false, node -> false, () -> false));
           return (from, message) -> {};
         });
   }

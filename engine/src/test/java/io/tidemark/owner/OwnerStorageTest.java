@@ -10,15 +10,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
+import io.tidemark.history.SeriesId;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Disk;
-import io.tidemark.host.Host;
-import io.tidemark.owner.archive.ArchiveFolder;
 import io.tidemark.owner.archive.ArchiveReader;
-import io.tidemark.owner.archive.ArchiveWriter;
 import io.tidemark.owner.archive.DamagedException;
-import io.tidemark.owner.state.ShardContext;
-import io.tidemark.owner.state.ShardRecovery;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
@@ -28,13 +24,23 @@ import io.tidemark.result.Totals;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class OwnerStorageTest {
   private static final Totals FOUR = new Totals(4, 4, 4, 4, 4);
+
+  /**
+   * Of the 8 events in a window of {@code steady(n, 4)}, each names the key. Then the finals do.
+   */
+  private static final int IN_THE_EVENTS = 0;
+
+  private static final int IN_THE_FINALS = 8;
 
   @Test
   void aStampThatNoNodeCouldHaveSavedHaltsTheOwnerBeforeItOpensAWindowForEachSecond() {
@@ -83,11 +89,11 @@ class OwnerStorageTest {
 
   @Test
   void damageIsReportedAndNeverServedAndThenRepaired() throws IOException {
-    for (String suffix : List.of(".data", ".index")) {
+    for (int place : List.of(IN_THE_EVENTS, IN_THE_FINALS)) {
       OwnerFixture fixture = new OwnerFixture(steady(200, 4));
       fixture.settle(ms(201_000));
 
-      fixture.machine.disk().corrupt(file(fixture, ms(0), suffix), 30);
+      corrupt(fixture, ms(0), place);
       assertThat(damage(fixture)).isNotEmpty();
 
       Query pairs =
@@ -115,8 +121,9 @@ class OwnerStorageTest {
         .contains("Too many open files");
     fixture.world.runFor(610 * Micros.SECOND);
     fixture.machine.kill();
+    fixture.machine.disk().failReads(0);
+    fixture.onceHistoryIsOpen = () -> fixture.machine.disk().failReads(0.2);
     fixture.machine.start();
-    fixture.machine.disk().failReads(0.2);
     fixture.world.runFor(10 * Micros.SECOND);
     fixture.machine.disk().failReads(0);
     fixture.world.runFor(Micros.SECOND);
@@ -128,7 +135,7 @@ class OwnerStorageTest {
 
   private static List<DamagedException> damage(OwnerFixture fixture) throws IOException {
     try (ArchiveReader reader = reader(fixture)) {
-      assertThat(reader.gaps().ranges()).isEmpty();
+      assertThat(reader.gaps().list()).isEmpty();
       return reader.damage();
     }
   }
@@ -142,7 +149,7 @@ class OwnerStorageTest {
     OwnerFixture fixture = new OwnerFixture(steady(400, 4));
     fixture.settle(ms(401_000));
     fixture.machine.kill();
-    fixture.machine.disk().corrupt(file(fixture, ms(0), ".data"), 30);
+    corrupt(fixture, ms(0), IN_THE_EVENTS);
     fixture.machine.start();
     assertThat(damage(fixture)).isNotEmpty();
     assertRepairedAfter(fixture, Micros.SECOND, ms(401_000));
@@ -152,7 +159,7 @@ class OwnerStorageTest {
   void damageUnderARunningNodeIsFoundByALaterPass() throws IOException {
     OwnerFixture fixture = new OwnerFixture(steady(200, 4));
     fixture.settle(ms(201_000));
-    fixture.machine.disk().corrupt(file(fixture, ms(0), ".index"), 100);
+    corrupt(fixture, ms(0), IN_THE_FINALS);
     assertThat(damage(fixture)).isNotEmpty();
     assertRepairedAfter(fixture, 610 * Micros.SECOND, ms(201_000));
   }
@@ -165,9 +172,12 @@ class OwnerStorageTest {
     fixture.owner.removeBefore(ms(240_000));
     fixture.settle(ms(601_000));
     fixture.machine.kill();
-    fixture.machine.disk().corrupt(file(fixture, ms(360_000), ".data"), 30);
+    corrupt(fixture, ms(360_000), IN_THE_EVENTS);
     fixture.machine.start();
     assertRepairedAfter(fixture, 5 * Micros.SECOND, ms(601_000));
+    assertThat(fixture.ask(new Query.Window(fixture.partitionOf(KEY), ms(179_000)), 0))
+        .isInstanceOf(Answer.Removed.class);
+    fixture.owner.removeBefore(ms(240_000));
     assertThat(fixture.ask(new Query.Window(fixture.partitionOf(KEY), ms(239_000)), 0))
         .isEqualTo(new Answer.Removed(ms(240_000)));
     assertThat(fixture.result(KEY, ms(240_000)).totals()).isEqualTo(FOUR);
@@ -178,41 +188,71 @@ class OwnerStorageTest {
   }
 
   @Test
-  void aTornTailIsReportedAsUnsyncedAndAStartRedoesIt() throws IOException {
+  void aTornTailIsNotReadAndAStartRedoesIt() throws IOException {
     OwnerFixture fixture = new OwnerFixture(steady(5, 4));
     fixture.settle(ms(5000));
     fixture.machine.kill();
-    Disk.File data = fixture.machine.disk().open(file(fixture, ms(0), ".data"));
-    data.truncate(data.sizeBytes() - 1);
+    tearOffLastByte(fixture);
 
     try (ArchiveReader reader = reader(fixture)) {
-      assertThat(reader.damage()).extracting(DamagedException::window).containsExactly(ms(4000));
-      assertThat(reader.syncedBeforeMicros()).isLessThanOrEqualTo(ms(4000));
+      assertThat(reader.untilMicros()).isEqualTo(ms(4000));
+      assertThat(reader.finals(ms(4000))).isEmpty();
       assertThat(reader.finals(reader.nextWindow(reader.fromMicros())).orElseThrow().toList())
           .extracting(Result::totals)
           .containsExactly(FOUR);
     }
     fixture.machine.start();
     assertRepairedAfter(fixture, Micros.SECOND, ms(5000));
+    assertThat(fixture.finals(ms(5000))).extracting(Result::totals).hasSize(5).containsOnly(FOUR);
+  }
+
+  @Test
+  void anEndThatWasSyncedAndIsGoneIsDamage() throws IOException {
+    OwnerFixture fixture = new OwnerFixture(steady(10, 4));
+    fixture.settle(ms(10_000));
+    fixture.machine.kill();
+    tearOffLastByte(fixture);
+
+    assertThat(damage(fixture)).extracting(DamagedException::window).containsExactly(ms(9_000));
+    fixture.machine.start();
+    assertRepairedAfter(fixture, Micros.SECOND, ms(10_000));
+    assertThat(fixture.finals(ms(10_000)))
+        .extracting(Result::totals)
+        .hasSize(10)
+        .containsOnly(FOUR);
+  }
+
+  @Test
+  void theIdsOfADamagedRecentWindowAreReadFromTheLanesAgain() throws IOException {
+    List<Event> events = steady(100, 4);
+    events.add(authorization("a240", 1, 105_000, 105_000));
+    OwnerFixture fixture = new OwnerFixture(events);
+    fixture.settle(ms(101_000));
+    fixture.machine.kill();
+    corrupt(fixture, ms(60_000), IN_THE_EVENTS);
+    fixture.machine.start();
+
+    fixture.settle(ms(110_000));
+    assertThat(fixture.result(KEY, ms(105_000)).totals()).isEqualTo(Totals.ZERO);
+    fixture.fillGaps(ms(110_000));
+    assertThat(fixture.result(KEY, ms(60_000)).totals()).isEqualTo(FOUR);
   }
 
   @Test
   void aTornTailIsCutOffEvenIfTheArchiveGoesOnAfterAGap() throws IOException {
     OwnerFixture fixture = new OwnerFixture(steady(5, 4));
     fixture.settle(ms(5000));
-    Host host = fixture.machine.host();
     fixture.machine.kill();
-    Disk.File data = fixture.machine.disk().open(file(fixture, ms(0), ".data"));
-    data.truncate(data.sizeBytes() - 1);
+    tearOffLastByte(fixture);
 
-    ArchiveFolder folder = ArchiveFolder.finals(fixture.partitionOf(KEY));
-    new ShardRecovery(
-            new ShardContext(host, folder, host.loop(), () -> Micros.NEVER),
-            new ArchiveWriter(host.disk(), fixture.settings, folder),
-            1 << 20)
-        .run(Micros.NEVER, ms(3_600_000));
+    fixture.progress.columnStored(0, ms(3_600_000));
+    fixture.machine.start();
+    fixture.settle(ms(3_600_000));
 
-    assertThat(damage(fixture)).isEmpty();
+    try (ArchiveReader reader = reader(fixture)) {
+      assertThat(reader.gaps().firstFrom(Micros.BEGINNING)).isEqualTo(ms(4000));
+      assertThat(reader.damage()).isEmpty();
+    }
   }
 
   private static void assertRepairedAfter(OwnerFixture fixture, long micros, long until)
@@ -227,12 +267,38 @@ class OwnerStorageTest {
     assertThat(fixture.result(KEY, until - 2 * Micros.SECOND).totals()).isEqualTo(FOUR);
   }
 
-  private static String file(OwnerFixture fixture, long segment, String suffix) {
+  /** Damages the first window of a segment, where it names the key for the nth time. */
+  private static void corrupt(OwnerFixture fixture, long window, int nth) throws IOException {
+    String path = segment(fixture, window);
+    byte[] bytes = new byte[(int) fixture.machine.disk().size(path)];
+    fixture.machine.disk().open(path).read(0, bytes, 0, bytes.length);
+    String text = new String(bytes, StandardCharsets.ISO_8859_1);
+    String name = (char) KEY.length() + KEY;
+    int at =
+        IntStream.range(0, bytes.length)
+            .filter(i -> text.startsWith(name, i))
+            .skip(nth)
+            .findFirst()
+            .orElseThrow();
+    fixture.machine.disk().corrupt(path, at + 1);
+  }
+
+  private static void tearOffLastByte(OwnerFixture fixture) throws IOException {
+    Disk.File file = fixture.machine.disk().open(segment(fixture, Micros.NEVER));
+    file.truncate(file.sizeBytes() - 1);
+  }
+
+  /** The last segment that starts at or before a window. Its name begins with its start. */
+  private static String segment(OwnerFixture fixture, long window) {
     return fixture.machine.disk().paths().stream()
-        .filter(path -> path.startsWith("finals/" + fixture.partitionOf(KEY) + "/"))
-        .filter(path -> path.endsWith("/" + segment + suffix))
-        .findFirst()
+        .filter(path -> path.startsWith(SeriesId.archive(fixture.partitionOf(KEY)).folder() + "/"))
+        .filter(path -> path.matches(".*\\.(history|open)") && startOf(path) <= window)
+        .max(Comparator.comparingLong(OwnerStorageTest::startOf))
         .orElseThrow();
+  }
+
+  private static long startOf(String path) {
+    return Long.parseLong(path.substring(path.lastIndexOf('/') + 1).split("[_.]")[0]);
   }
 
   @Test
@@ -241,7 +307,7 @@ class OwnerStorageTest {
     assertThat(fixture.feed().from).isEqualTo(ms(131_000));
     fixture.settle(ms(301_000));
     fixture.machine.kill();
-    fixture.machine.disk().lose("finals/" + fixture.partitionOf(KEY) + "/gaps");
+    fixture.machine.disk().lose(SeriesId.archive(fixture.partitionOf(KEY)).folder() + "/coverage");
     fixture.machine.start();
     fixture.settle(ms(301_000));
 
@@ -258,7 +324,7 @@ class OwnerStorageTest {
   }
 
   @Test
-  void aGapThatKeepHasPassedIsNoDamageBeforeASealSaysSo() throws IOException {
+  void aGapThatKeepHasPassedIsNoDamage() throws IOException {
     OwnerFixture fixture = skippedAhead();
     fixture.settle(ms(301_000));
     fixture.owner.removeBefore(ms(250_000));
@@ -269,7 +335,7 @@ class OwnerStorageTest {
   }
 
   @Test
-  void aGapStaysListedIfTheSealThatSaysKeepHasPassedItIsTornOff() throws IOException {
+  void aGapThatKeepHasBegunToPassIsNoDamageAfterATornTail() throws IOException {
     OwnerFixture fixture = skippedAhead();
     fixture.settle(ms(290_000));
     fixture.owner.removeBefore(ms(10_000));
@@ -277,14 +343,13 @@ class OwnerStorageTest {
     fixture.owner.removeBefore(ms(50_000));
     fixture.settle(ms(299_000));
     fixture.machine.kill();
-    Disk.File data = fixture.machine.disk().open(file(fixture, ms(240_000), ".data"));
-    data.truncate(data.sizeBytes() - 1);
+    tearOffLastByte(fixture);
     fixture.machine.start();
     fixture.world.runFor(Micros.SECOND);
     fixture.machine.kill();
 
     try (ArchiveReader reader = reader(fixture)) {
-      assertThat(reader.fromMicros()).isEqualTo(ms(10_000));
+      assertThat(reader.fromMicros()).isLessThanOrEqualTo(ms(50_000));
       assertThat(reader.damage()).isEmpty();
     }
     fixture.machine.start();
@@ -293,12 +358,12 @@ class OwnerStorageTest {
   }
 
   @Test
-  void nothingIsSealedBeyondAGapUntilTheGapIsListed() throws IOException {
+  void aGapIsNoDamageThoughTheDiskFailsWhileItIsLeft() throws IOException {
     for (long seed = 1; seed <= 30; seed++) {
       OwnerFixture fixture = new OwnerFixture(seed, Settings.DEFAULTS, 64 << 20, List.of());
       fixture.machine.kill();
       fixture.progress.columnStored(0, ms(200_000));
-      fixture.machine.disk().failReads(0.05);
+      fixture.onceHistoryIsOpen = () -> fixture.machine.disk().failReads(0.05);
       fixture.machine.start();
       assertThat(fixture.world.runUntil(() -> !fixture.feeds.isEmpty(), 60 * Micros.SECOND))
           .isTrue();
@@ -313,6 +378,61 @@ class OwnerStorageTest {
         }
       }
     }
+  }
+
+  @Test
+  void aRestartSoonAfterASkipStillKnowsTheIdsThatWereNeverArchived() {
+    List<Event> events = steady(300, 4);
+    events.add(authorization("a720", 1, 210_000, 210_000));
+    OwnerFixture fixture = new OwnerFixture(events);
+    fixture.machine.kill();
+    fixture.progress.columnStored(0, ms(200_000));
+    fixture.machine.start();
+    fixture.settle(ms(205_000));
+    fixture.machine.kill();
+    fixture.machine.start();
+
+    fixture.settle(ms(212_000));
+    assertThat(fixture.result(KEY, ms(210_000)).totals()).isEqualTo(FOUR);
+  }
+
+  @Test
+  void spillFilesGoWhenTheirIdsAreForgottenAndAtAStart() {
+    OwnerFixture fixture = skippedAhead();
+    fixture.settle(ms(200_000));
+    List<String> spilled = spillFiles(fixture);
+    assertThat(spilled).isNotEmpty();
+
+    fixture.machine.kill();
+    fixture.machine.start();
+    fixture.settle(ms(200_000));
+    assertThat(spillFiles(fixture)).isNotEmpty().doesNotContainAnyElementsOf(spilled);
+    fixture.settle(ms(301_000));
+    assertThat(spillFiles(fixture)).isEmpty();
+  }
+
+  private static List<String> spillFiles(OwnerFixture fixture) {
+    return fixture.machine.disk().paths().stream()
+        .filter(path -> path.startsWith("spill/"))
+        .toList();
+  }
+
+  @Test
+  void aLargeWindowReachesTheDiskInSlicesOverMostOfASecond() {
+    OwnerFixture fixture = new OwnerFixture(steady(1, 100_000));
+    fixture.feed().deliver(ms(1_500), ms(1_500), 1);
+    List<Long> growth = new ArrayList<>();
+    for (int step = 0; step < 30; step++) {
+      long before = fixture.machine.disk().usedBytes();
+      fixture.world.runFor(50 * Micros.MILLI);
+      growth.add(fixture.machine.disk().usedBytes() - before);
+    }
+
+    assertThat(growth).allMatch(bytes -> bytes < fixture.machine.disk().usedBytes() / 4);
+    fixture.machine.kill();
+    fixture.machine.start();
+    assertThat(fixture.feed().from).isEqualTo(ms(1_000));
+    assertThat(fixture.result(KEY, ms(0)).totals().count()).isEqualTo(100_000);
   }
 
   /** An owner that starts when others have stored 200 s of history. */
@@ -370,6 +490,7 @@ class OwnerStorageTest {
     fixture.machine.crash();
     fixture.machine.start();
     fixture.settle(ms(310_000));
+    fixture.owner.removeBefore(ms(280_000));
 
     assertThat(fixture.machine.disk().usedBytes()).isLessThan(before / 2);
     assertThat(fixture.ask(new Query.Window(fixture.partitionOf(KEY), ms(279_000)), 0))

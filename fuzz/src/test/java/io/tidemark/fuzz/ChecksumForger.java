@@ -9,10 +9,11 @@ import java.util.zip.CRC32C;
 final class ChecksumForger {
   private static final int HEADER_BYTES = 46;
   private static final int LENGTH_AT = 34;
-  private static final int SEAL_BYTES = 84;
-  private static final int FINALS_AT = 48;
-  private static final int PAGES_AT = 64;
-  private static final int EXTENT_BYTES = 16;
+
+  /** A block of history has a magic number, the length of its header, the header and a checksum. */
+  private static final int BLOCK_HEADER_AT = 5;
+
+  private static final int BLOCK_MAGIC = 0xB10C_7D3A;
 
   private ChecksumForger() {}
 
@@ -24,8 +25,8 @@ final class ChecksumForger {
             file.putInt(0, crc(bytes, 4, bytes.length - 4));
           } else if (path.endsWith(".log")) {
             repairHeaders(file, numberOf(path));
-          } else if (path.endsWith(".index")) {
-            repairIndex(file, files.getOrDefault(path.replace(".index", ".data"), new byte[0]));
+          } else if (path.endsWith(".open") || path.endsWith(".history")) {
+            repairBlocks(file);
           }
         });
   }
@@ -47,35 +48,32 @@ final class ChecksumForger {
     file.putInt(at + HEADER_BYTES - 4, crc(file.array(), at, HEADER_BYTES - 4) ^ place);
   }
 
-  private static void repairIndex(ByteBuffer index, byte[] data) {
-    for (int at = 0; at + SEAL_BYTES <= index.limit(); at += SEAL_BYTES) {
-      if (isExtent(index, at + PAGES_AT, data)) {
-        // Whatever in the list of pages looks like an extent is taken for one.
-        ByteBuffer list =
-            ByteBuffer.wrap(
-                    data, (int) index.getLong(at + PAGES_AT), index.getInt(at + PAGES_AT + 8))
-                .order(ByteOrder.LITTLE_ENDIAN);
-        for (int inner = list.position(); inner + EXTENT_BYTES <= list.limit(); inner++) {
-          inner += repairExtent(list, inner, data) ? EXTENT_BYTES - 1 : 0;
-        }
+  /** A block's header ends with the block's length, as a varint, and its checksum. */
+  private static void repairBlocks(ByteBuffer file) {
+    for (int at = 0; at + BLOCK_HEADER_AT <= file.limit() && file.getInt(at) == BLOCK_MAGIC; ) {
+      int header = at + BLOCK_HEADER_AT;
+      int headerEnd = header + Byte.toUnsignedInt(file.get(header - 1));
+      int block = headerEnd + 4;
+      if (headerEnd < header + 8 || block > file.limit()) {
+        return;
       }
-      repairExtent(index, at + FINALS_AT, data);
-      repairExtent(index, at + PAGES_AT, data);
-      index.putInt(at + SEAL_BYTES - 4, crc(index.array(), at, SEAL_BYTES - 4));
+      long length = file.get(headerEnd - 5) & 0x7F;
+      for (int i = headerEnd - 6; i >= headerEnd - 8 && file.get(i) < 0; i--) {
+        length = length << 7 | file.get(i) & 0x7F;
+      }
+      if (length > file.limit() - block) {
+        return;
+      }
+      at = block + (int) length;
+      // The checksum of a page of events is also in its window's list of pages, which follows it.
+      int old = file.getInt(headerEnd - 4);
+      int checksum = crc(file.array(), block, (int) length);
+      for (int i = at; old != checksum && i + 4 <= file.limit(); i++) {
+        file.putInt(i, file.getInt(i) == old ? checksum : file.getInt(i));
+      }
+      file.putInt(headerEnd - 4, checksum);
+      file.putInt(headerEnd, crc(file.array(), header, headerEnd - header));
     }
-  }
-
-  private static boolean repairExtent(ByteBuffer in, int at, byte[] data) {
-    boolean found = isExtent(in, at, data);
-    if (found) {
-      in.putInt(at + 12, crc(data, (int) in.getLong(at), in.getInt(at + 8)));
-    }
-    return found;
-  }
-
-  private static boolean isExtent(ByteBuffer in, int at, byte[] data) {
-    int length = in.getInt(at + 8);
-    return length > 0 && in.getLong(at) >= 0 && in.getLong(at) <= data.length - length;
   }
 
   private static long numberOf(String path) {

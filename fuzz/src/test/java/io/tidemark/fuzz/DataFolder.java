@@ -2,6 +2,7 @@ package io.tidemark.fuzz;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.EventCursor;
+import io.tidemark.history.SeriesId;
 import io.tidemark.host.Disk;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.PartitionSections;
@@ -52,7 +53,7 @@ final class DataFolder implements FuzzTarget {
             .filter(
                 path ->
                     journal && path.matches("(lanes/|history/lane-).*")
-                        || archive && path.startsWith("finals/" + partition + "/"))
+                        || archive && path.startsWith(SeriesId.archive(partition).folder() + "/"))
             .toList();
     this.use = use;
   }

@@ -42,7 +42,7 @@ class FuzzCoverageTest {
     ChecksumForger.repair(forged);
     assertThat(forged.keySet())
         .anyMatch(path -> path.endsWith(".log"))
-        .anyMatch(path -> path.endsWith(".index"));
+        .anyMatch(path -> path.endsWith(".open"));
     DataFolder.contents(world.machine(0).disk())
         .forEach((path, real) -> assertThat(forged.get(path)).as(path).isEqualTo(real));
   }

@@ -2,11 +2,8 @@ package io.tidemark.fuzz;
 
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.host.MessageTopic;
-import io.tidemark.owner.archive.ArchiveChunk;
-import io.tidemark.owner.archive.ArchiveGaps;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -21,8 +18,6 @@ import java.util.stream.Stream;
 final class PeerMessages implements FuzzTarget {
   /** The last topic never reaches a node. {@link LinkMessages} covers it. */
   private static final int TOPICS = MessageTopic.LINK.ordinal();
-
-  private static final int FETCH = 2;
 
   @Override
   public void read(byte[] input) {
@@ -60,17 +55,16 @@ final class PeerMessages implements FuzzTarget {
     for (int at = 0; at < 2_000; at += 150) {
       world.machine(1).disk().corrupt(oldest, at);
     }
+    // The windows that it has stored become gaps, which it copies from the others.
+    world.machine(1).disk().paths().stream()
+        .filter(path -> path.startsWith("history/archive-") && path.endsWith(".open"))
+        .forEach(world.machine(1).disk()::lose);
     world.runFor(800 * Micros.MILLI);
     world.machine(1).start();
     // So light a load strains no owner, and so no holder would plead by itself.
     world.machine(0).host().network().send(2, MessageTopic.BACKPRESSURE.message().bool(true));
     // No node has left a lane either, so one is made to ask where lane 0's terms end.
     world.machine(0).host().network().send(2, MessageTopic.LANE_TAIL.message().raw(new byte[3]));
-    // Nor has any archive a gap in so short a run, so one node is made to ask for all of another's.
-    WireWriter fetch =
-        MessageTopic.ARCHIVE.message().varint(FETCH).varint(0).varint(0).varint(2).int64(1);
-    ArchiveGaps.NONE.with(Micros.BEGINNING, Micros.NEVER).writeTo(fetch);
-    world.machine(0).host().network().send(2, ArchiveChunk.Resume.NONE.writeTo(fetch));
     world.runFor(2 * Micros.SECOND);
   }
 

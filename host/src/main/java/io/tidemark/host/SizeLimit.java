@@ -41,8 +41,12 @@ public enum SizeLimit {
   RELAY_OVERSHOOT_BYTES(256 << 10, 1),
   /** An owner gives no more credit while this much waits to be computed. */
   OWNER_BACKLOG_BYTES(16 << 20, 1 << 10),
-  /** How much of an archive or a snapshot is copied in one message. */
-  ARCHIVE_COPY_BYTES(1 << 20, 4 << 10),
+  /** A window's events go to the archive in slices of at least this size. */
+  ARCHIVE_WRITE_BYTES(200 << 10, 1),
+  /** A segment of an archive is closed at this size, if not earlier. */
+  ARCHIVE_SEGMENT_BYTES(64 << 20, 4 << 10),
+  /** How much of a snapshot is copied in one message. */
+  SNAPSHOT_CHUNK_BYTES(1 << 20, 4 << 10),
   /** An owner that is catching up lets others on its thread have a turn after this much. */
   CATCH_UP_SLICE_BYTES(256 << 10, 1),
   /** How many of one token's queries a partition computes at a time. The rest wait their turn. */

@@ -181,7 +181,8 @@ class DiskTroubleTest {
 
     assertThat(disk(0).usedBytes()).isLessThan(used / 2);
     assertThat(disk(0).paths())
-        .noneMatch(path -> path.endsWith("/" + World.EPOCH_MICROS + ".data"));
+        .noneMatch(
+            path -> path.contains("archive-") && path.contains("/" + Micros.BEGINNING + "_"));
     assertThat(nodes)
         .allMatch(node -> node.status().frontier() > world.nowMicros() - Micros.SECOND);
   }

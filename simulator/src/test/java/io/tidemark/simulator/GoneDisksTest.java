@@ -188,9 +188,7 @@ class GoneDisksTest {
   private void loseTheOnlyCopiesOfEntriesUpTo(long number) {
     world
         .network()
-        .drop(
-            (from, to, message) ->
-                message[0] == MessageTopic.ARCHIVE.ordinal() || bringsEntryUpTo(message, number));
+        .drop((from, to, message) -> isAboutArchives(message) || bringsEntryUpTo(message, number));
     for (int node : List.of(1, 2)) {
       empty(node);
       world.runFor(10 * SECOND);
@@ -203,8 +201,14 @@ class GoneDisksTest {
   /** An emptied node soon computes finals again, from other nodes' copies of the lanes. */
   private void loseStoredFinals(int node) {
     world.machine(node).crash();
-    world.machine(node).disk().lose("finals/");
+    world.machine(node).disk().lose("history/archive-");
     world.machine(node).start();
+  }
+
+  private static boolean isAboutArchives(byte[] message) {
+    return message[0] == MessageTopic.ARCHIVE.ordinal()
+        || message[0] == MessageTopic.HISTORY.ordinal()
+            && message[1] == SeriesKind.ARCHIVE.ordinal();
   }
 
   private static boolean bringsEntryUpTo(byte[] message, long number) {

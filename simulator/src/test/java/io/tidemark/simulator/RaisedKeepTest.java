@@ -102,7 +102,7 @@ class RaisedKeepTest {
     send(15 * SECOND);
     assertThat(nodes[others[0]].lanes().get(0).has(1)).isFalse();
 
-    restartWithout(keeper, "finals/");
+    restartWithout(keeper, "history/archive-");
     requireWhole(keeper);
     assertThat(countOfOldWindow(keeper)).isEqualTo(oldCount);
   }

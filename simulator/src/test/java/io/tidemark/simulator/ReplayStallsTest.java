@@ -175,7 +175,7 @@ class ReplayStallsTest {
     for (SimulatedMachine machine :
         world.machines().stream().filter(SimulatedMachine::isUp).toList()) {
       machine.crash();
-      machine.disk().lose("finals/");
+      machine.disk().lose("history/archive-");
       machine.start();
     }
     return world.nowMicros();

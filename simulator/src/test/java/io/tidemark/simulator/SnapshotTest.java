@@ -42,7 +42,7 @@ class SnapshotTest {
   private static final int PARTITION = 0;
 
   /** The place of {@code SNAPSHOT_CHUNK} among the messages of {@link MessageTopic#ARCHIVE}. */
-  private static final int CHUNK = 7;
+  private static final int CHUNK = 3;
 
   private final RandomDraws draws = new RandomDraws(new SplittableRandom(1));
   private World world;
@@ -141,7 +141,7 @@ class SnapshotTest {
     int node = nodeThatIsNoRelay();
     // Pages of the open window then leave the memory, and the window takes several chunks.
     world.machines().forEach(machine -> machine.setMemoryBudget(16 << 10));
-    shrink(SizeLimit.ARCHIVE_COPY_BYTES, 500);
+    shrink(SizeLimit.SNAPSHOT_CHUNK_BYTES, 500);
     world.runFor(20 * SECOND);
     long rereads = count(Counter.FEED_REREADS);
     world.machine(node).crash();
@@ -274,7 +274,7 @@ class SnapshotTest {
   @Test
   void anotherSourceGoesOnWhereOneHasDied() {
     boot(6, Map.of());
-    shrink(SizeLimit.ARCHIVE_COPY_BYTES, 500);
+    shrink(SizeLimit.SNAPSHOT_CHUNK_BYTES, 500);
     world.runFor(25 * SECOND);
     loseArchives(owners[0]);
     List<Integer> senders = new ArrayList<>();
@@ -344,7 +344,7 @@ class SnapshotTest {
 
   private long microsUntilEmptiedNodeIsReady(long historyMicros) {
     boot(3, Map.of("horizon", "30s"), 250 * Micros.MILLI);
-    shrink(SizeLimit.ARCHIVE_COPY_BYTES, 500);
+    shrink(SizeLimit.SNAPSHOT_CHUNK_BYTES, 500);
     world.runFor(historyMicros);
     world.machine(0).crash();
     simulatedCluster.allowances().damaged(0);
@@ -421,7 +421,7 @@ class SnapshotTest {
 
   private void loseArchives(int node) {
     world.machine(node).crash();
-    world.machine(node).disk().lose("finals/");
+    world.machine(node).disk().lose("history/archive-");
   }
 
   private void shrink(SizeLimit small, int value) {

@@ -101,7 +101,11 @@ class StandInOwnersTest {
   void anEmptiedOwnerComputesOnlyThePresentAndCopiesThePast() {
     boot(3, Map.of());
     // History then takes many reads, and a window is often too large for one message.
-    Set<SizeLimit> small = Set.of(SizeLimit.LANE_READ_BYTES, SizeLimit.ARCHIVE_COPY_BYTES);
+    Set<SizeLimit> small =
+        Set.of(
+            SizeLimit.LANE_READ_BYTES,
+            SizeLimit.SNAPSHOT_CHUNK_BYTES,
+            SizeLimit.HISTORY_REPLY_BYTES);
     world
         .machines()
         .forEach(machine -> machine.setTuning(size -> small.contains(size) ? 200 : size.usual()));
@@ -260,7 +264,7 @@ class StandInOwnersTest {
         .forEach(
             machine ->
                 machine.setTuning(
-                    size -> size == SizeLimit.ARCHIVE_COPY_BYTES ? 200 : size.usual()));
+                    size -> size == SizeLimit.SNAPSHOT_CHUNK_BYTES ? 200 : size.usual()));
     world.runFor(65 * SECOND);
     world.machine(owners[0]).crash();
     assertThat(world.runUntil(() -> standIns(PARTITION).length > 0, 5 * SECOND)).isTrue();
@@ -305,7 +309,7 @@ class StandInOwnersTest {
     int starts = simulatedCluster.starts() + nodes.length;
     for (int node : nodes) {
       world.machine(node).crash();
-      world.machine(node).disk().lose("finals/");
+      world.machine(node).disk().lose("history/archive-");
       world.machine(node).start();
     }
     assertThat(

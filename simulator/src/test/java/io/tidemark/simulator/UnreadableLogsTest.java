@@ -89,7 +89,7 @@ class UnreadableLogsTest {
   void aFolderInWhichNothingCanBeReadIsRefusedUntouched() {
     saveAnEventAndStop(3);
     SimulatedDisk disk = world.machine(0).disk();
-    assertThat(disk.paths()).anyMatch(path -> path.startsWith("finals/"));
+    assertThat(disk.paths()).anyMatch(path -> path.startsWith("history/archive-"));
     for (String path : disk.paths()) {
       LongStream.range(0, disk.size(path)).forEach(at -> disk.corrupt(path, at));
     }
@@ -156,7 +156,7 @@ class UnreadableLogsTest {
     if (damage == Damage.EVERY_BYTE_AND_THE_MARK) {
       disk.corrupt("lanes/synced", 3);
     }
-    disk.lose("finals/");
+    disk.lose("history/archive-");
   }
 
   /** Null unless the node gives a final for the event's window. */

@@ -3,6 +3,9 @@ package io.tidemark.cli.audit;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Member;
+import io.tidemark.history.Catalog;
+import io.tidemark.history.SeriesId;
+import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Disk;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.QuarantinedSegments;
@@ -30,7 +33,7 @@ public final class DataFolders {
 
   private final Map<Integer, Path> byNode = new TreeMap<>();
   private final Map<Path, String> unreadable = new TreeMap<>();
-  private final Map<String, Set<Integer>> nodesByPartition = new HashMap<>();
+  private final Map<Integer, Set<Integer>> nodesByPartition = new HashMap<>();
   private final Map<Integer, Long> keepMicros = new HashMap<>();
   private Map<Integer, List<Integer>> nodesByLane;
   private final Map<Integer, List<QuarantinedSegments.CommittedEntry>> setAside = new TreeMap<>();
@@ -125,7 +128,7 @@ public final class DataFolders {
    * The partition's owners, and nodes that once computed it, as far as they have stored any of it.
    */
   Set<Integer> nodesWithFinalsOf(int partition) {
-    return nodesByPartition.getOrDefault(String.valueOf(partition), Set.of());
+    return nodesByPartition.getOrDefault(partition, Set.of());
   }
 
   /**
@@ -135,11 +138,18 @@ public final class DataFolders {
     for (int node : byNode.keySet()) {
       if (layout.isMember(node)
           && layout.partitionsOf(node).length > 0
-          && disk(node).orElseThrow().list("finals").isEmpty()) {
+          && archivedPartitions(disk(node).orElseThrow()).isEmpty()) {
         findings.damage(
             name(node), "it has logs, but no stored finals at all. Let it run until it is whole");
       }
     }
+  }
+
+  private static List<Integer> archivedPartitions(Disk disk) throws IOException {
+    return Catalog.list(disk).stream()
+        .filter(id -> id.kind() == SeriesKind.ARCHIVE)
+        .map(SeriesId::number)
+        .toList();
   }
 
   String name(int node) {
@@ -210,7 +220,7 @@ public final class DataFolders {
     if (cluster.size() < layout.founding().size()) {
       layout = new Layout(cluster);
     }
-    for (String partition : disk.list("finals")) {
+    for (int partition : archivedPartitions(disk)) {
       nodesByPartition
           .computeIfAbsent(partition, unused -> new TreeSet<>())
           .add(saved.get().node());

@@ -2,7 +2,6 @@ package io.tidemark.cli.audit;
 
 import io.tidemark.event.Event;
 import io.tidemark.owner.archive.ArchiveReader;
-import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;
@@ -81,13 +80,10 @@ final class StoredFinals implements Closeable {
   }
 
   private void damaged(Exception why) {
-    boolean recent =
-        why instanceof DamagedException at && at.window() >= archive.syncedBeforeMicros();
     findings.damage(
         node,
         "stored finals are damaged. "
             + why.getMessage()
-            + (recent ? " It is recent enough for a power cut to have torn it." : "")
             + " The node replaces it once it has read it, as it does after each start.");
   }
 

@@ -9,10 +9,14 @@ import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
+import io.tidemark.history.Catalog;
+import io.tidemark.history.SeriesId;
+import io.tidemark.history.SeriesKind;
 import io.tidemark.node.Node;
 import io.tidemark.server.local.Folders;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
+import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
@@ -28,6 +32,7 @@ import java.sql.ResultSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -203,7 +208,7 @@ class AuditTest {
   @Test
   void doesNotPassWithEveryFinalDeleted() throws Exception {
     for (Path folder : folders) {
-      Files.move(folder.resolve("finals"), folder.resolve("gone"));
+      moveArchivesAway(folder);
     }
     assertThat(command(1, "--dir", copy).get("findings").toString())
         .contains("no data folder has its finals");
@@ -211,7 +216,7 @@ class AuditTest {
 
   @Test
   void namesANodeWhoseFinalsWereAllDeleted() throws Exception {
-    Files.move(folders.get(2).resolve("finals"), folders.get(2).resolve("gone"));
+    moveArchivesAway(folders.get(2));
     assertOnlyDamage("london-0", "no stored finals");
   }
 
@@ -271,14 +276,13 @@ class AuditTest {
 
   @Test
   void catchesAFlippedByteInTheNewestFinals() throws Exception {
-    flipByteOf(TARGET.key(), folders.get(2).resolve("finals"));
+    flipByteOf(TARGET.key(), targetsArchive());
     assertOnlyDamage("london-0", "stored finals are damaged");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {".data", ".index"})
-  void catchesTheNewestFinalsCutShortOrDeleted(String suffix) throws Exception {
-    Path file = newestFinals(suffix);
+  @Test
+  void catchesTheNewestFinalsCutShortOrDeleted() throws Exception {
+    Path file = newestSegment();
     Files.write(file, new byte[0]);
     assertOnlyDamage("london-0", "stored finals are damaged");
     Files.delete(file);
@@ -287,20 +291,36 @@ class AuditTest {
   }
 
   @Test
-  void catchesAFlippedByteInTheLastSeal() throws Exception {
-    Path file = newestFinals(".index");
+  void catchesAFlippedByteInTheLastWindow() throws Exception {
+    Path file = newestSegment();
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length - 1] ^= 1;
     Files.write(file, bytes);
-    assertOnlyDamage("london-0", "index entry is missing or corrupt");
+    assertOnlyDamage("london-0", "stored finals are damaged");
   }
 
-  /** The file with the target's window, of which the last seal is the newest or nearly so. */
-  private Path newestFinals(String suffix) throws IOException {
+  private Path targetsArchive() throws IOException {
     int partition = DataFolders.find(List.of(copy)).layout().partitionOf(TARGET.key());
-    long segment = window - window % (60 * Micros.SECOND);
-    try (Stream<Path> files = Files.walk(folders.get(2).resolve("finals/" + partition))) {
-      return files.filter(file -> file.endsWith(segment + suffix)).findFirst().orElseThrow();
+    return folders.get(2).resolve(SeriesId.archive(partition).folder());
+  }
+
+  /** The open segment if it has any window, or else the one that was closed last. */
+  private Path newestSegment() throws IOException {
+    try (Stream<Path> files = Files.walk(targetsArchive())) {
+      return files
+          .filter(file -> file.toString().matches(".*\\.(history|open)"))
+          .max(
+              Comparator.comparingLong(
+                  file -> Long.parseLong(file.getFileName().toString().split("[_.]")[0])))
+          .orElseThrow();
+    }
+  }
+
+  private static void moveArchivesAway(Path folder) throws IOException {
+    for (SeriesId id : Catalog.list(new FolderDisk(folder))) {
+      if (id.kind() == SeriesKind.ARCHIVE) {
+        Files.move(folder.resolve(id.folder()), folder.resolve("gone-" + id.number()));
+      }
     }
   }
 

@@ -1,10 +1,20 @@
 package io.tidemark.cli.audit;
 
+import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventCursor;
 import io.tidemark.event.EventWriter;
+import io.tidemark.history.Block;
+import io.tidemark.history.Boundary;
+import io.tidemark.history.Catalog;
 import io.tidemark.history.History;
+import io.tidemark.history.HistoryReader;
+import io.tidemark.history.HistoryRecord;
+import io.tidemark.history.Range;
+import io.tidemark.history.SeriesId;
+import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Disk;
+import io.tidemark.host.TableHash;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.PartitionSections;
 import io.tidemark.lane.store.Journal;
@@ -13,6 +23,7 @@ import io.tidemark.lane.store.LaneLog;
 import io.tidemark.lane.store.SavedCluster;
 import io.tidemark.lane.store.SavedLane;
 import io.tidemark.lane.store.StoredEntry;
+import io.tidemark.owner.archive.Archive;
 import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
@@ -23,13 +34,13 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 
 /** Changes a node's journal or its finals, such that all their checksums are right. */
 final class FileTamperer {
@@ -37,9 +48,6 @@ final class FileTamperer {
     /** May put other entries in this one's place, or none. */
     void copy(long term, LaneEntry entry, LaneLog to);
   }
-
-  private static final int SEAL_BYTES = 84;
-  private static final int FINALS_EXTENT = 48;
 
   private FileTamperer() {}
 
@@ -79,45 +87,64 @@ final class FileTamperer {
   }
 
   /**
-   * Changes the digest at the end of each stored block that ends with one, and makes the checksums
-   * in its seal right again. Returns how many it changed.
+   * Writes every archive anew, with another digest at the end of each window's finals that end with
+   * one. Returns how many it changed.
    */
   static int alterDigests(Path folder) throws IOException {
+    Disk real = new FolderDisk(folder);
+    SimulatedDisk forged = new SimulatedDisk(0);
     int altered = 0;
-    try (Stream<Path> files = Files.walk(folder.resolve("finals"))) {
-      for (Path index : files.filter(file -> file.toString().endsWith(".index")).toList()) {
-        Path dataFile = Path.of(index.toString().replace(".index", ".data"));
-        byte[] seals = Files.readAllBytes(index);
-        byte[] data = Files.readAllBytes(dataFile);
-        for (int at = 0; at < seals.length; at += SEAL_BYTES) {
-          altered += alterDigest(seals, at, data) ? 1 : 0;
+    for (SeriesId id : Catalog.list(real)) {
+      if (id.kind() == SeriesKind.ARCHIVE) {
+        altered += alterDigests(Catalog.open(real, id), Catalog.open(forged, id), real);
+        try (Stream<Path> files = Files.walk(folder.resolve(id.folder()))) {
+          for (Path file : files.filter(Files::isRegularFile).toList()) {
+            Files.delete(file);
+          }
         }
-        Files.write(index, seals);
-        Files.write(dataFile, data);
       }
     }
+    export(forged, folder);
     return altered;
   }
 
-  private static boolean alterDigest(byte[] seals, int at, byte[] data) {
-    WireReader extent = new WireReader(seals, at + FINALS_EXTENT, 12);
-    int from = (int) extent.int64();
-    int to = from + extent.int32();
-    List<Result> results =
-        new ResultBlock(0, 0, Stage.FINAL, true, Arrays.copyOfRange(data, from, to)).toList();
+  private static int alterDigests(Catalog from, Catalog to, Disk disk) throws IOException {
+    int altered = 0;
+    try (HistoryReader reader = from.reader();
+        Archive archive = new Archive(disk, from, Settings.DEFAULTS, TableHash.UNSEEDED)) {
+      for (Range range : from.coverage().present().list()) {
+        to.skipTo(Boundary.ofTime(range.from()));
+        for (long next = range.from(); next < range.until(); ) {
+          Block block = reader.block(next);
+          next = block.span().range().until();
+          for (HistoryRecord record : block.records()) {
+            List<ByteBuffer> pages = new ArrayList<>();
+            for (int left = archive.firstFrom(record.position()).pages().size(); left > 0; left--) {
+              pages.add(ByteBuffer.wrap(reader.attachment(record.position(), pages.size())));
+            }
+            altered += alterDigest(record.body()) ? 1 : 0;
+            to.attach(record.position(), 0, pages);
+            to.append(record, pages.size(), next);
+          }
+          to.append(List.of(), next);
+        }
+      }
+    }
+    to.sync();
+    return altered;
+  }
+
+  /** A stored window has its author, then its finals, and then the list of its pages. */
+  private static boolean alterDigest(byte[] window) {
+    WireReader in = new WireReader(window);
+    in.varint();
+    in.int64();
+    List<Result> results = new ResultBlock(0, 0, Stage.FINAL, true, in.bytes()).toList();
     if (results.isEmpty() || results.get(results.size() - 1).pairs().possible() == 0) {
       return false;
     }
-    data[to - 1] ^= 1;
-    putChecksum(data, from, to, seals, at + FINALS_EXTENT + 12);
-    putChecksum(seals, at, at + SEAL_BYTES - 4, seals, at + SEAL_BYTES - 4);
+    window[in.position() - 1] ^= 1;
     return true;
-  }
-
-  private static void putChecksum(byte[] of, int from, int to, byte[] into, int at) {
-    CRC32C crc = new CRC32C();
-    crc.update(of, from, to - from);
-    System.arraycopy(new WireWriter(4).int32((int) crc.getValue()).toBytes(), 0, into, at, 4);
   }
 
   static void export(SimulatedDisk disk, Path folder) throws IOException {

@@ -54,6 +54,8 @@ class IncompleteFoldersTest {
 
   @Test
   void finalsThatEveryOwnerRemovedWithoutKeepAreMissing() throws IOException {
+    // A segment is deleted only when it is closed, and two horizons old.
+    world.runFor(130 * Micros.SECOND);
     for (SimulatedMachine machine : world.machines()) {
       machine
           .host()
@@ -87,7 +89,7 @@ class IncompleteFoldersTest {
     for (SimulatedMachine machine : world.machines()) {
       SimulatedDisk disk = machine.disk();
       LongStream.range(0, disk.size(LOG)).forEach(at -> disk.corrupt(LOG, at));
-      disk.lose("finals/");
+      disk.lose("history/archive-");
       machine.start();
     }
     world.runFor(10 * Micros.SECOND);
@@ -100,7 +102,7 @@ class IncompleteFoldersTest {
     for (SimulatedMachine machine : world.machines()) {
       SimulatedDisk disk = machine.disk();
       LongStream.range(5_000, 6_000).forEach(at -> disk.corrupt(LOG, at));
-      disk.lose("finals/");
+      disk.lose("history/archive-");
       machine.start();
     }
     world.runFor(20 * Micros.SECOND);

@@ -90,12 +90,13 @@ class TrimmedLogsTest {
   void finalsThatEveryOwnerLostWithoutATraceAreMissed() throws IOException {
     become(afterThreeMinutes);
     for (Path file : filesIn(folder)) {
-      if (file.toString().contains("/finals/")) {
+      if (file.toString().contains("/history/archive-")) {
         Files.delete(file);
       }
     }
     for (Path file : filesIn(afterOneMinute)) {
-      if (file.toString().contains("/finals/")) {
+      if (file.toString().contains("/history/archive-")) {
+        Files.createDirectories(folder.resolve(afterOneMinute.relativize(file)).getParent());
         Files.copy(file, folder.resolve(afterOneMinute.relativize(file)));
       }
     }

@@ -7,7 +7,6 @@ import io.tidemark.host.TableHash;
 import io.tidemark.join.PairCursor;
 import io.tidemark.join.PairList;
 import io.tidemark.owner.archive.Archive;
-import io.tidemark.owner.archive.ArchiveFolder;
 import io.tidemark.owner.archive.CopyFlags;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.EventPage;
@@ -35,8 +34,7 @@ public final class PairListWarmUp {
   public static List<Answer.PairPage> pages() throws DamagedException {
     List<PageView> views = IntStream.range(0, PAGES).mapToObj(PairListWarmUp::view).toList();
     Query.Pairs query = new Query.Pairs(0, KEY, 0, Grade.POSSIBLE, null, null, LIMIT);
-    Archive unused =
-        new Archive(null, Settings.DEFAULTS, ArchiveFolder.finals(0), TableHash.UNSEEDED);
+    Archive unused = Archive.none(TableHash.UNSEEDED);
     List<Answer.PairPage> pages = new ArrayList<>();
     PairList.Entry after = null;
     for (int n = 0; n < PAGES; n++) {

@@ -1,9 +1,9 @@
 package io.tidemark.owner.answers;
 
+import io.tidemark.history.Ranges;
 import io.tidemark.host.OpenQueries;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.ThresholdWaiters;
-import io.tidemark.owner.archive.ArchiveGaps;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.state.PartitionState;
 import io.tidemark.owner.state.ShardContext;
@@ -355,7 +355,7 @@ public final class PendingQueries {
     return pending.hasEnded();
   }
 
-  private static Answer missing(ArchiveGaps gaps, long window) {
+  private static Answer missing(Ranges gaps, long window) {
     return new Answer.Missing(
         "This owner does not have window " + window + " yet. Ask another, or again soon.",
         window,
@@ -371,7 +371,7 @@ public final class PendingQueries {
       PendingQuery pending, ShardJobs.Line line, ShardJobs.Reading<T> reading, Consumer<T> done) {
     JobQueue queue = queueOf(pending, line);
     queue.running++;
-    ArchiveGaps gaps = state.gaps();
+    Ranges gaps = state.gaps();
     jobs.tryToRead(
         line,
         reading,

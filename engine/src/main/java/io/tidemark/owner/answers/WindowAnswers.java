@@ -5,7 +5,7 @@ import io.tidemark.host.ThresholdWaiters;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.PageScope;
-import io.tidemark.owner.archive.Seal;
+import io.tidemark.owner.archive.StoredWindow;
 import io.tidemark.owner.pairs.WindowJoin;
 import io.tidemark.owner.state.Digests;
 import io.tidemark.owner.state.PartitionState;
@@ -98,10 +98,10 @@ final class WindowAnswers {
             && bytes < pendingQueries.size(SizeLimit.ANSWER_BYTES)
             && visited < pendingQueries.size(SizeLimit.ANSWER_WINDOWS);
         visited++) {
-      Seal seal = archive.covering(next);
-      addUnlessEmpty(blocks, archive.finals(seal).filter(keys));
-      bytes += seal.finals().lengthBytes();
-      next = seal.untilMicros();
+      StoredWindow stored = archive.firstFrom(next);
+      addUnlessEmpty(blocks, stored.finals().filter(keys));
+      bytes += stored.finals().bytes().length;
+      next = stored.endMicros();
     }
     return new Answer.Blocks(self, blocks, next);
   }
@@ -148,12 +148,12 @@ final class WindowAnswers {
             && bytes < pendingQueries.size(SizeLimit.ANSWER_BYTES)
             && visited < pendingQueries.size(SizeLimit.ANSWER_WINDOWS);
         visited++) {
-      Seal seal = archive.covering(next);
-      if (archive.windowOf(seal) < untilMicros) {
-        sum += Digests.of(archive.finals(seal));
-        bytes += seal.finals().lengthBytes();
+      StoredWindow stored = archive.firstFrom(next);
+      if (stored.startMicros() < untilMicros) {
+        sum += Digests.of(stored.finals());
+        bytes += stored.finals().bytes().length;
       }
-      next = seal.untilMicros();
+      next = stored.endMicros();
     }
     return new Answer.Digest(Math.min(next, untilMicros), sum);
   }

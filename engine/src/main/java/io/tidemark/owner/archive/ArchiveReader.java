@@ -2,53 +2,53 @@ package io.tidemark.owner.archive;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.history.Catalog;
+import io.tidemark.history.Coverage;
+import io.tidemark.history.Ranges;
+import io.tidemark.history.SeriesId;
 import io.tidemark.host.Disk;
 import io.tidemark.host.TableHash;
 import io.tidemark.result.ResultBlock;
-import io.tidemark.time.Micros;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
- * One partition's stored finals as they stood when it was opened. Safe beside a running node, which
- * writes a seal only after all that it refers to, and the mark only after the seal.
+ * One partition's stored finals as they stood when it was opened. It writes nothing, and is safe
+ * beside a running node.
  */
 public final class ArchiveReader implements Closeable {
-  private final Supplier<Archive> opener;
-  private final Archive archive;
+  private interface Read<T> {
+    T run() throws DamagedException;
+  }
+
+  private final Disk disk;
+  private final Settings settings;
+  private final SeriesId id;
   private final long untilMicros;
-  private final long syncedBeforeMicros;
-  private final boolean hadSeals;
-  private long fromMicros;
-  private ArchiveGaps gaps;
+  private Archive archive;
+  private Coverage coverage;
 
   public ArchiveReader(Disk disk, Settings settings, int partition) throws IOException {
-    opener = () -> new Archive(disk, settings, ArchiveFolder.finals(partition), TableHash.UNSEEDED);
-    archive = opener.get();
-    gaps = archive.gaps();
-    long marked = archive.sealedUntilMicros();
-    Seal last = archive.last();
-    hadSeals = last != null;
-    untilMicros = last == null ? marked : Math.max(marked, last.untilMicros());
-    fromMicros = last == null ? Micros.BEGINNING : Math.min(last.oldestMicros(), untilMicros);
-    syncedBeforeMicros = last == null ? Micros.BEGINNING : last.syncedBeforeMicros();
+    this.disk = disk;
+    this.settings = settings;
+    this.id = SeriesId.archive(partition);
+    open();
+    this.untilMicros = coverage.end().position();
   }
 
-  /** The oldest window that is kept; {@link Micros#BEGINNING} if none was ever removed. */
+  private void open() throws IOException {
+    Catalog catalog = Catalog.open(disk, id);
+    coverage = catalog.coverage();
+    archive = new Archive(disk, catalog, settings, TableHash.UNSEEDED);
+  }
+
+  /** The node has removed all earlier windows. It is {@code BEGINNING} if it has removed none. */
   public long fromMicros() {
-    return fromMicros;
-  }
-
-  /**
-   * The windows from {@link #fromMicros} up to {@link #untilMicros} that the node says it lacks.
-   */
-  public ArchiveGaps gaps() {
-    return gaps.within(fromMicros, untilMicros);
+    return Math.min(coverage.removed().position(), untilMicros);
   }
 
   /** All windows from {@link #fromMicros} up to this are stored, but for the {@link #gaps}. */
@@ -56,41 +56,28 @@ public final class ArchiveReader implements Closeable {
     return untilMicros;
   }
 
-  /** Damage to this window or a later one may be the work of a power cut. */
-  public long syncedBeforeMicros() {
-    return syncedBeforeMicros;
+  /** The windows that the node says it lacks. */
+  public Ranges gaps() {
+    return coverage.gaps().within(fromMicros(), untilMicros);
   }
 
   /**
-   * The first window at or after {@code timeMicros} that has results or events, or else {@link
-   * #untilMicros}.
+   * The first window from that time on that has results or events, or else {@link #untilMicros}.
    */
   public long nextWindow(long timeMicros) throws IOException {
     for (long next = claimedFrom(timeMicros); next < untilMicros; next = claimedFrom(next)) {
-      try {
-        Seal seal = archive.covering(next);
-        if (seal.finals().lengthBytes() + seal.pages().lengthBytes() > 0
-            && archive.windowOf(seal) >= next) {
-          return archive.windowOf(seal);
-        }
-        next = seal.untilMicros();
-      } catch (DamagedException e) {
-        throwUnlessRemoved(e);
+      Optional<StoredWindow> stored = firstFrom(next);
+      if (stored.isPresent() && !stored.get().isEmpty()) {
+        return Math.min(stored.get().startMicros(), untilMicros);
       }
+      next = stored.map(StoredWindow::endMicros).orElse(next);
     }
     return untilMicros;
   }
 
   /** A window's finals, in an empty block if it was idle. None if it is not in the stored range. */
   public Optional<ResultBlock> finals(long window) throws IOException {
-    try {
-      return claimedFrom(window) > window || window >= untilMicros
-          ? Optional.empty()
-          : Optional.of(archive.finals(window));
-    } catch (DamagedException e) {
-      throwUnlessRemoved(e);
-      return Optional.empty();
-    }
+    return read(window, () -> archive.finals(window));
   }
 
   /**
@@ -98,67 +85,63 @@ public final class ArchiveReader implements Closeable {
    * Returns false if the window is not in the stored range.
    */
   public boolean copies(long window, Consumer<Event> visitor) throws IOException {
-    if (finals(window).isEmpty()) {
-      return false;
-    }
-    try {
-      for (PageView view : archive.pages(window, window + 1)) {
-        EventPage page = archive.load(view);
-        for (int i = 0; i < view.count(); i++) {
-          visitor.accept(page.event(i));
-        }
+    Optional<List<PageView>> views = read(window, () -> archive.pages(window, window + 1));
+    for (PageView view : views.orElse(List.of())) {
+      Optional<EventPage> page = read(window, () -> archive.load(view));
+      if (page.isEmpty()) {
+        return false;
       }
-      return true;
-    } catch (DamagedException e) {
-      throwUnlessRemoved(e);
-      return false;
+      for (int i = 0; i < view.count(); i++) {
+        visitor.accept(page.get().event(i));
+      }
     }
+    return views.isPresent();
   }
 
   /** Reads the whole stored range, and says what is corrupt or missing. */
   public List<DamagedException> damage() throws IOException {
     List<DamagedException> found = new ArrayList<>();
-    for (long next = claimedFrom(fromMicros); next < untilMicros; next = claimedFrom(next)) {
+    for (long next = claimedFrom(fromMicros()); next < untilMicros; next = claimedFrom(next)) {
       try {
-        Seal seal = archive.covering(next);
-        archive.verify(seal);
-        next = seal.untilMicros();
-      } catch (DamagedException e) {
-        if (!wasRemoved(e.window())) {
-          found.add(e);
-          next = e.untilMicros();
+        Optional<StoredWindow> stored = firstFrom(next);
+        for (PageView view : stored.map(StoredWindow::pages).orElse(List.of())) {
+          read(view.window(), () -> archive.read(view));
         }
+        next = stored.map(StoredWindow::endMicros).orElse(next);
+      } catch (DamagedException e) {
+        found.add(e);
+        next = e.untilMicros();
       }
     }
     return found;
   }
 
-  /** The first window from {@code timeMicros} on that is neither removed nor in a gap. */
+  private Optional<StoredWindow> firstFrom(long timeMicros) throws IOException {
+    return read(timeMicros, () -> archive.firstFrom(timeMicros));
+  }
+
+  /** The first window from that time on that is neither removed nor in a gap, or the end. */
   private long claimedFrom(long timeMicros) {
-    return gaps.skip(Math.max(fromMicros, timeMicros));
+    return Math.min(untilMicros, coverage.present().firstFrom(timeMicros));
   }
 
-  private void throwUnlessRemoved(DamagedException damage) throws IOException {
-    if (!wasRemoved(damage.window())) {
-      throw damage;
-    }
-  }
-
-  /** Looks again at what the node claims to have. It says so before it deletes a file. */
-  private boolean wasRemoved(long window) throws IOException {
-    try (Archive now = opener.get()) {
-      Seal last = now.last();
-      fromMicros =
-          last == null
-              ? fromMicros
-              : Math.max(fromMicros, Math.min(last.oldestMicros(), untilMicros));
-      boolean freed = last == null && hadSeals && now.sealedUntilMicros() == Micros.BEGINNING;
-      for (ArchiveGaps.Range gap :
-          freed ? List.of(new ArchiveGaps.Range(fromMicros, untilMicros)) : now.gaps().ranges()) {
-        gaps = gaps.with(gap.fromMicros(), gap.untilMicros());
+  /**
+   * Empty if the node does not claim to have the window. A running node may have removed or moved
+   * it meanwhile, so a failure counts only if it comes again after a new look at the files.
+   */
+  private <T> Optional<T> read(long window, Read<T> read) throws IOException {
+    for (boolean isRepeat = false; window < untilMicros && coverage.has(window); isRepeat = true) {
+      try {
+        return Optional.of(read.run());
+      } catch (DamagedException e) {
+        if (isRepeat) {
+          throw e;
+        }
+        archive.close();
+        open();
       }
     }
-    return claimedFrom(window) > window;
+    return Optional.empty();
   }
 
   @Override

@@ -1,426 +1,197 @@
 package io.tidemark.owner.archive;
 
-import io.tidemark.cluster.Settings;
+import io.tidemark.history.Range;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Tuning;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Checksums;
-import io.tidemark.wire.WireWriter;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Appends to a partition's archive, in the jobs of one worker. All of it can be computed again from
- * the lanes, so it is synced only now and then, and a write that fails is simply tried again.
+ * Adds a shard's final windows to an archive, in the jobs of one worker. All of it can be computed
+ * again from the lanes, so it is synced only now and then, and a write that fails is simply tried
+ * again.
  */
-public final class ArchiveWriter implements Closeable {
+public final class ArchiveWriter {
   /** Small enough that one sync does not keep the lanes' syncs waiting for long. */
   private static final long SYNC_BYTES = 512 << 10;
-
-  private static final int MAX_GATHERED_BYTES = 900 << 10;
 
   /** Left for the lanes, which can't wait as an archive can. */
   private static final long RESERVE_BYTES = 64 << 20;
 
-  /** A seal that was written, and where its window's pages now lie. */
-  public record Written(List<Extent> pages, long syncedBeforeMicros) {}
+  /** Pages that were spilled are read into memory, a slice at a time. */
+  private static final long MAX_SLICE_BYTES = 8 << 20;
 
-  /** The windows that a chunk has filled, and how far a window has come that it left open. */
-  public record Copied(List<ArchiveGaps.Range> filled, ArchiveChunk.Resume resume) {}
+  private static final int SEGMENT_WINDOWS = 60;
+  private static final long MIN_SEGMENT_MICROS = 10 * Micros.SECOND;
+  private static final long MAX_SEGMENT_MICROS = 60 * Micros.SECOND;
+
+  /** What has come of one call of {@link #store}. */
+  public sealed interface Outcome {
+    /** The window is stored, and its pages lie at these places. */
+    record Stored(List<PageLocation> pages, long syncedBeforeMicros) implements Outcome {}
+
+    /** Some of the pages have been written. Another call goes on from there. */
+    record Unfinished() implements Outcome {}
+
+    /** The disk would not take it. Another call starts again. */
+    record Refused() implements Outcome {}
+  }
 
   private final Disk disk;
-  private final ArchiveSegments segments;
-  private final int partition;
+  private final Tuning tuning;
   private final InfluenceBounds influence;
-  private final WireWriter gathered = new WireWriter();
-  private long untilMicros = Micros.BEGINNING;
-  private long oldestMicros = Micros.BEGINNING;
+  private final SegmentSink sink;
+  private final SpillFiles spill;
+  private final StoredWindow.Author author;
+  private final long segmentMicros;
+
+  /** The pages of the next window that have been written so far. */
+  private final List<PageView> attached = new ArrayList<>();
+
   private long syncedBeforeMicros = Micros.BEGINNING;
   private long unsyncedBytes;
+  private boolean hasUnsyncedWindows = true;
 
-  /** Whether {@link #skipTo} has left a gap that no saved list has yet. */
-  private boolean skipped;
-
-  /** The list that the disk last refused, or null if it has taken one since. */
-  private ArchiveGaps refusedGaps;
-
-  /** The newest seal if it is one of the {@link IdleSeals}, and not yet in the index; else null. */
-  private Seal openIdle;
-
-  private ArchiveChunk.Resume copying = ArchiveChunk.Resume.NONE;
-  private final WireWriter copiedPages = new WireWriter();
-  private long clearedBeforeMicros = Micros.BEGINNING;
-
-  public ArchiveWriter(Disk disk, Settings settings, ArchiveFolder folder) {
+  public ArchiveWriter(
+      Disk disk,
+      Tuning tuning,
+      InfluenceBounds influence,
+      SegmentSink sink,
+      SpillFiles spill,
+      StoredWindow.Author author) {
     this.disk = disk;
-    this.segments = new ArchiveSegments(disk, settings, folder);
-    this.partition = folder.partition();
-    this.influence = new InfluenceBounds(settings);
+    this.tuning = tuning;
+    this.influence = influence;
+    this.sink = sink;
+    this.spill = spill;
+    this.author = author;
+    this.segmentMicros =
+        Math.max(
+            MIN_SEGMENT_MICROS, Math.min(MAX_SEGMENT_MICROS, SEGMENT_WINDOWS * influence.window()));
   }
 
   /**
-   * Drops every seal that ends after {@code timeMicros}, and a torn tail. Writing goes on from
-   * there.
-   */
-  public void cutAt(long timeMicros) throws IOException {
-    dropAfter(timeMicros);
-    SealedMark.lowerTo(segments, untilMicros);
-  }
-
-  private void dropAfter(long timeMicros) throws IOException {
-    Seal idle = IdleSeals.dropAfter(segments, timeMicros);
-    dropIndexedAfter(timeMicros);
-    openIdle = idle != null && idle.untilMicros() > untilMicros ? idle : null;
-    if (openIdle != null) {
-      untilMicros = idle.untilMicros();
-      syncedBeforeMicros = untilMicros;
-    }
-  }
-
-  private void dropIndexedAfter(long timeMicros) throws IOException {
-    untilMicros = Micros.BEGINNING;
-    syncedBeforeMicros = Micros.BEGINNING;
-    for (Long segment = segments.lastBefore(Long.MAX_VALUE);
-        segment != null;
-        segment = segments.lastBefore(segment)) {
-      List<Seal> seals = segment >= timeMicros ? List.of() : segments.seals(segment);
-      List<Seal> kept =
-          seals.stream().filter(seal -> seal != null && seal.untilMicros() <= timeMicros).toList();
-      if (!kept.isEmpty()) {
-        untilMicros = kept.stream().mapToLong(Seal::untilMicros).max().orElseThrow();
-        long dataBytes = kept.stream().mapToLong(seal -> seal.pages().end()).max().orElseThrow();
-        for (int i = 0; i < kept.size(); i++) {
-          if (kept.get(i) != seals.get(i)) {
-            segments
-                .index(segment)
-                .write((long) i * Seal.BYTES, kept.get(i).toBytes(partition), 0, Seal.BYTES);
-          }
-        }
-        segments.index(segment).truncate((long) kept.size() * Seal.BYTES);
-        segments.data(segment).truncate(Math.min(dataBytes, segments.data(segment).sizeBytes()));
-        sync();
-        return;
-      }
-      segments.delete(segment);
-    }
-  }
-
-  /** Leaves a gap: the next seal starts at {@code timeMicros}. Call it only right after a cut. */
-  public void skipTo(long timeMicros) {
-    untilMicros = timeMicros;
-    syncedBeforeMicros = timeMicros;
-    skipped = true;
-  }
-
-  /** Returns false if the disk would not take the list. */
-  public boolean saveGaps(ArchiveGaps gaps) throws IOException {
-    try {
-      GapsFile.write(segments, gaps);
-      skipped = false;
-      refusedGaps = null;
-      return true;
-    } catch (DiskUnavailableException full) {
-      refusedGaps = gaps;
-      return false;
-    }
-  }
-
-  /** Deletes the archive. An audit that is reading it sees a gap, and not damage. */
-  public void deleteAll() throws IOException {
-    if (segments.firstMicros() != null || !IdleSeals.read(segments).isEmpty()) {
-      saveGaps(ArchiveGaps.NONE.with(Micros.BEGINNING, Micros.NEVER));
-    }
-    segments.deleteMark();
-    dropAfter(Micros.BEGINNING);
-    GapsFile.write(segments, ArchiveGaps.NONE);
-  }
-
-  /**
-   * Stores and syncs windows from another archive. Returns null if the disk would not take them.
-   */
-  public Copied copyIn(ArchiveChunk chunk) throws IOException {
-    List<ArchiveGaps.Range> filled = new ArrayList<>();
-    try {
-      if (disk.freeBytes() < RESERVE_BYTES) {
-        return null;
-      }
-      for (ArchiveChunk.Part part : chunk.parts()) {
-        if (copyIn(part)) {
-          filled.add(
-              new ArchiveGaps.Range(part.fromMicros(), part.start().window() + influence.window()));
-        }
-      }
-      for (long segment :
-          chunk.parts().stream()
-              .map(part -> segments.holding(part.start().window()))
-              .distinct()
-              .toList()) {
-        segments.data(segment).sync();
-        segments.index(segment).sync();
-      }
-    } catch (DiskUnavailableException full) {
-      copying = ArchiveChunk.Resume.NONE;
-      return null;
-    }
-    return new Copied(filled, copying);
-  }
-
-  /** Returns whether the part's windows are now sealed. */
-  private boolean copyIn(ArchiveChunk.Part part) throws IOException {
-    ArchiveChunk.Resume start = part.start();
-    long window = start.window();
-    boolean follows = start.equals(copying);
-    copying = ArchiveChunk.Resume.NONE;
-    if (start.pages() == 0) {
-      copiedPages.clear();
-    } else if (!follows) {
-      return false;
-    }
-    for (ArchiveChunk.StoredPage page : part.pages()) {
-      page.view().marks().rememberAll();
-      page.view().write(write(window, page.bytes(), page.bytes().length), copiedPages);
-    }
-    if (part.finals() == null) {
-      copying =
-          new ArchiveChunk.Resume(
-              window, start.listChecksum(), start.pages() + part.pages().size());
-      return false;
-    }
-    Extent block = write(window, part.finals(), part.finals().length);
-    Extent list = write(window, copiedPages.array(), copiedPages.size());
-    index(
-        new Seal(
-            part.fromMicros(),
-            window + influence.window(),
-            oldestMicros,
-            Micros.BEGINNING,
-            syncedBeforeMicros,
-            block,
-            list));
-    return true;
-  }
-
-  private void index(Seal seal) throws IOException {
-    Disk.File index = segments.index(segments.holding(seal.untilMicros() - 1));
-    index.write(
-        index.sizeBytes() / Seal.BYTES * Seal.BYTES, seal.toBytes(partition), 0, Seal.BYTES);
-  }
-
-  /** Writes pages ahead of their windows' seals. Returns null if the disk would not take them. */
-  public List<Extent> writeAhead(List<PageView> pages) throws IOException {
-    List<Extent> extents;
-    try {
-      requireRoom();
-      extents = write(pages);
-    } catch (IOException | DiskUnavailableException full) {
-      return null;
-    }
-    if (unsyncedBytes >= SYNC_BYTES) {
-      for (long segment :
-          pages.stream().map(view -> segments.holding(view.window())).distinct().toList()) {
-        segments.data(segment).sync();
-      }
-      unsyncedBytes = 0;
-    }
-    return extents;
-  }
-
-  /** Memory that is backed by the disk, or null if there is no room. */
-  public ByteBuffer scratch(int bytes) {
-    try {
-      requireRoom();
-      return disk.spill(bytes);
-    } catch (IOException | DiskUnavailableException full) {
-      return null;
-    }
-  }
-
-  /**
-   * Seals all windows up to that of {@code finals}. Returns null if the disk would not take it.
+   * Stores the windows from {@code fromMicros} up to and including that of {@code finals}. All but
+   * the last must be empty. Those before {@code exactFromMicros} were computed without the two
+   * horizons of ids before them, so they never enter the archive, and leave a gap there.
    *
-   * @throws IOException if a sync fails
+   * @param archive reads the pages that have been spilled
+   * @param slices in how many calls the pages are to be written, if there are many
+   * @throws IOException if a sync fails, or a spilled page is damaged
    */
-  public Written seal(
-      ResultBlock finals, List<PageView> pages, long oldestMicros, long exactFromMicros)
+  public Outcome store(
+      Archive archive,
+      long fromMicros,
+      long exactFromMicros,
+      ResultBlock finals,
+      List<PageView> pages,
+      int slices)
       throws IOException {
-    // After a restart, a gap that is not listed would be taken for damage.
-    if (skipped && refusedGaps != null && !saveGaps(refusedGaps)) {
-      return null;
-    }
-    this.oldestMicros = oldestMicros;
-    long segment = segments.holding(finals.window());
-    boolean rolls = untilMicros == Micros.BEGINNING || segment != segments.holding(untilMicros - 1);
-    boolean idle = finals.bytes().length == 0 && pages.isEmpty();
-    if ((rolls || idle) && syncedBeforeMicros < untilMicros) {
-      sync();
-      segments.close();
-    }
-    long expired =
-        segments.holding(
-            Math.min(oldestMicros, finals.window() + influence.window())
-                - influence.rememberedMicros());
-    // Files are deleted only once a seal says so. That seal may use the reserve, as it frees more.
-    boolean freesRoom = oldestMicros > Micros.BEGINNING && expired > clearedBeforeMicros;
-    List<Extent> extents;
+    long end = finals.window() + influence.window();
+    Range exact = new Range(fromMicros, end).within(new Range(exactFromMicros, sink.untilMicros()));
+    boolean isArchived = exact.contains(finals.window());
+    boolean isEmpty = !isArchived || finals.bytes().length == 0 && pages.isEmpty();
+    boolean beginsSegment = sink.bytes() == 0;
     try {
-      if (idle) {
-        extendIdle(finals.window() + influence.window(), exactFromMicros);
-        extents = List.of();
-      } else {
-        if (!freesRoom) {
-          requireRoom();
-        }
-        closeIdle();
-        extents = append(finals, pages, exactFromMicros);
+      if (end >= exactFromMicros) {
+        sink.skipTo(Math.min(Math.max(fromMicros, exactFromMicros), sink.untilMicros()));
       }
-    } catch (DiskUnavailableException full) {
-      return null;
-    }
-    if (freesRoom || untilMicros - syncedBeforeMicros >= influence.storePeriodMicros()) {
-      try {
-        if (!idle) {
+      if (!isEmpty && !append(archive, finals, pages, slices)) {
+        return new Outcome.Unfinished();
+      } else if (isEmpty && !exact.isEmpty()) {
+        sink.appendEmpty(exact.until());
+      }
+      List<PageLocation> locations =
+          isArchived && sink.isReadable()
+              ? attached.stream().map(PageView::location).toList()
+              : spill.write(pages);
+      attached.clear();
+      hasUnsyncedWindows |= !exact.isEmpty();
+      if (isEmpty || end - syncedBeforeMicros >= influence.storePeriodMicros()) {
+        if (hasUnsyncedWindows) {
           sync();
         }
-        clearBefore(expired);
-      } catch (DiskUnavailableException e) {
-        // The seal is written, so this job must not be repeated. A later seal's job does the rest.
+        syncedBeforeMicros = end;
+      } else if (beginsSegment) {
+        // Only what has been synced is missed if it goes, as it does when its file is deleted.
+        sync();
       }
-    }
-    return new Written(extents, syncedBeforeMicros);
-  }
-
-  /**
-   * All before it must have been synced. It needs no room, so it goes on while the disk is full.
-   */
-  private void extendIdle(long endMicros, long exactFromMicros) throws IOException {
-    if (openIdle != null
-        && (openIdle.untilMicros() != untilMicros
-            || openIdle.exactFromMicros() != exactFromMicros)) {
-      closeIdle();
-    }
-    Seal seal =
-        new Seal(
-            openIdle == null ? untilMicros : openIdle.fromMicros(),
-            endMicros,
-            oldestMicros,
-            exactFromMicros,
-            untilMicros,
-            Extent.EMPTY,
-            Extent.EMPTY);
-    IdleSeals.write(segments, seal, partition);
-    SealedMark.write(segments, endMicros);
-    openIdle = seal;
-    untilMicros = endMicros;
-    syncedBeforeMicros = endMicros;
-  }
-
-  private void closeIdle() throws IOException {
-    if (openIdle != null) {
-      index(openIdle);
-      segments.index(segments.holding(openIdle.untilMicros() - 1)).sync();
-      openIdle = null;
+      if (!exact.isEmpty() && endsSegment(exact)) {
+        sink.closeSegment();
+      }
+      return new Outcome.Stored(locations, syncedBeforeMicros);
+    } catch (DiskUnavailableException full) {
+      attached.clear();
+      return new Outcome.Refused();
     }
   }
 
-  private List<Extent> append(ResultBlock finals, List<PageView> pages, long exactFromMicros)
+  /** Writes one more slice of the pages, and after the last, the window. Returns true then. */
+  private boolean append(Archive archive, ResultBlock finals, List<PageView> pages, int slices)
       throws IOException {
-    long window = finals.window();
-    List<Extent> extents = write(pages);
-    WireWriter list = new WireWriter();
-    for (int i = 0; i < pages.size(); i++) {
-      pages.get(i).write(extents.get(i), list);
-    }
-    Extent block = write(window, finals.bytes(), finals.bytes().length);
-    Seal seal =
-        new Seal(
-            untilMicros,
-            window + influence.window(),
-            oldestMicros,
-            exactFromMicros,
-            syncedBeforeMicros,
-            block,
-            write(window, list.array(), list.size()));
-    index(seal);
-    SealedMark.write(segments, seal.untilMicros());
-    untilMicros = seal.untilMicros();
-
-    return extents;
-  }
-
-  private List<Extent> write(List<PageView> pages) throws IOException {
-    List<Extent> extents = new ArrayList<>();
-    long segment = Micros.NEVER;
-    long end = 0;
-    gathered.clear();
-    for (PageView view : pages) {
-      Extent extent = view.extent();
-      if (extent == null) {
-        if (segment != segments.holding(view.window()) || gathered.size() >= MAX_GATHERED_BYTES) {
-          writeGathered(segment, end);
-          segment = segments.holding(view.window());
-          end = segments.data(segment).sizeBytes();
-        }
-        EventPage page = view.page();
-        extent = new Extent(end, page.size(), Checksums.of(page.bytes(), 0, page.size()));
-        gathered.raw(page.bytes(), 0, page.size());
-        end = extent.end();
+    requireRoom(disk);
+    int first = attached.size();
+    int leastPages = (pages.size() + slices - 1) / slices;
+    List<ByteBuffer> slice = new ArrayList<>();
+    long bytes = 0;
+    for (PageView view : pages.subList(first, pages.size())) {
+      if (bytes >= tuning.get(SizeLimit.ARCHIVE_WRITE_BYTES)
+          && (slice.size() >= leastPages || bytes >= MAX_SLICE_BYTES)) {
+        break;
       }
-      extents.add(extent);
+      ByteBuffer page =
+          view.page() != null
+              ? ByteBuffer.wrap(view.page().bytes(), 0, view.page().size())
+              : ByteBuffer.wrap(archive.read(view));
+      int checksum = Checksums.of(page.array(), 0, page.remaining());
+      attached.add(view.at(new PageLocation.Archived(attached.size(), checksum)));
+      slice.add(page);
+      bytes += page.remaining();
     }
-    writeGathered(segment, end);
-    return extents;
+    boolean isLast = attached.size() == pages.size();
+    long end = finals.window() + influence.window();
+    if (!sink.attach(finals.window(), first, slice)
+        || isLast
+            && !sink.append(
+                new StoredWindow(finals, end, author, attached).toRecord(), pages.size(), end)) {
+      // The segment was closed meanwhile, because of damage or keep, without the earlier slices.
+      attached.clear();
+      return false;
+    }
+    unsyncedBytes += bytes;
+    if (unsyncedBytes >= SYNC_BYTES) {
+      sink.writeBack();
+      unsyncedBytes = 0;
+    }
+    return isLast;
   }
 
-  private void writeGathered(long segment, long end) throws IOException {
-    if (gathered.size() > 0) {
-      segments.data(segment).writeOnce(end - gathered.size(), gathered.array(), 0, gathered.size());
-      unsyncedBytes += gathered.size();
-      gathered.clear();
-    }
+  /** An idle stretch closes no segment, so an idle partition makes no files. */
+  private boolean endsSegment(Range stored) {
+    boolean passesBorder =
+        Math.floorDiv(stored.from(), segmentMicros) != Math.floorDiv(stored.until(), segmentMicros);
+    return stored.until() == sink.untilMicros()
+        || sink.bytes() > 0 && passesBorder
+        || sink.bytes() >= tuning.get(SizeLimit.ARCHIVE_SEGMENT_BYTES);
   }
 
-  private Extent write(long window, byte[] bytes, int length) throws IOException {
-    Disk.File data = segments.data(segments.holding(window));
-    long position = data.sizeBytes();
-    if (length > 0) {
-      data.writeOnce(position, bytes, 0, length);
-    }
-    unsyncedBytes += length;
-    return new Extent(position, length, Checksums.of(bytes, 0, length));
+  private void sync() throws IOException {
+    sink.sync();
+    unsyncedBytes = 0;
+    hasUnsyncedWindows = false;
   }
 
-  private void requireRoom() throws IOException {
+  static void requireRoom(Disk disk) throws IOException {
     if (disk.freeBytes() < RESERVE_BYTES) {
       throw new DiskUnavailableException(
           new IOException("Less than " + RESERVE_BYTES + " bytes of the disk are free."));
     }
-  }
-
-  private void sync() throws IOException {
-    long segment = segments.holding(untilMicros - 1);
-    segments.data(segment).sync();
-    segments.index(segment).sync();
-    syncedBeforeMicros = untilMicros;
-    unsyncedBytes = 0;
-  }
-
-  private void clearBefore(long segment) throws IOException {
-    if (segment > clearedBeforeMicros) {
-      for (Long old = segments.firstMicros();
-          old != null && old < segment;
-          old = segments.firstMicros()) {
-        segments.delete(old);
-      }
-      clearedBeforeMicros = segment;
-    }
-  }
-
-  @Override
-  public void close() throws IOException {
-    segments.close();
   }
 }

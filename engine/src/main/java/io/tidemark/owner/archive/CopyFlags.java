@@ -51,10 +51,10 @@ public final class CopyFlags {
   }
 
   /**
-   * For a page from another owner. A copy is forgotten because its neighbours in time are
-   * remembered, and this owner may have forgotten those.
+   * For a page by another {@link StoredWindow.Author}. A copy is forgotten because its neighbours
+   * in time are remembered, and this owner may have forgotten those.
    */
-  void rememberAll() {
+  public void rememberAll() {
     for (int copy = 0; copy < 32 * words.length; copy++) {
       clear(copy, FORGOTTEN);
     }

@@ -2,8 +2,10 @@ package io.tidemark.owner.archive;
 
 import java.io.IOException;
 
-/** A part of an archive is torn, corrupt or missing. */
+/** Some stored windows can't be read: they are corrupt, in a gap, or removed. */
 public final class DamagedException extends IOException {
+  private static final long serialVersionUID = 1;
+
   private final long window;
   private final long untilMicros;
 
@@ -13,7 +15,7 @@ public final class DamagedException extends IOException {
     this.window = window;
   }
 
-  /** The first window that is known to be affected. */
+  /** The window that was asked for. */
   public long window() {
     return window;
   }

@@ -12,7 +12,7 @@ import io.tidemark.wire.WireWriter;
  * @param lastEarliest the highest {@code earliest}
  * @param narrowestMicros the least uncertainty
  * @param page null if it is only on the disk
- * @param extent null if it is only in memory
+ * @param location null if it is only in memory
  */
 public record PageView(
     long window,
@@ -23,7 +23,7 @@ public record PageView(
     long narrowestMicros,
     CopyFlags marks,
     EventPage page,
-    Extent extent) {
+    PageLocation location) {
   public boolean overlaps(long fromMicros, long toMicros) {
     return earliest <= toMicros && latest >= fromMicros;
   }
@@ -34,14 +34,19 @@ public record PageView(
         && Stamp.midpoint(lastEarliest, latest) >= fromMicros;
   }
 
-  void write(Extent at, WireWriter out) {
+  PageView at(PageLocation other) {
+    return new PageView(
+        window, count, earliest, latest, lastEarliest, narrowestMicros, marks, page, other);
+  }
+
+  void write(WireWriter out) {
     out.varint(count).zigzag(earliest - window).zigzag(latest - window);
     out.zigzag(lastEarliest - window).zigzag(narrowestMicros);
     marks.write(count, out);
-    at.write(out);
+    out.int32(location.checksum());
   }
 
-  static PageView read(long window, WireReader in) {
+  static PageView read(long window, int index, WireReader in) {
     int count = in.below(EventPage.MAX_EVENTS + 1);
     return new PageView(
         window,
@@ -52,6 +57,6 @@ public record PageView(
         in.zigzag(),
         CopyFlags.read(count, in),
         null,
-        Extent.read(in));
+        new PageLocation.Archived(index, in.int32()));
   }
 }

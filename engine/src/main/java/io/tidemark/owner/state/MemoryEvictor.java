@@ -1,10 +1,12 @@
 package io.tidemark.owner.state;
 
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Timing;
-import io.tidemark.owner.archive.ArchiveGaps;
-import io.tidemark.owner.archive.ArchiveWriter;
 import io.tidemark.owner.archive.EventPage;
+import io.tidemark.owner.archive.PageLocation;
 import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.archive.SpillFiles;
+import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,63 +18,64 @@ public final class MemoryEvictor {
   /** Most resends and most reads come within this, and then need no disk. */
   private static final long LINGER_MICROS = Timing.FAILOVER_MICROS + Timing.REFRESH_MICROS;
 
-  private static final int MIN_PAGES_AT_ONCE = 6;
   private static final int MAX_PAGES_AT_ONCE = 512;
 
   private final PartitionState state;
   private final ShardJobs jobs;
-  private final ShardContext context;
-  private final ArchiveWriter writer;
-  private boolean writingPages;
+  private final Loop loop;
+  private final SpillFiles spill;
+  private boolean spillingPages;
   private boolean spillingIds;
-  private boolean savingGaps;
-  private ArchiveGaps savedGaps;
+  private long firstSpillFileMicros = Long.MIN_VALUE;
   private long retryAtMicros = Long.MIN_VALUE;
 
-  public MemoryEvictor(
-      PartitionState state, ShardJobs jobs, ShardContext context, ArchiveWriter writer) {
+  public MemoryEvictor(PartitionState state, ShardJobs jobs, Loop loop, SpillFiles spill) {
     this.state = state;
     this.jobs = jobs;
-    this.context = context;
-    this.writer = writer;
+    this.loop = loop;
+    this.spill = spill;
   }
 
-  /** {@code usage} is that of all the node's shards. */
-  public void evict(ShardMemoryUsage usage) {
-    long budget = context.host.memoryBudget();
-    boolean mayLinger = usage.idBytes() + usage.windowBytes() <= budget * 0.9;
+  /** {@code usage} is that of all the shards that share the budget. */
+  public void evict(ShardMemoryUsage usage, long budgetBytes) {
+    boolean mayLinger = usage.idBytes() + usage.windowBytes() <= budgetBytes * 0.9;
     long lingersFrom = state.settings.windowOf(state.frontier - LINGER_MICROS);
     releaseBefore(Math.min(state.storedBeforeMicros, mayLinger ? lingersFrom : Micros.NEVER));
     if (state.storedBeforeMicros > Micros.BEGINNING) {
-      state.expireBefore(state.storedBeforeMicros - state.influence.rememberedMicros());
+      state.expireBefore(rememberedFromMicros());
+      deleteSpillFiles();
     }
-    if (!savingGaps && !state.gaps.equals(savedGaps) && context.loop.nowMicros() >= retryAtMicros) {
-      saveGaps(state.gaps);
+    if (usage.hasTooManyWindows(budgetBytes)
+        && !spillingPages
+        && loop.nowMicros() >= retryAtMicros) {
+      spillPages();
     }
-    if (!writingPages && context.loop.nowMicros() >= retryAtMicros) {
-      writePages(usage.hasTooManyWindows(budget));
-    }
-    if (usage.hasTooManyIds(budget) && !spillingIds && context.loop.nowMicros() >= retryAtMicros) {
-      spillIds(usage.idBytes() + usage.windowBytes() - budget);
+    if (usage.hasTooManyIds(budgetBytes) && !spillingIds && loop.nowMicros() >= retryAtMicros) {
+      spillIds(usage.idBytes() + usage.windowBytes() - budgetBytes);
     }
   }
 
-  private void saveGaps(ArchiveGaps gaps) {
-    savingGaps = true;
-    jobs.run(
-        ShardJobs.Line.WRITE,
-        () -> writer.saveGaps(gaps),
-        saved -> {
-          savingGaps = false;
-          if (!saved) {
-            retryLater();
-            return;
-          }
-          savedGaps = gaps;
-          if (!state.gaps.equals(gaps)) {
-            saveGaps(state.gaps);
-          }
-        });
+  /**
+   * Windows that were read only for their ids are in no archive. So they are remembered a little
+   * longer than others, for as long as another node may ask for a snapshot of them.
+   */
+  private long rememberedFromMicros() {
+    long stored = state.storedBeforeMicros;
+    long askedFrom =
+        state.influence.oldestReplayedMicros(stored - state.influence.storePeriodMicros());
+    return state.archive.isPresent() && askedFrom < state.exactFromMicros
+        ? state.settings.windowOf(askedFrom)
+        : stored - state.influence.rememberedMicros();
+  }
+
+  private void deleteSpillFiles() {
+    boolean isAllArchived =
+        state.archive.isPresent() && state.expiredBeforeMicros >= state.exactFromMicros;
+    long first = spill.fileOf(isAllArchived ? state.storedBeforeMicros : state.expiredBeforeMicros);
+    if (first > firstSpillFileMicros) {
+      firstSpillFileMicros = first;
+      jobs.afterRunning(() -> jobs.write(() -> spill.deleteBefore(first)));
+    }
   }
 
   private void releaseBefore(long timeMicros) {
@@ -92,43 +95,41 @@ public final class MemoryEvictor {
     jobs.afterRunning(() -> state.pages.recycle(pages));
   }
 
-  /**
-   * Writes pages as they fill. If all shards wrote a whole window when it ended, the lanes' syncs
-   * would queue behind them once a second.
-   */
-  private void writePages(boolean thenEvict) {
+  /** The newest windows go first, since they will be needed last. */
+  private void spillPages() {
     List<PageSlot> slots = new ArrayList<>();
     for (WindowState window :
         state.windows.tailMap(state.totalsFinalBeforeMicros(), true).descendingMap().values()) {
       for (PageSlot slot : window.pages) {
-        if (slot.page != null
-            && slot != window.filling
-            && (thenEvict || slot.extent == null)
-            && slots.size() < MAX_PAGES_AT_ONCE) {
+        if (slot.page != null && slot != window.filling && slots.size() < MAX_PAGES_AT_ONCE) {
           slots.add(slot);
         }
       }
     }
-    if (slots.size() < (thenEvict ? 1 : MIN_PAGES_AT_ONCE)) {
+    if (slots.isEmpty()) {
       return;
     }
     List<PageView> views = slots.stream().map(PageSlot::view).toList();
-    writingPages = true;
+    spillingPages = true;
     jobs.run(
         ShardJobs.Line.WRITE,
-        () -> writer.writeAhead(views),
-        extents -> {
-          writingPages = false;
-          if (extents == null) {
+        () -> {
+          try {
+            return spill.write(views);
+          } catch (DiskUnavailableException full) {
+            return List.<PageLocation>of();
+          }
+        },
+        locations -> {
+          spillingPages = false;
+          if (locations.isEmpty()) {
             retryLater();
             return;
           }
           for (int i = 0; i < slots.size(); i++) {
-            slots.get(i).extent = extents.get(i);
+            slots.get(i).location = locations.get(i);
           }
-          if (thenEvict) {
-            evict(slots);
-          }
+          evict(slots);
         });
   }
 
@@ -141,7 +142,7 @@ public final class MemoryEvictor {
     spillingIds = true;
     jobs.run(
         ShardJobs.Line.WRITE,
-        () -> writer.scratch(bytes),
+        () -> spill.map(bytes),
         place -> {
           spillingIds = false;
           if (place == null) {
@@ -156,7 +157,7 @@ public final class MemoryEvictor {
   }
 
   private void retryLater() {
-    retryAtMicros = context.loop.nowMicros() + Timing.REFRESH_MICROS;
+    retryAtMicros = loop.nowMicros() + Timing.REFRESH_MICROS;
   }
 
   public static ShardMemoryUsage usageOf(PartitionState state) {

@@ -3,7 +3,7 @@ package io.tidemark.owner.state;
 import io.tidemark.owner.archive.CopyFlags;
 import io.tidemark.owner.archive.DecodedBatch;
 import io.tidemark.owner.archive.EventPage;
-import io.tidemark.owner.archive.Extent;
+import io.tidemark.owner.archive.PageLocation;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.time.Micros;
 
@@ -13,7 +13,7 @@ public final class PageSlot {
   public final long window;
   public final CopyFlags marks;
   EventPage page;
-  Extent extent;
+  PageLocation location;
   int count;
 
   /** What the page takes while it is in memory. Summing these reads no page. */
@@ -36,7 +36,7 @@ public final class PageSlot {
     this.number = number;
     this.window = stored.window();
     this.marks = stored.marks();
-    this.extent = stored.extent();
+    this.location = stored.location();
     this.count = stored.count();
     this.earliest = stored.earliest();
     this.latest = stored.latest();
@@ -75,6 +75,6 @@ public final class PageSlot {
 
   public PageView view() {
     return new PageView(
-        window, count, earliest, latest, lastEarliest, narrowestMicros, marks, page, extent);
+        window, count, earliest, latest, lastEarliest, narrowestMicros, marks, page, location);
   }
 }

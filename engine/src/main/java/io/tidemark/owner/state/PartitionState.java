@@ -2,8 +2,9 @@ package io.tidemark.owner.state;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.history.Catalog;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.TableHash;
-import io.tidemark.owner.archive.ArchiveGaps;
 import io.tidemark.owner.archive.DecodedBatch;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.archive.PageScope;
@@ -16,6 +17,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -46,8 +48,8 @@ public final class PartitionState {
   /** The pages of earlier windows are known only to the archive. */
   long expiredBeforeMicros = Micros.BEGINNING;
 
-  /** Earlier windows were removed by this node's present {@code keep}, or on every member. */
-  long oldestMicros = Micros.BEGINNING;
+  /** This node's {@code keep} has passed the earlier windows, though their files may remain. */
+  private long keptFromMicros = Micros.BEGINNING;
 
   /**
    * The first window that this partition state can compute. It has not seen two horizons of ids
@@ -56,11 +58,8 @@ public final class PartitionState {
    */
   long exactFromMicros = Micros.BEGINNING;
 
-  /**
-   * The windows that neither the archive nor this partition state can answer for. A gap stays
-   * listed when {@code keep} passes it, since the archive learns of that only with its next seal.
-   */
-  ArchiveGaps gaps = ArchiveGaps.NONE;
+  /** The archive, if this state's windows are appended to it, and queries may read it. */
+  Optional<Catalog> archive = Optional.empty();
 
   /**
    * The locators of copies that may be repeats of ones on the disk. They are marked as dropped
@@ -87,8 +86,16 @@ public final class PartitionState {
     return finalBeforeMicros;
   }
 
+  /**
+   * Earlier windows were removed by this node's present {@code keep}, or on every member. A window
+   * counts as removed as soon as a neighbour is, whose events its pairs may need.
+   */
   public long oldestMicros() {
-    return oldestMicros;
+    long removedBefore =
+        archive.map(one -> one.coverage().removed().position()).orElse(Micros.BEGINNING);
+    return removedBefore == Micros.BEGINNING
+        ? keptFromMicros
+        : Math.max(keptFromMicros, influence.roundUp(removedBefore) + influence.marginMicros());
   }
 
   public long releasedBeforeMicros() {
@@ -126,12 +133,12 @@ public final class PartitionState {
   }
 
   public void removeBefore(long window) {
-    oldestMicros = Math.max(oldestMicros, window);
+    keptFromMicros = Math.max(keptFromMicros, window);
   }
 
   /** No query needs the pages of earlier windows. */
   public long neededFromMicros() {
-    return Math.max(Micros.BEGINNING, oldestMicros - influence.marginMicros());
+    return Math.max(Micros.BEGINNING, oldestMicros() - influence.marginMicros());
   }
 
   /**
@@ -142,7 +149,6 @@ public final class PartitionState {
   public void missEventsBefore(long timeMicros) {
     exactFromMicros =
         Math.max(exactFromMicros, influence.roundUp(timeMicros) + influence.warmUpMicros());
-    gaps = gaps.with(storedBeforeMicros, exactFromMicros);
   }
 
   /** Of earlier copies, this partition state may have been given only some, or none. */
@@ -159,27 +165,27 @@ public final class PartitionState {
     return Math.max(releasedBeforeMicros, exactFromMicros);
   }
 
-  public ArchiveGaps gaps() {
-    return gaps;
+  /** The windows that neither the archive nor this state can answer for. */
+  public Ranges gaps() {
+    return archive
+        .map(Catalog::coverage)
+        .map(stored -> stored.gaps().with(stored.end().position(), exactFromMicros))
+        .orElse(Ranges.NONE);
   }
 
-  /** Notes that some stored windows can't be read. */
-  public void lose(long fromMicros, long untilMicros) {
-    boolean isFirst = fromMicros <= influence.roundUp(Micros.BEGINNING);
-    gaps =
-        gaps.with(
-            isFirst ? Micros.BEGINNING : fromMicros, Math.min(untilMicros, storedBeforeMicros));
+  /** Has it go on after the windows before that time, as if it had stored and forgotten them. */
+  void startAt(long timeMicros) {
+    frontier = timeMicros;
+    finalBeforeMicros = timeMicros;
+    storedBeforeMicros = timeMicros;
+    releasedBeforeMicros = timeMicros;
+    expiredBeforeMicros = timeMicros;
   }
 
-  public void fill(ArchiveGaps.Range copied) {
-    gaps = gaps.without(copied.fromMicros(), copied.untilMicros());
-  }
-
-  /**
-   * Gaps before this may be filled. Later windows are still to be sealed from this partition state.
-   */
-  public long fillableBeforeMicros() {
-    return storedBeforeMicros >= exactFromMicros ? storedBeforeMicros : Micros.BEGINNING;
+  /** Has a new state begin with the events that it needs to compute that window and later ones. */
+  public void warmUpFor(long window) {
+    exactFromMicros = window;
+    startAt(Math.max(Micros.BEGINNING, fedFromMicros()));
   }
 
   public long totalsFinalBeforeMicros() {

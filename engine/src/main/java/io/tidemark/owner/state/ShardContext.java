@@ -1,16 +1,14 @@
 package io.tidemark.owner.state;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.history.Catalog;
 import io.tidemark.host.Host;
 import io.tidemark.host.Worker;
 import io.tidemark.owner.archive.Archive;
-import io.tidemark.owner.archive.ArchiveFolder;
-import io.tidemark.owner.archive.ArchiveWriter;
 import io.tidemark.time.Loop;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.LongSupplier;
 
 /**
  * Where one partition is computed. It outlasts a rebuild, so that a new shard's jobs queue behind
@@ -20,21 +18,16 @@ public final class ShardContext {
   public final Host host;
   public final Settings settings;
   public final int partition;
-  public final ArchiveFolder folder;
+  public final Catalog catalog;
   public final Loop loop;
-
-  /** Later windows have not been stored for {@code keep} of running time. */
-  final LongSupplier mayHaveAgedBeforeMicros;
 
   private final Map<ShardJobs.Line, Worker> workers = new EnumMap<>(ShardJobs.Line.class);
 
-  public ShardContext(
-      Host host, ArchiveFolder folder, Loop loop, LongSupplier mayHaveAgedBeforeMicros) {
-    this.mayHaveAgedBeforeMicros = mayHaveAgedBeforeMicros;
+  public ShardContext(Host host, Catalog catalog, Loop loop) {
     this.host = host;
     this.settings = host.layout().settings();
-    this.partition = folder.partition();
-    this.folder = folder;
+    this.partition = catalog.id().number();
+    this.catalog = catalog;
     this.loop = loop;
     for (ShardJobs.Line line : ShardJobs.Line.values()) {
       workers.put(
@@ -48,24 +41,10 @@ public final class ShardContext {
   }
 
   Archive openArchive() {
-    return new Archive(host.disk(), settings, folder, host.tableHash());
+    return new Archive(host.disk(), catalog, settings, host.tableHash());
   }
 
-  /**
-   * Deletes the archive, after the writes of a shard that has been closed. Any loop may call it.
-   */
-  public void deleteArchive() {
-    loop.execute(
-        () ->
-            worker(ShardJobs.Line.WRITE)
-                .submit(
-                    () -> {
-                      try (ArchiveWriter writer =
-                          new ArchiveWriter(host.disk(), settings, folder)) {
-                        writer.deleteAll();
-                      }
-                      return folder;
-                    },
-                    deleted -> {}));
+  public PartitionState newState() {
+    return new PartitionState(settings, partition, host.tableHash());
   }
 }

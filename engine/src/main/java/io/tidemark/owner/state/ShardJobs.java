@@ -22,14 +22,19 @@ public final class ShardJobs {
     CONFIRM,
     /** Answers queries. */
     QUERY,
-    /** Goes through long stretches of the archive, for an id or for damage. */
+    /** Goes through long stretches of the archive, for an id. */
     SEARCH,
     /** Reads the events for a snapshot, or for its digest. */
     SNAPSHOT
   }
 
   public interface Reading<T> {
-    T from(Archive archive) throws DamagedException;
+    T from(Archive archive) throws IOException;
+  }
+
+  /** A change to the disk that has no result. */
+  public interface Change {
+    void run() throws IOException;
   }
 
   private record Deferred(long afterJob, Runnable task) {}
@@ -62,6 +67,16 @@ public final class ShardJobs {
                 done.accept(value);
               }
             });
+  }
+
+  public void write(Change change) {
+    run(
+        Line.WRITE,
+        () -> {
+          change.run();
+          return change;
+        },
+        done -> {});
   }
 
   /**

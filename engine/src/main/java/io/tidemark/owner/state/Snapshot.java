@@ -8,7 +8,7 @@ import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.archive.PageView;
-import io.tidemark.owner.archive.Seal;
+import io.tidemark.owner.archive.StoredWindow;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -216,14 +216,12 @@ public final class Snapshot {
   private WindowPages firstFrom(Archive archive, long timeMicros) throws DamagedException {
     long next = timeMicros;
     while (next < archivedBeforeMicros) {
-      Seal seal = archive.coveringIds(next);
-      if (next < seal.exactFromMicros() - influence.warmUpMicros()) {
-        return null;
-      } else if (seal.pages().lengthBytes() > 0 && seal.untilMicros() <= archivedBeforeMicros) {
-        return new WindowPages(
-            archive.windowOf(seal), seal.pages().checksum(), archive.pages(seal));
+      StoredWindow stored = archive.firstFrom(next);
+      if (!stored.pages().isEmpty() && stored.endMicros() <= archivedBeforeMicros) {
+        long order = stored.pages().stream().map(PageView::location).toList().hashCode();
+        return new WindowPages(stored.startMicros(), order, stored.pages());
       }
-      next = Math.min(seal.untilMicros(), archivedBeforeMicros);
+      next = Math.min(stored.endMicros(), archivedBeforeMicros);
     }
     if (next < fedFromMicros) {
       return null;

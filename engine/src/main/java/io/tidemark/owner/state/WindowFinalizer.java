@@ -21,38 +21,48 @@ public final class WindowFinalizer {
 
   private static final Logger LOG = LoggerFactory.getLogger(WindowFinalizer.class);
 
+  /**
+   * A window's pages are written in up to so many slices, a tenth of a window or of a second apart.
+   * If all shards wrote a whole window when it ended, the lanes' syncs would queue behind them.
+   */
+  private static final int SLICES = 8;
+
   private record Counted(ResultBlock finals, long digest) {}
 
   private final PartitionState state;
   private final ShardJobs jobs;
   private final Loop loop;
   private final ArchiveWriter writer;
+  private final long storeByMicros;
   private final Runnable onProgress;
   private final WindowJoin join;
   private boolean counting;
   private boolean storing;
   private boolean diskFull;
   private long retryAtMicros = Long.MIN_VALUE;
+  private long nextSliceAtMicros = Long.MIN_VALUE;
   private long syncedBeforeMicros;
 
-  /** The windows before this are stored as soon as they are final. */
-  private final long storeByMicros;
-
+  /**
+   * @param syncedBeforeMicros how far the archive is durable already
+   * @param storeByMicros earlier windows are stored as soon as they are final, even if empty
+   */
   public WindowFinalizer(
       PartitionState state,
       ShardJobs jobs,
       Loop loop,
       ArchiveWriter writer,
+      long syncedBeforeMicros,
       long storeByMicros,
       Runnable onProgress) {
-    this.storeByMicros = storeByMicros;
     this.state = state;
     this.jobs = jobs;
     this.loop = loop;
     this.writer = writer;
     this.onProgress = onProgress;
     this.join = new WindowJoin(state.settings, state.hash);
-    this.syncedBeforeMicros = state.storedBeforeMicros;
+    this.syncedBeforeMicros = syncedBeforeMicros;
+    this.storeByMicros = storeByMicros;
   }
 
   public void advance() {
@@ -124,26 +134,38 @@ public final class WindowFinalizer {
     return state.storedBeforeMicros < timeMicros && timeMicros <= state.finalBeforeMicros;
   }
 
+  /** A window is written in one go if the next is final too, since the shard is behind then. */
   private void store(ResultBlock finals, List<PageSlot> slots) {
+    long end = finals.window() + state.settings.windowMicros();
+    int slices = state.finalBeforeMicros > end ? 1 : SLICES;
+    if (slices > 1 && loop.nowMicros() < nextSliceAtMicros) {
+      return;
+    }
     List<PageView> views = slots.stream().map(PageSlot::view).toList();
-    long oldest = state.oldestMicros;
+    long from = state.storedBeforeMicros;
     long exactFrom = state.exactFromMicros;
+    long pauseMicros = Math.min(state.settings.windowMicros(), Micros.SECOND) / 10;
+    long startedAtMicros = loop.nowMicros();
     storing = true;
-    jobs.run(
+    jobs.read(
         ShardJobs.Line.WRITE,
-        () -> writer.seal(finals, views, oldest, exactFrom),
-        written -> {
+        archive -> writer.store(archive, from, exactFrom, finals, views, slices),
+        outcome -> {
           storing = false;
-          if (written == null) {
+          if (outcome instanceof ArchiveWriter.Outcome.Stored stored) {
+            for (int i = 0; i < slots.size(); i++) {
+              slots.get(i).location = stored.pages().get(i);
+            }
+            diskFull = false;
+            nextSliceAtMicros = Long.MIN_VALUE;
+            syncedBeforeMicros = Math.max(syncedBeforeMicros, stored.syncedBeforeMicros());
+            state.storedBeforeMicros = end;
+          } else if (outcome instanceof ArchiveWriter.Outcome.Unfinished) {
+            nextSliceAtMicros = startedAtMicros + pauseMicros;
+            loop.schedule(Math.max(0, nextSliceAtMicros - loop.nowMicros()), onProgress);
+          } else {
             retryLater();
-            return;
           }
-          for (int i = 0; i < slots.size(); i++) {
-            slots.get(i).extent = written.pages().get(i);
-          }
-          diskFull = false;
-          syncedBeforeMicros = written.syncedBeforeMicros();
-          state.storedBeforeMicros = finals.window() + state.settings.windowMicros();
           onProgress.run();
         });
   }
@@ -178,6 +200,6 @@ public final class WindowFinalizer {
 
   /** Whether windows are waiting for a job here, and not for more events. */
   public boolean isBusy() {
-    return counting || storing || diskFull;
+    return counting || storing || diskFull || nextSliceAtMicros > Long.MIN_VALUE;
   }
 }

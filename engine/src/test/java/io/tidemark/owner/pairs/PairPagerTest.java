@@ -9,7 +9,6 @@ import io.tidemark.host.TableHash;
 import io.tidemark.join.PairList;
 import io.tidemark.join.PairListPosition;
 import io.tidemark.owner.archive.Archive;
-import io.tidemark.owner.archive.ArchiveFolder;
 import io.tidemark.owner.archive.CopyFlags;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.EventPage;
@@ -63,8 +62,7 @@ class PairPagerTest {
             .mapToObj(number -> view(number, IntStream.of(readable).anyMatch(n -> n == number)))
             .toList();
     Query.Pairs query = new Query.Pairs(0, "m", 0, grade, null, null, 0);
-    Archive noDisk =
-        new Archive(null, Settings.DEFAULTS, ArchiveFolder.finals(0), TableHash.UNSEEDED);
+    Archive noDisk = Archive.none(TableHash.UNSEEDED);
     return new PairPager(Settings.DEFAULTS, noDisk, query, views, views);
   }
 

@@ -9,7 +9,6 @@ import io.tidemark.event.EventWriter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.TableHash;
 import io.tidemark.owner.archive.Archive;
-import io.tidemark.owner.archive.ArchiveFolder;
 import io.tidemark.owner.archive.DecodedBatch;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.pairs.WindowJoin;
@@ -83,7 +82,7 @@ class HashFloodTest {
   private static byte[] block(TableHash hash, List<Event> events) throws IOException {
     PartitionState state = stateOf(hash, events);
     WindowTotals totals = state.windows.get(0L).totals;
-    try (Archive none = new Archive(null, state.settings, ArchiveFolder.finals(0), hash)) {
+    try (Archive none = Archive.none(hash)) {
       return totals.encode(
           KeyFilter.ALL,
           new WindowJoin(state.settings, hash).count(totals, state.scopeOf(0), none));

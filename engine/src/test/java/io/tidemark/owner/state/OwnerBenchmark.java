@@ -6,7 +6,6 @@ import io.tidemark.event.EventWriter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.TableHash;
 import io.tidemark.owner.archive.Archive;
-import io.tidemark.owner.archive.ArchiveFolder;
 import io.tidemark.owner.pairs.WindowJoin;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
@@ -92,7 +91,7 @@ final class OwnerBenchmark {
     long start = cpuNanos();
     window.totals.encode(KeyFilter.ALL, WindowTotals.PairWriter.NONE);
     long encoded = cpuNanos();
-    try (Archive none = new Archive(null, Settings.DEFAULTS, ArchiveFolder.finals(0), state.hash)) {
+    try (Archive none = Archive.none(state.hash)) {
       byte[] bytes =
           window.totals.encode(
               KeyFilter.ALL, join.count(window.totals, state.scopeOf(window.startMicros), none));

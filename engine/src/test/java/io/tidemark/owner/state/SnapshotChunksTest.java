@@ -9,7 +9,6 @@ import io.tidemark.event.EventWriter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.TableHash;
 import io.tidemark.owner.archive.Archive;
-import io.tidemark.owner.archive.ArchiveFolder;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.time.Micros;
@@ -23,8 +22,7 @@ import org.junit.jupiter.api.Test;
 /** Snapshots of ledgers that have everything in memory, so that their archive is never read. */
 class SnapshotChunksTest {
   private static final long SECOND = Micros.SECOND;
-  private static final Archive UNREAD =
-      new Archive(null, Settings.DEFAULTS, ArchiveFolder.finals(0), TableHash.UNSEEDED);
+  private static final Archive UNREAD = Archive.none(TableHash.UNSEEDED);
 
   private final Source source = new Source(1);
   private final Source other = new Source(2);

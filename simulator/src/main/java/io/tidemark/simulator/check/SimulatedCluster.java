@@ -6,6 +6,7 @@ import io.tidemark.cluster.Proposal;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipts;
+import io.tidemark.history.SeriesId;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.DiskUnavailableException;
@@ -301,15 +302,21 @@ public final class SimulatedCluster {
     List<String> faults = new ArrayList<>(nodes.get(node).owner().missingHistory());
     for (int partition = 0; partition < world.layout().partitions(); partition++) {
       int[] owners = world.layout().owners(partition);
-      String folder = "finals/" + partition + "/";
+      String folder = SeriesId.archive(partition).folder() + "/";
       boolean isLeftOver = IntStream.of(owners).noneMatch(owner -> owner == node);
       if (isLeftOver
           && (nodes.get(node).owner().partitions().contains(partition)
-              || machine.disk().paths().stream().anyMatch(path -> path.startsWith(folder)))) {
+              || machine.disk().paths().stream()
+                  .anyMatch(path -> path.startsWith(folder) && holdsHistory(path)))) {
         faults.add("It still has partition " + partition + ".");
       }
     }
     return faults;
+  }
+
+  /** A series that has been released keeps two small files, which say where it ended. */
+  private static boolean holdsHistory(String path) {
+    return !path.matches(".*/(synced|coverage|coverage\\.new)");
   }
 
   /** What the node says that its lanes lack, and the copied files that it keeps needlessly. */

@@ -57,7 +57,7 @@ final class LostOwners {
     LOG.info("Nodes {} lose their archives", nodes);
     Runnable restart = power.stop(SimulatedMachine::crash, nodes);
     for (int one : nodes) {
-      world.machine(one).disk().lose("finals/");
+      world.machine(one).disk().lose("history/archive-");
     }
     return restart;
   }

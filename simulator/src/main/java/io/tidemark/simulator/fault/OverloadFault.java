@@ -36,7 +36,7 @@ public final class OverloadFault {
           SizeLimit.OWNER_BACKLOG_BYTES,
           SizeLimit.CATCH_UP_SLICE_BYTES,
           SizeLimit.HISTORY_REPLY_BYTES,
-          SizeLimit.ARCHIVE_COPY_BYTES);
+          SizeLimit.SNAPSHOT_CHUNK_BYTES);
 
   /** History is then copied at 128 KB a second: slowly, but all of it in the time allowed. */
   private static final int COPY_MEGABYTE_BYTES = 4 << 10;

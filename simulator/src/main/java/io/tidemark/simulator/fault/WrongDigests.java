@@ -11,7 +11,7 @@ import io.tidemark.wire.WireReader;
  */
 public final class WrongDigests {
   /** The place of {@code SNAPSHOT_DIGEST} among the messages of {@link MessageTopic#ARCHIVE}. */
-  private static final int DIGEST = 9;
+  private static final int DIGEST = 5;
 
   private WrongDigests() {}
 

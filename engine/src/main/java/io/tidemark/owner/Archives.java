@@ -1,0 +1,172 @@
+package io.tidemark.owner;
+
+import io.tidemark.clock.Clock;
+import io.tidemark.cluster.Settings;
+import io.tidemark.gossip.FailureDetector;
+import io.tidemark.history.History;
+import io.tidemark.history.Ranges;
+import io.tidemark.history.SeriesId;
+import io.tidemark.history.SeriesKind;
+import io.tidemark.history.SeriesRules;
+import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.Host;
+import io.tidemark.lane.MissingEntries;
+import io.tidemark.owner.archive.InfluenceBounds;
+import io.tidemark.owner.archive.SpillFiles;
+import io.tidemark.owner.state.ShardContext;
+import io.tidemark.route.Feeds;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Joins a node's archives to its {@link History}, which copies, checks and deletes them. This class
+ * tells it who should have each archive, and has {@link GapFiller} compute what no node can give.
+ * Used on the node's loop.
+ */
+final class Archives implements SeriesRules {
+  private static final Logger LOG = LoggerFactory.getLogger(Archives.class);
+
+  private final Host host;
+  private final Settings settings;
+  private final InfluenceBounds influence;
+  private final FailureDetector failureDetector;
+  private final History history;
+  private final IntFunction<List<Integer>> computingNodes;
+  private final GapFiller gapFiller;
+  private final Map<Integer, ShardContext> contexts = new HashMap<>();
+  private Supplier<List<MissingEntries>> lostEntries = List::of;
+  private Set<Integer> computed = Set.of();
+  private int loopsTaken;
+
+  /** {@code computingNodes} gives the nodes that compute a partition, or are about to. */
+  Archives(
+      Host host,
+      Clock clock,
+      Feeds.Opener opener,
+      FailureDetector failureDetector,
+      History history,
+      IntFunction<List<Integer>> computingNodes) {
+    this.host = host;
+    this.settings = host.layout().settings();
+    this.influence = new InfluenceBounds(settings);
+    this.failureDetector = failureDetector;
+    this.history = history;
+    this.computingNodes = computingNodes;
+    this.gapFiller = new GapFiller(host, clock, opener, history, this::newContext);
+    history.register(SeriesKind.ARCHIVE, this);
+    try {
+      SpillFiles.deleteAll(host.disk());
+    } catch (IOException | DiskUnavailableException e) {
+      LOG.warn("The scratch files of the last run stay until the next start: {}", e.getMessage());
+    }
+  }
+
+  /** Where the shards run that give a partition's finals. It is always the same. */
+  ShardContext context(int partition) {
+    return contexts.computeIfAbsent(partition, this::newContext);
+  }
+
+  private ShardContext newContext(int partition) {
+    return new ShardContext(
+        host, history.catalog(SeriesId.archive(partition)), host.ownerLoop(loopsTaken++));
+  }
+
+  /** {@code shards} are those that give finals now. */
+  void tick(List<ShardHandle> shards) {
+    computed = shards.stream().map(ShardHandle::partition).collect(Collectors.toSet());
+    gapFiller.tick(shards);
+  }
+
+  /**
+   * A reader has been turned away from a window. A stand-in fetches it only if all owners are away,
+   * since the reader can otherwise get it from one of them.
+   */
+  void demand(int partition, long window) {
+    if (mustHaveAll(partition)
+        || IntStream.of(properNodes(partition)).allMatch(failureDetector::isAway)) {
+      gapFiller.demand(partition, window);
+    }
+  }
+
+  boolean mustHaveAll(int partition) {
+    return owns(partition) || history.mustHaveAll(SeriesId.archive(partition));
+  }
+
+  /** In words, the windows that a shard's archive should have and has not. */
+  Optional<String> missing(ShardHandle shard) {
+    SeriesId id = SeriesId.archive(shard.partition());
+    Shard.ShardStatus status = shard.report();
+    // The archive learns of a gap at its end only when the first window after it is stored.
+    Ranges lacking =
+        history
+            .lacking(id)
+            .with(history.catalog(id).coverage().end().position(), status.exactFromMicros())
+            .without(lost(shard.partition()))
+            .within(status.oldestMicros(), Micros.NEVER);
+    return lacking.isEmpty()
+        ? Optional.empty()
+        : Optional.of("Partition %d lacks the windows %s.".formatted(shard.partition(), lacking));
+  }
+
+  /** The pairs of the oldest window that is kept may need the events of those just before it. */
+  void removeBefore(long timeMicros) {
+    history.removeBefore(
+        SeriesKind.ARCHIVE, settings.windowOf(timeMicros) - influence.marginMicros());
+  }
+
+  void takeLostEntries(Supplier<List<MissingEntries>> lost) {
+    lostEntries = lost;
+  }
+
+  private boolean owns(int partition) {
+    return IntStream.of(properNodes(partition)).anyMatch(node -> node == host.self());
+  }
+
+  @Override
+  public int[] properNodes(int partition) {
+    return host.layout().owners(partition);
+  }
+
+  @Override
+  public int[] currentNodes(int partition) {
+    return computingNodes.apply(partition).stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  /** A shard checks new events against the last two horizons, however short {@code keep} is. */
+  @Override
+  public long neededFromMicros(int partition) {
+    long end = history.catalog(SeriesId.archive(partition)).coverage().end().position();
+    return computed.contains(partition) || owns(partition)
+        ? Math.max(Micros.BEGINNING, end - influence.rememberedMicros())
+        : Micros.NEVER;
+  }
+
+  /** The windows that depend on entries whose loss an operator has accepted. */
+  @Override
+  public Ranges lost(int partition) {
+    Ranges windows = Ranges.NONE;
+    for (MissingEntries entries : lostEntries.get()) {
+      windows =
+          windows.with(
+              settings.windowOf(entries.fromMicros() - settings.recomputeMicros()),
+              settings.windowOf(entries.untilMicros() + settings.recomputeMicros()));
+    }
+    return windows;
+  }
+
+  @Override
+  public long recomputableFrom(long lanesRemovedUpToMicros) {
+    return influence.roundUp(lanesRemovedUpToMicros + 1) + influence.warmUpMicros();
+  }
+}
