@@ -65,7 +65,7 @@ wait for the cluster to react, and which draws the nodes, the kinds of absence a
 |---|---|
 | `SUCCESSIVE_DISK_LOSSES` | Holders go away, and the voters are backed up in mid-change. One may hang and be replaced. They are emptied or restored in turn, each once every node is `whole`. The last starts beside only the old voters and the hung process, or loses its disk during a swap |
 | `ONE_DISK_GONE` | A holder is cut off while the lane moves on. A disk is destroyed, and every node is told `--gone`, the one that is cut off too. Finals must resume without that disk |
-| `MAX_DISKS_GONE` | The same with a majority of the disks, and `--accept-loss`. A disk is destroyed only if the others still have every committed entry, so all the usual checks apply |
+| `MOST_DISKS_GONE` | The same with a majority of the disks, and `--accept-loss`. A disk is destroyed only if the others still have every committed entry, so all the usual checks apply |
 
 In every seed, a lost disk now counts as lost until its node says that it is `whole`, and any earlier backup may be restored.
 
@@ -82,7 +82,7 @@ On the engine of dee1ede, before the fixes (seeds as they were drawn then):
 The failures were sorted by the faults that they had and the promise that broke, and not each traced. For that run, entries of
 lanes with fewer than three voters were looked for on all disks, as that engine counted learners. Each fix now has a plant;
 that for the old report must also take out the fence that a start puts on its earlier process, which voids the report too.
-On the new protocol, `MAX_DISKS_GONE` found [five more bugs](bugs.md), two of them wrong finals.
+On the new protocol, `MOST_DISKS_GONE` found [five more bugs](bugs.md), two of them wrong finals.
 
 Of 4,000 new seeds after those fixes, none broke a promise of safety, and four stalled: three because early damage kept a lane from being founded,
 and one on a leaving node. Both causes have been fixed since.

@@ -110,9 +110,9 @@ record Scenario(
     FaultSequence sequence =
         draws.oneIn(2)
             ? FaultSequence.SUCCESSIVE_DISK_LOSSES
-            : draws.pick(List.of(FaultSequence.ONE_DISK_GONE, FaultSequence.MAX_DISKS_GONE));
+            : draws.pick(List.of(FaultSequence.ONE_DISK_GONE, FaultSequence.MOST_DISKS_GONE));
     // The last copy of an entry must stay where it was found, when all the others are destroyed.
-    boolean lastCopies = sequence == FaultSequence.MAX_DISKS_GONE;
+    boolean lastCopies = sequence == FaultSequence.MOST_DISKS_GONE;
     List<Fault> faults = new ArrayList<>();
     if (!lastCopies && draws.oneIn(2)) {
       faults.addAll(draws.shuffled(DISTURBANCES).subList(0, 3));

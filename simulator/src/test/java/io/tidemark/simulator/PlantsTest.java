@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.simulator.check.Violation;
 import io.tidemark.simulator.fault.Fault;
+import io.tidemark.simulator.fault.FaultSequence;
 import io.tidemark.simulator.fault.RandomDraws;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -58,6 +60,12 @@ class PlantsTest {
   @MethodSource("io.tidemark.simulator.Plant#all")
   void thePatchStillApplies(Plant plant) throws IOException {
     assertThat(plant.patchedSources()).isNotEmpty();
+    assertThat(
+            Stream.of(Fault.values(), FaultSequence.values())
+                .flatMap(Arrays::stream)
+                .map(Enum::name))
+        .as("the faults that %s may need", plant)
+        .containsAll(plant.needs());
   }
 
   @ParameterizedTest(allowZeroInvocations = true)

@@ -11,5 +11,5 @@ public enum FaultSequence {
   /** See {@link GoneDisks#loseOne}. */
   ONE_DISK_GONE,
   /** See {@link GoneDisks#loseMajority}. */
-  MAX_DISKS_GONE
+  MOST_DISKS_GONE
 }

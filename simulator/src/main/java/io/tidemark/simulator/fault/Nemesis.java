@@ -81,7 +81,7 @@ public final class Nemesis {
     switch (sequence) {
       case SUCCESSIVE_DISK_LOSSES -> new SuccessiveDiskLosses(nodes, power, damage, draws).run();
       case ONE_DISK_GONE -> new GoneDisks(nodes, power, damage, draws, this::heal).loseOne();
-      case MAX_DISKS_GONE -> new GoneDisks(nodes, power, damage, draws, this::heal).loseMajority();
+      case MOST_DISKS_GONE -> new GoneDisks(nodes, power, damage, draws, this::heal).loseMajority();
       case NONE -> {}
     }
   }
@@ -148,7 +148,7 @@ public final class Nemesis {
       case NODE_CLOCK -> lies.tell(node);
       case REGION_CLOCKS -> lies.tell(region);
       case ALL_CLOCKS -> lies.tell(world.layout().members());
-      case MAX_CLOCKS_LEAP ->
+      case MOST_CLOCKS_LEAP ->
           lies.leap(
               Arrays.stream(world.layout().members())
                   .filter(n -> n != node || draws.oneIn(2))
