@@ -1,9 +1,9 @@
 package io.tidemark.history;
 
-import io.tidemark.history.HistoryFile.Outline;
 import io.tidemark.host.Disk;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A series' open file, which takes its appends, and the {@link SyncMark} that goes with it. Any
@@ -13,16 +13,16 @@ final class ActiveFile {
   private static final String SUFFIX = ".open";
 
   /** The open file as readers see it. */
-  record Published(Span span, Outline outline) {}
+  record Published(Span span, long bytes, Outline outline) {}
 
   private final Disk disk;
   private final SeriesId series;
-  private final Leftovers leftovers;
+  private final Set<String> leftovers;
   private Optional<HistoryWriter> writer = Optional.empty();
   private long markSequence;
   private volatile Optional<Published> published = Optional.empty();
 
-  ActiveFile(Disk disk, SeriesId series, Leftovers leftovers) {
+  ActiveFile(Disk disk, SeriesId series, Set<String> leftovers) {
     this.disk = disk;
     this.series = series;
     this.leftovers = leftovers;
@@ -38,11 +38,9 @@ final class ActiveFile {
   }
 
   /** If no file is open, this begins one at the series' end. */
-  HistoryWriter writer(Boundary end) throws IOException {
+  HistoryWriter writer(Boundary end) {
     if (writer.isEmpty()) {
-      if (leftovers.contains(pathOf(end))) {
-        leftovers.deleteAll();
-      }
+      leftovers.remove(pathOf(end));
       writer = Optional.of(new HistoryWriter(disk, series, pathOf(end), end));
     }
     return writer.get();
@@ -51,10 +49,8 @@ final class ActiveFile {
   /** Lets readers see what has been appended, and returns its span. */
   Span publish() {
     HistoryWriter open = writer.orElseThrow();
-    Range range = open.span().range();
-    if (!range.isEmpty()) {
-      Outline outline = new Outline(series, open.path(), range, open.index(), open.emptyTail());
-      published = Optional.of(new Published(open.span(), outline));
+    if (!open.span().range().isEmpty()) {
+      published = Optional.of(new Published(open.span(), open.index().bytes(), open.outline()));
     }
     return open.span();
   }
@@ -94,42 +90,38 @@ final class ActiveFile {
   Optional<Span> recover() throws IOException {
     Optional<SyncMark> mark = SyncMark.load(disk, series);
     markSequence = mark.map(SyncMark::sequence).orElse(0L);
-    writer = mark.map(one -> new HistoryWriter(disk, series, pathOf(one), FileIndex.EMPTY, one));
+    writer =
+        mark.map(
+            one ->
+                new HistoryWriter(
+                    disk, series, pathOf(one.written().start()), FileIndex.EMPTY, one));
     for (String name : disk.list(series.folder())) {
       if (isOpen(name)) {
         String path = series.folder() + "/" + name;
         leftovers.add(path);
-        scan(path, mark.filter(one -> pathOf(one).equals(path)))
+        scan(path, mark.filter(one -> pathOf(one.written().start()).equals(path)))
             .filter(found -> writer.isEmpty() || startOf(found) >= startOf(writer.get()))
             .ifPresent(found -> writer = Optional.of(found));
       }
     }
-    writer.ifPresent(open -> leftovers.keep(open.path()));
+    writer.ifPresent(open -> leftovers.remove(open.path()));
     return writer.map(HistoryWriter::span);
   }
 
   private Optional<HistoryWriter> scan(String path, Optional<SyncMark> mark) throws IOException {
-    Optional<Disk.File> found = disk.openExisting(path);
-    if (found.isEmpty()) {
-      return Optional.empty();
-    }
-    try (Disk.File file = found.get()) {
-      FileIndex index = FileFormat.scan(file, series, mark.map(SyncMark::bytes).orElse(0L));
-      return mark.or(() -> index.entries().stream().findFirst().map(ActiveFile::nothingSynced))
+    try (HistoryFile file = new HistoryFile(disk, series, path)) {
+      FileIndex index = file.scan(mark.map(SyncMark::bytes).orElse(0L));
+      return mark.or(
+              () ->
+                  index.entries().stream()
+                      .findFirst()
+                      .map(first -> SyncMark.at(first.span().start())))
           .map(synced -> new HistoryWriter(disk, series, path, index, synced));
     }
   }
 
-  private static SyncMark nothingSynced(FileIndex.Entry first) {
-    return SyncMark.at(first.span().start());
-  }
-
   private static long startOf(HistoryWriter file) {
     return file.span().start().position();
-  }
-
-  private String pathOf(SyncMark mark) {
-    return pathOf(mark.written().start());
   }
 
   private String pathOf(Boundary start) {

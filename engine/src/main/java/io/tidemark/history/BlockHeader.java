@@ -73,6 +73,10 @@ record BlockHeader(
     return out.int32(Checksums.of(fields, 0, fields.length)).toBytes();
   }
 
+  boolean isOf(SeriesId other) {
+    return series.equals(other);
+  }
+
   boolean isAttachment() {
     return span.range().isEmpty();
   }

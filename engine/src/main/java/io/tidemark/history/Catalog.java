@@ -2,7 +2,6 @@ package io.tidemark.history;
 
 import io.tidemark.history.ActiveFile.Published;
 import io.tidemark.history.FileTree.ClosedFile;
-import io.tidemark.history.HistoryFile.Outline;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.StateFile;
@@ -12,6 +11,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -31,10 +32,14 @@ public final class Catalog {
   private final Disk disk;
   private final SeriesId id;
   private final FileTree tree;
-  private final Leftovers leftovers;
   private final ActiveFile active;
   private final ClosedFiles closed;
   private final AtomicReference<Ranges> damaged = new AtomicReference<>(Ranges.NONE);
+
+  /**
+   * Drafts and open files of no more use. They go in {@link #tidy}, so giving one up can't fail.
+   */
+  private final Set<String> leftovers = new ConcurrentSkipListSet<>();
 
   private volatile Coverage coverage;
   private volatile boolean isCoverageSaved = true;
@@ -48,7 +53,6 @@ public final class Catalog {
     this.disk = disk;
     this.id = id;
     tree = new FileTree(disk, id);
-    leftovers = new Leftovers(disk);
     active = new ActiveFile(disk, id, leftovers);
     closed = new ClosedFiles(disk, id, tree, leftovers);
     coverage = Coverage.empty(id.kind());
@@ -89,13 +93,13 @@ public final class Catalog {
   }
 
   public long openBytes() {
-    return active.published().map(open -> open.outline().index().bytes()).orElse(0L);
+    return active.published().map(Published::bytes).orElse(0L);
   }
 
   // Reading.
 
   public HistoryReader reader() {
-    return new HistoryReader(this);
+    return new HistoryReader(disk, this);
   }
 
   /** As {@link ClosedFiles#revision}. */
@@ -103,37 +107,23 @@ public final class Catalog {
     return closed.revision();
   }
 
-  HistoryFile fileAt(long position) throws IOException {
-    // A file may be renamed or replaced between being found and being opened, hence a second try.
-    for (int tries = 0; tries < 2 && coverage.has(position); tries++) {
-      Optional<Outline> open =
-          active.published().map(Published::outline).filter(one -> one.range().contains(position));
-      Optional<HistoryFile> file =
-          open.isPresent() ? HistoryFile.open(disk, open.get()) : Optional.empty();
-      file = file.isPresent() ? file : closed.openAt(position);
-      if (file.isPresent()) {
-        return file.get();
-      }
+  /**
+   * The file that covers a position, unless that is missing.
+   *
+   * @param afresh whether to go by the disk alone. Another process may have closed the open file
+   */
+  Optional<Outline> outlineAt(long position, boolean afresh) throws IOException {
+    if (!coverage.has(position)) {
+      Range range = coverage.gapAt(position).map(Span::range).orElse(Range.at(position));
+      throw new MissingHistoryException(range, "%s has nothing %s.".formatted(id.folder(), range));
     }
-    Range range = new Range(position, position + 1);
-    if (coverage.has(position)) {
-      throw damage(missingFileAround(position), "Its file is missing.");
+    Optional<Outline> open =
+        active.published().map(Published::outline).filter(one -> one.range().contains(position));
+    if (afresh) {
+      closed.forget();
+      return closed.outlineAt(position).or(() -> open);
     }
-    range = coverage.gapAt(position).map(Span::range).orElse(range);
-    throw new MissingHistoryException(range, "%s has nothing %s.".formatted(id.folder(), range));
-  }
-
-  /** It is only that position if the file has come back meanwhile, under another name. */
-  private Range missingFileAround(long position) throws IOException {
-    Range open = openSpan().map(Span::range).orElse(new Range(0, 0));
-    Ranges missing =
-        open.contains(position)
-            ? Ranges.of(open)
-            : coverage.present().within(tree.holeAround(position)).without(open);
-    return missing.list().stream()
-        .filter(range -> range.contains(position))
-        .findFirst()
-        .orElse(new Range(position, position + 1));
+    return open.isPresent() ? open : closed.outlineAt(position);
   }
 
   /** Notes damage that a reader has met, and returns what that reader throws. */
@@ -241,31 +231,35 @@ public final class Catalog {
 
   /**
    * Deals with the oldest damage that has been found. The sound blocks of its file go to new files,
-   * and the rest becomes a gap.
+   * and the rest becomes a gap. If that file is missing, so may others be, and all are looked for.
    *
-   * @return the range of that file, unless it has been removed in the meantime
+   * @return false if what was damaged has been removed in the meantime
    */
-  synchronized Optional<Range> mend() throws IOException {
+  synchronized boolean mend() throws IOException {
     Ranges absent = Ranges.of(Range.ALL).without(coverage.present());
     long position = damaged.updateAndGet(all -> all.without(absent)).firstFrom(Micros.BEGINNING);
     if (position == Micros.NEVER) {
-      return Optional.empty();
+      return false;
     }
     if (openSpan().filter(open -> open.range().contains(position)).isPresent()) {
       closeFile();
     }
     Optional<ClosedFile> file = tree.at(position);
-    Range range = file.isPresent() ? file.get().range() : tree.holeAround(position);
+    Range range = file.isPresent() ? file.get().range() : coverage.range();
     if (file.isPresent()) {
       closed.salvage(file.get(), coverage.range());
     }
-    Ranges lost = coverage.present().within(range).without(tree.covered(range));
-    for (Range gap : openSpan().map(open -> lost.without(open.range())).orElse(lost).list()) {
+    closed.noteLoss();
+    Ranges inFiles =
+        tree.covered(range).with(new Ranges(openSpan().map(Span::range).stream().toList()));
+    Ranges lost = coverage.present().within(range).without(inFiles);
+    for (Range gap : lost.list()) {
       Boundary start = edgeAt(gap.from(), coverage.removed());
       change(coverage.withGap(new Span(start, edgeAt(gap.until(), coverage.end()))));
     }
-    damaged.updateAndGet(all -> all.without(range));
-    return Optional.of(range.within(coverage.range()));
+    damaged.updateAndGet(
+        all -> all.without(file.map(ClosedFile::range).orElse(Range.at(position))).without(lost));
+    return true;
   }
 
   /**
@@ -353,7 +347,10 @@ public final class Catalog {
 
   /** Deletes some files that are no longer needed, and saves the coverage. */
   synchronized void tidy() throws IOException {
-    leftovers.deleteAll();
+    for (String path : leftovers) {
+      disk.delete(path);
+      leftovers.remove(path);
+    }
     if (mayHaveRemovedFiles) {
       List<ClosedFile> files = new ArrayList<>(firstFilesFrom(Micros.BEGINNING));
       files.removeIf(file -> file.range().until() > coverage.removed().position());
@@ -385,12 +382,16 @@ public final class Catalog {
    */
   private synchronized void load() throws IOException {
     Optional<Span> open = active.recover();
-    closed.findOldDrafts();
+    disk.list(id.folder()).stream()
+        .filter(ClosedFiles::isDraft)
+        .forEach(name -> leftovers.add(id.folder() + "/" + name));
     coverage = coverageFile().read(disk).orElse(coverage);
     findFiles();
     if (open.isPresent() && open.get().end().position() > coverage.end().position()) {
       coverage = coverage.with(active.publish());
-      active.published().ifPresent(file -> damaged.set(file.outline().holes()));
+      Ranges found =
+          active.published().map(file -> file.outline().index().ranges()).orElse(Ranges.NONE);
+      damaged.set(Ranges.of(open.get().range()).without(found));
     } else {
       active.drop();
     }

@@ -3,13 +3,15 @@ package io.tidemark.history;
 import io.tidemark.history.FileIndex.Entry;
 import io.tidemark.history.FileIndex.Location;
 import io.tidemark.history.FileTree.ClosedFile;
-import io.tidemark.history.HistoryFile.Outline;
 import io.tidemark.host.Disk;
 import io.tidemark.wire.MalformedException;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -22,41 +24,42 @@ final class ClosedFiles {
   private final Disk disk;
   private final SeriesId series;
   private final FileTree tree;
-  private final Leftovers leftovers;
+  private final Set<String> leftovers;
   private final AtomicLong nextDraft = new AtomicLong();
   private final AtomicLong revision = new AtomicLong();
 
   /** The two files that were read last. */
   private volatile List<Outline> cached = List.of();
 
-  ClosedFiles(Disk disk, SeriesId series, FileTree tree, Leftovers leftovers) {
+  ClosedFiles(Disk disk, SeriesId series, FileTree tree, Set<String> leftovers) {
     this.disk = disk;
     this.series = series;
     this.tree = tree;
     this.leftovers = leftovers;
   }
 
-  /** Changes whenever a record may have been replaced by another node's copy of it. */
+  /** Changes whenever a record has been lost, and so may come back as another node's copy. */
   long revision() {
     return revision.get();
   }
 
   /** The file that covers a position, if there is one. */
-  Optional<HistoryFile> openAt(long position) throws IOException {
+  Optional<Outline> outlineAt(long position) throws IOException {
     List<Outline> known = cached;
     for (Outline outline : known) {
-      Optional<HistoryFile> file =
-          outline.range().contains(position) ? HistoryFile.open(disk, outline) : Optional.empty();
-      if (file.isPresent()) {
-        return file;
+      if (outline.range().contains(position)) {
+        return Optional.of(outline);
       }
     }
     Optional<ClosedFile> name = tree.at(position);
-    Optional<HistoryFile> file =
-        name.isPresent() ? HistoryFile.open(disk, series, name.get()) : Optional.empty();
-    file.map(HistoryFile::outline)
-        .ifPresent(last -> cached = known.isEmpty() ? List.of(last) : List.of(last, known.get(0)));
-    return file;
+    if (name.isEmpty()) {
+      return Optional.empty();
+    }
+    try (HistoryFile file = new HistoryFile(disk, series, name.get().path())) {
+      Outline outline = new Outline(name.get().path(), name.get().range(), file.index());
+      cached = known.isEmpty() ? List.of(outline) : List.of(outline, known.get(0));
+      return Optional.of(outline);
+    }
   }
 
   /** The boundary at which a file begins or ends. Empty if damage has taken it. */
@@ -64,17 +67,10 @@ final class ClosedFiles {
     if (series.kind().positionsAreTimes()) {
       return Optional.of(Boundary.ofTime(position));
     }
-    for (long neighbour : new long[] {position - 1, position}) {
-      Optional<HistoryFile> found = openAt(neighbour);
-      if (found.isPresent()) {
-        try (HistoryFile file = found.get()) {
-          if (file.index().edgeAt(position).isPresent()) {
-            return file.index().edgeAt(position);
-          }
-        }
-      }
-    }
-    return Optional.empty();
+    Optional<Boundary> end = outlineAt(position - 1).flatMap(file -> file.index().edgeAt(position));
+    return end.isPresent()
+        ? end
+        : outlineAt(position).flatMap(file -> file.index().edgeAt(position));
   }
 
   /** What the files within a range cover, as far as the boundaries at both ends can be read. */
@@ -96,10 +92,8 @@ final class ClosedFiles {
     return spans;
   }
 
-  void findOldDrafts() throws IOException {
-    disk.list(series.folder()).stream()
-        .filter(name -> name.endsWith(DRAFT_SUFFIX))
-        .forEach(name -> leftovers.add(series.folder() + "/" + name));
+  static boolean isDraft(String name) {
+    return name.endsWith(DRAFT_SUFFIX);
   }
 
   HistoryWriter draft(Boundary start) {
@@ -124,7 +118,7 @@ final class ClosedFiles {
   void delete(List<ClosedFile> files) throws IOException {
     for (ClosedFile file : files) {
       disk.delete(file.path());
-      forget();
+      noteLoss();
     }
   }
 
@@ -133,7 +127,7 @@ final class ClosedFiles {
    * old file goes last, so a crash loses nothing.
    */
   void salvage(ClosedFile name, Range wanted) throws IOException {
-    List<HistoryWriter> pieces = new ArrayList<>();
+    Deque<HistoryWriter> pieces = new ArrayDeque<>();
     try {
       copySoundBlocks(name, wanted.within(name.range()), pieces);
       boolean isReplaced = false;
@@ -152,41 +146,40 @@ final class ClosedFiles {
     }
   }
 
-  private void copySoundBlocks(ClosedFile name, Range wanted, List<HistoryWriter> pieces)
+  private void copySoundBlocks(ClosedFile name, Range wanted, Deque<HistoryWriter> pieces)
       throws IOException {
-    Optional<HistoryFile> found = HistoryFile.open(disk, series, name);
-    if (found.isEmpty()) {
-      return;
-    }
-    try (HistoryFile file = found.get()) {
+    try (HistoryFile file = new HistoryFile(disk, series, name.path())) {
       for (Entry entry : file.index().entries()) {
-        try {
-          if (entry.span().range().overlaps(wanted)) {
-            copy(file, entry, wanted, pieces);
-          }
-        } catch (MalformedException damaged) {
-          // The next sound entry does not follow the last piece, and so begins another.
+        if (entry.span().range().overlaps(wanted)) {
+          copyIfSound(file, entry, wanted, pieces);
         }
       }
     }
   }
 
-  private void copy(HistoryFile file, Entry entry, Range wanted, List<HistoryWriter> pieces)
+  private void copyIfSound(HistoryFile file, Entry entry, Range wanted, Deque<HistoryWriter> pieces)
       throws IOException {
-    Boundary start = file.read(entry.block()).within(wanted).header().span().start();
-    if (pieces.isEmpty() || !pieces.get(pieces.size() - 1).span().end().equals(start)) {
-      if (!pieces.isEmpty()) {
-        pieces.get(pieces.size() - 1).close();
+    try {
+      Boundary start = file.read(entry.block()).within(wanted).header().span().start();
+      if (pieces.isEmpty() || !pieces.getLast().span().end().equals(start)) {
+        pieces.add(draft(start));
       }
-      pieces.add(draft(start));
-    }
-    for (Location location : entry.locations(wanted)) {
-      pieces.get(pieces.size() - 1).copy(List.of(file.read(location).within(wanted)));
+      for (Location location : entry.locations(wanted)) {
+        pieces.getLast().copy(List.of(file.read(location).within(wanted)));
+      }
+    } catch (MalformedException damaged) {
+      // The next sound entry does not follow the last piece, and so begins another.
     }
   }
 
-  private void forget() {
+  /** Drops what it remembers of the files, since they have changed. */
+  void forget() {
     cached = List.of();
+  }
+
+  /** Some positions have lost their file. */
+  void noteLoss() {
+    forget();
     revision.incrementAndGet();
   }
 }

@@ -4,7 +4,6 @@ import io.tidemark.history.FileIndex.Entry;
 import io.tidemark.history.FileIndex.Location;
 import io.tidemark.history.Message.Fetch;
 import io.tidemark.history.Message.Piece;
-import io.tidemark.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +30,7 @@ final class ExcerptReader {
       ExcerptReader excerpt = new ExcerptReader(reader, maxBytes);
       try {
         excerpt.readPieces(fetch, revision);
-      } catch (MissingHistoryException | MalformedException missing) {
+      } catch (MissingHistoryException missing) {
         // What was read so far is sound, and the asker looks elsewhere for the rest.
       }
       excerpt.pieces.removeIf(piece -> piece.blocks().isEmpty());
@@ -43,12 +42,12 @@ final class ExcerptReader {
     Range wanted = fetch.range();
     if (fetch.resume().isPresent()) {
       Message.Resume resume = fetch.resume().get();
-      Range range = reader.file(wanted.from()).range().within(wanted);
+      Range range = reader.fileRange(wanted.from()).within(wanted);
       readPiece(range, resume.revision() == revision ? resume.attachments() : 0);
       return;
     }
     while (!wanted.isEmpty() && bytesLeft > 0) {
-      Range range = reader.file(wanted.until() - 1).range().within(wanted);
+      Range range = reader.fileRange(wanted.until() - 1).within(wanted);
       readPiece(range, 0);
       wanted = new Range(wanted.from(), range.from());
     }
@@ -57,7 +56,8 @@ final class ExcerptReader {
   private void readPiece(Range range, int skippedAttachments) throws IOException {
     Span span =
         new Span(
-            boundaryAt(range.from(), range.from()), boundaryAt(range.until(), range.until() - 1));
+            reader.boundaryAt(range.from(), range.from()),
+            reader.boundaryAt(range.until(), range.until() - 1));
     List<StoredBlock> blocks = new ArrayList<>();
     pieces.add(new Piece(span, blocks));
     int skipped = skippedAttachments;
@@ -68,21 +68,11 @@ final class ExcerptReader {
         if (bytesLeft <= 0) {
           return;
         }
-        blocks.add(reader.stored(position, locations.get(i)).within(range));
-        bytesLeft -= blocks.get(blocks.size() - 1).maxBytesInFile();
+        blocks.add(reader.read(position, locations.get(i), block -> block.within(range)));
+        bytesLeft -=
+            blocks.get(blocks.size() - 1).header().storedBytes() + BlockHeader.MAX_FRAME_BYTES;
       }
       position = entry.span().end().position();
     }
-  }
-
-  /** The boundary at a position, from the block that covers it or the position just before it. */
-  private Boundary boundaryAt(long position, long covered) throws IOException {
-    Span span = reader.entry(covered).span();
-    if (position == span.start().position()) {
-      return span.start();
-    }
-    return position == span.end().position()
-        ? span.end()
-        : reader.block(covered).boundaryAt(position);
   }
 }

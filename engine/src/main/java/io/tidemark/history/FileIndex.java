@@ -17,6 +17,11 @@ record FileIndex(List<Entry> entries) {
 
   /** A block whose stored bytes begin at that offset, just after its header. */
   record Location(BlockHeader header, long offset) {
+    /** Not so for the block that stands for an open file's empty tail, whose offset is 0. */
+    boolean isWritten() {
+      return offset > 0;
+    }
+
     long endOffset() {
       return offset + header.storedBytes();
     }
@@ -106,13 +111,13 @@ record FileIndex(List<Entry> entries) {
     return new Ranges(entries.stream().map(entry -> entry.span().range()).toList());
   }
 
-  /** The boundary at that position, if the first block begins or the last one ends there. */
+  /** The boundary at that position, if a block begins or ends there. */
   Optional<Boundary> edgeAt(long position) {
-    return isEmpty()
-        ? Optional.empty()
-        : Stream.of(span().start(), span().end())
-            .filter(edge -> edge.position() == position)
-            .findFirst();
+    return entriesFrom(position - 1).stream()
+        .limit(2)
+        .flatMap(entry -> Stream.of(entry.span().start(), entry.span().end()))
+        .filter(edge -> edge.position() == position)
+        .findFirst();
   }
 
   Optional<Entry> entryAt(long position) {
@@ -122,7 +127,7 @@ record FileIndex(List<Entry> entries) {
   }
 
   /** Those that cover the position or a later one. */
-  List<Entry> entriesFrom(long position) {
+  private List<Entry> entriesFrom(long position) {
     int low = 0;
     for (int high = entries.size(); low < high; ) {
       int middle = (low + high) >>> 1;

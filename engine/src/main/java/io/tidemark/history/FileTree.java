@@ -1,10 +1,8 @@
 package io.tidemark.history;
 
 import io.tidemark.host.Disk;
-import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -53,24 +51,24 @@ final class FileTree {
   }
 
   Optional<ClosedFile> at(long position) throws IOException {
-    return firstFrom(position).filter(file -> file.range().contains(position));
-  }
-
-  /** The first file that covers the position or a later one. */
-  private Optional<ClosedFile> firstFrom(long position) throws IOException {
-    return filesFrom(position).stream().findFirst();
+    return filesFrom(position).stream().findFirst().filter(file -> file.range().contains(position));
   }
 
   /** The first file that covers the position or a later one, and the rest of its folder. */
   List<ClosedFile> filesFrom(long position) throws IOException {
-    return search(position, true);
-  }
-
-  /** For a position that no file covers: the range between the files before and after it. */
-  Range holeAround(long position) throws IOException {
-    List<ClosedFile> before = search(position - 1, false);
-    long until = firstFrom(position).map(file -> file.range().from()).orElse(Micros.NEVER);
-    return new Range(before.isEmpty() ? Micros.BEGINNING : before.get(0).range().until(), until);
+    List<ClosedFile> files = filesIn(folderOf(position), position);
+    if (!files.isEmpty()) {
+      return files;
+    }
+    for (String outer : foldersIn(root, position >> (innerBits + OUTER_BITS))) {
+      for (String inner : foldersIn(outer, (position >> innerBits) + 1)) {
+        files = filesIn(inner, position);
+        if (!files.isEmpty()) {
+          return files;
+        }
+      }
+    }
+    return List.of();
   }
 
   /** What the files that overlap a range cover. */
@@ -89,54 +87,28 @@ final class FileTree {
     return found;
   }
 
-  /** The files of the nearest folder whose last positions are at or beyond one, nearest first. */
-  private List<ClosedFile> search(long position, boolean forward) throws IOException {
-    String own = folderOf(position);
-    List<ClosedFile> files = filesIn(own, position, forward);
-    if (!files.isEmpty()) {
-      return files;
-    }
-    for (String outer : foldersIn(root, position >> innerBits + OUTER_BITS, forward)) {
-      for (String inner : foldersIn(outer, position >> innerBits, forward)) {
-        files = inner.equals(own) ? List.of() : filesIn(inner, position, forward);
-        if (!files.isEmpty()) {
-          return files;
-        }
-      }
-    }
-    return List.of();
-  }
-
-  private List<String> foldersIn(String parent, long bound, boolean forward) throws IOException {
+  private List<String> foldersIn(String parent, long first) throws IOException {
     return disk.list(parent).stream()
         .filter(FOLDER.asMatchPredicate())
         .map(Long::valueOf)
-        .filter(number -> forward ? number >= bound : number <= bound)
-        .sorted(forward ? Comparator.naturalOrder() : Comparator.reverseOrder())
+        .filter(number -> number >= first)
+        .sorted()
         .map(number -> parent + "/" + number)
         .toList();
   }
 
-  private List<ClosedFile> filesIn(String folder, long bound, boolean forward) throws IOException {
-    List<ClosedFile> files = new ArrayList<>();
-    for (String name : disk.list(folder)) {
-      Range range = rangeOf(name);
-      long last = range.until() - 1;
-      // A file that lies in the wrong folder is none of this series'.
-      if (!range.isEmpty() && (forward ? last >= bound : last <= bound) && isIn(folder, last)) {
-        files.add(new ClosedFile(folder + "/" + name, range));
-      }
-    }
-    files.sort(forward ? ORDER : Collections.reverseOrder(ORDER));
-    return files;
-  }
-
-  private boolean isIn(String folder, long position) {
-    return folder.equals(folderOf(position));
+  /** A file that lies in the wrong folder is none of this series'. */
+  private List<ClosedFile> filesIn(String folder, long position) throws IOException {
+    return disk.list(folder).stream()
+        .map(name -> new ClosedFile(folder + "/" + name, rangeOf(name)))
+        .filter(file -> !file.range().isEmpty() && file.range().until() > position)
+        .filter(file -> folder.equals(folderOf(file.range().until() - 1)))
+        .sorted(ORDER)
+        .toList();
   }
 
   private String folderOf(long position) {
-    return root + "/" + (position >> innerBits + OUTER_BITS) + "/" + (position >> innerBits);
+    return root + "/" + (position >> (innerBits + OUTER_BITS)) + "/" + (position >> innerBits);
   }
 
   /** Empty if it is not the name of a history file. */

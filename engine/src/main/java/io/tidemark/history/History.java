@@ -198,18 +198,17 @@ public final class History {
     openFetches++;
     Catalog catalog = catalogs.getOrDefault(id, new Catalog(host.disk(), id));
     int maxBytes = fetch.urgency().speed * host.tuning().get(SizeLimit.HISTORY_REPLY_BYTES);
-    Excerpt nothing = new Excerpt(fetch.id(), 0, List.of());
+    byte[] nothing = new Excerpt(fetch.id(), 0, List.of()).toBytes(id);
     reader.attempt(
         () -> {
           long revision = revisionBase + catalog.revision();
           var pieces = ExcerptReader.read(catalog, fetch, revision, maxBytes);
-          Excerpt excerpt = new Excerpt(fetch.id(), revision, pieces);
+          byte[] excerpt = new Excerpt(fetch.id(), revision, pieces).toBytes(id);
           boolean isOfOneCopy = revision == revisionBase + catalog.revision();
-          boolean fits = excerpt.sizeHint() < Network.MAX_MESSAGE_BYTES;
-          return (isOfOneCopy && fits ? excerpt : nothing).toBytes(id);
+          return isOfOneCopy && excerpt.length < Network.MAX_MESSAGE_BYTES / 2 ? excerpt : nothing;
         },
         message -> send(asker, message),
-        failure -> send(asker, nothing.toBytes(id)));
+        failure -> send(asker, nothing));
   }
 
   private void send(int asker, byte[] excerpt) {

@@ -3,81 +3,87 @@ package io.tidemark.history;
 import io.tidemark.history.FileIndex.Entry;
 import io.tidemark.history.FileIndex.Location;
 import io.tidemark.host.Disk;
+import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
-/** One history file while it is being read. Its calls block. */
+/**
+ * Reads one history file. Its calls block. A file that does not exist reads as an empty one.
+ *
+ * <pre>
+ * header, block | header, block | ... | index | the index's length
+ *                                     '--- once it is closed ---'
+ * </pre>
+ *
+ * The index repeats every header, so either is enough to find a block. Each header, each block and
+ * the index has a checksum of its own.
+ */
 final class HistoryFile implements Closeable {
-  /**
-   * All that is known of a file without its contents.
-   *
-   * @param range what the file should cover. Damage may have left its index with less
-   * @param emptyTail the end of an open file that has no records, and so no block yet
-   */
-  record Outline(SeriesId series, String path, Range range, FileIndex index, Range emptyTail) {
-    /** The positions whose blocks can't be found. */
-    Ranges holes() {
-      return Ranges.of(range).without(emptyTail).without(index.ranges());
-    }
-  }
+  private static final int SEARCH_BYTES = 64 << 10;
 
-  private final Outline outline;
-
-  /** Empty for an open file into which nothing has been written yet. */
+  private final SeriesId series;
   private final Optional<Disk.File> file;
 
-  private HistoryFile(Outline outline, Optional<Disk.File> file) {
-    this.outline = outline;
-    this.file = file;
+  HistoryFile(Disk disk, SeriesId series, String path) throws IOException {
+    this.series = series;
+    file = disk.openExisting(path);
   }
 
-  /** Empty if the file is gone. */
-  static Optional<HistoryFile> open(Disk disk, Outline outline) throws IOException {
-    return outline.index().isEmpty() && ActiveFile.isOpen(outline.path())
-        ? Optional.of(new HistoryFile(outline, Optional.empty()))
-        : disk.openExisting(outline.path())
-            .map(file -> new HistoryFile(outline, Optional.of(file)));
+  static byte[] footer(FileIndex index) {
+    WireWriter out = Checksums.prefixed(index.writeTo(new WireWriter()).toBytes());
+    return out.int32(out.size()).toBytes();
   }
 
-  /** As the other form, but it first reads the file's index. */
-  static Optional<HistoryFile> open(Disk disk, SeriesId series, FileTree.ClosedFile name)
-      throws IOException {
-    Optional<Disk.File> file = disk.openExisting(name.path());
-    if (file.isEmpty()) {
-      return Optional.empty();
-    }
+  boolean exists() {
+    return file.isPresent();
+  }
+
+  /** The index of a closed file. If the one at its end is damaged, the headers give it. */
+  FileIndex index() throws IOException {
+    FileIndex saved = savedIndex();
+    return saved.isEmpty() ? scan(sizeBytes()) : saved;
+  }
+
+  /** Empty if it is damaged. */
+  FileIndex savedIndex() throws IOException {
     try {
-      FileIndex index = FileFormat.index(file.get(), series);
-      var outline = new Outline(series, name.path(), name.range(), index, new Range(0, 0));
-      return Optional.of(new HistoryFile(outline, file));
-    } catch (IOException | RuntimeException e) {
-      file.get().close();
-      throw e;
+      long end = sizeBytes() - Integer.BYTES;
+      int length = new WireReader(read(end, Integer.BYTES)).int32();
+      FileIndex index = FileIndex.read(Checksums.verified(read(end - length, length)));
+      boolean isForeign = !index.isEmpty() && !index.last().block().header().isOf(series);
+      return isForeign ? FileIndex.EMPTY : index;
+    } catch (MalformedException e) {
+      return FileIndex.EMPTY;
     }
   }
 
-  Outline outline() {
-    return outline;
-  }
-
-  Range range() {
-    return outline.range();
-  }
-
-  FileIndex index() {
-    return outline.index();
-  }
-
-  Optional<Entry> entryAt(long position) {
-    if (!outline.emptyTail().contains(position)) {
-      return index().entryAt(position);
+  /**
+   * Finds the blocks by their headers. In the part that was synced it steps over damage. Beyond
+   * that it checks each block, and takes the first that is broken for the end of the file.
+   */
+  FileIndex scan(long syncedBytes) throws IOException {
+    List<Location> found = new ArrayList<>();
+    for (long offset = 0; offset < sizeBytes(); ) {
+      Optional<Location> next = blockAt(offset);
+      if (next.isPresent() && (offset < syncedBytes || isSound(next.get()))) {
+        found.add(next.get());
+        offset = next.get().endOffset();
+      } else if (offset < syncedBytes) {
+        offset = nextHeader(offset + 1, Math.min(syncedBytes, sizeBytes()));
+      } else {
+        break;
+      }
     }
-    BlockHeader header = StoredBlock.empty(outline.series(), outline.emptyTail()).header();
-    return Optional.of(new Entry(new Location(header, 0), List.of()));
+    return FileIndex.EMPTY.with(found);
   }
 
   /**
@@ -86,30 +92,68 @@ final class HistoryFile implements Closeable {
    * @throws MalformedException if it is damaged
    */
   StoredBlock read(Location location) throws IOException {
-    return location.header().storedBytes() == 0
-        ? new StoredBlock(location.header(), ByteBuffer.allocate(0))
-        : FileFormat.block(file.orElseThrow(), location);
+    byte[] stored = read(location.offset(), location.header().storedBytes());
+    return new StoredBlock(location.header(), ByteBuffer.wrap(stored)).checked();
   }
 
   /** Whether the disk has an entry just as it was written, with the headers that a read skips. */
   boolean isSound(Entry entry) throws IOException {
-    if (outline.emptyTail().overlaps(entry.span().range())) {
-      return true;
-    }
     for (Location location : entry.locations(Range.ALL)) {
-      if (!FileFormat.isSound(file.orElseThrow(), location)) {
+      if (location.isWritten() && !isSound(location)) {
         return false;
       }
     }
     return true;
   }
 
-  /** Whether it is open, or ends with an index that covers what its name says. */
-  boolean hasSoundIndex() throws IOException {
-    return ActiveFile.isOpen(outline.path())
-        || FileFormat.savedIndex(file.orElseThrow(), outline.series())
-            .filter(index -> index.ranges().equals(Ranges.of(range())))
-            .isPresent();
+  private boolean isSound(Location location) throws IOException {
+    try {
+      read(location);
+      byte[] frame = location.header().frame();
+      return Arrays.equals(frame, read(location.offset() - frame.length, frame.length));
+    } catch (MalformedException e) {
+      return false;
+    }
+  }
+
+  private Optional<Location> blockAt(long offset) throws IOException {
+    long size = sizeBytes();
+    WireReader in = new WireReader(read(offset, BlockHeader.MAX_FRAME_BYTES));
+    return BlockHeader.readFrame(in)
+        .filter(header -> header.isOf(series))
+        .map(header -> new Location(header, offset + in.position()))
+        .filter(location -> location.endOffset() <= size);
+  }
+
+  /** The offset of the next sound header, or {@code limit} if none begins before it. */
+  private long nextHeader(long from, long limit) throws IOException {
+    for (long start = from; start < limit; start += SEARCH_BYTES) {
+      byte[] bytes = read(start, SEARCH_BYTES + BlockHeader.MAX_FRAME_BYTES);
+      for (int at = 0; at < Math.min(bytes.length, SEARCH_BYTES) && start + at < limit; at++) {
+        if (BlockHeader.readFrame(new WireReader(bytes, at, bytes.length - at)).isPresent()) {
+          return start + at;
+        }
+      }
+    }
+    return limit;
+  }
+
+  /** Gives fewer bytes if the file is too short, and a checksum then shows that. */
+  private byte[] read(long offset, int maxBytes) throws IOException {
+    long length = offset < 0 ? 0 : Math.min(maxBytes, sizeBytes() - offset);
+    byte[] bytes = new byte[(int) Math.max(0, length)];
+    try {
+      if (bytes.length > 0) {
+        file.orElseThrow().read(offset, bytes, 0, bytes.length);
+      }
+      return bytes;
+    } catch (EOFException cutShortMeanwhile) {
+      return new byte[0];
+    }
+  }
+
+  private long sizeBytes() throws IOException {
+    return file.isPresent() ? file.get().sizeBytes() : 0;
   }
 
   @Override

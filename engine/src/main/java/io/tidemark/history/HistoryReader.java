@@ -2,11 +2,13 @@ package io.tidemark.history;
 
 import io.tidemark.history.FileIndex.Entry;
 import io.tidemark.history.FileIndex.Location;
+import io.tidemark.host.Disk;
 import io.tidemark.wire.MalformedException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Reads a series for the length of one job, on one thread. Its calls block, and check all that they
@@ -16,21 +18,20 @@ import java.util.Optional;
  * <p>It keeps the file that it last read open, so a record and its attachments are of one copy.
  */
 public final class HistoryReader implements Closeable {
-  private final Catalog catalog;
-  private Optional<HistoryFile> current = Optional.empty();
+  private record Opened(Outline outline, HistoryFile file) {}
 
-  HistoryReader(Catalog catalog) {
+  private final Disk disk;
+  private final Catalog catalog;
+  private Optional<Opened> current = Optional.empty();
+
+  HistoryReader(Disk disk, Catalog catalog) {
+    this.disk = disk;
     this.catalog = catalog;
   }
 
   /** The block that covers a position. It may also have earlier records, or none at all. */
   public Block block(long position) throws IOException {
-    StoredBlock stored = stored(position, entry(position).block());
-    try {
-      return stored.decode();
-    } catch (MalformedException e) {
-      throw catalog.damage(stored.header().span().range(), e.getMessage());
-    }
+    return read(position, entry(position).block(), StoredBlock::decode);
   }
 
   /** One attachment of the record at a position. */
@@ -39,14 +40,10 @@ public final class HistoryReader implements Closeable {
     if (index >= attachments.size()) {
       // Since the caller learnt of it, the record has been replaced by another node's.
       throw new MissingHistoryException(
-          new Range(position, position + 1),
+          Range.at(position),
           "Position %d of %s has no attachment %d.".formatted(position, catalog.id(), index));
     }
-    try {
-      return stored(position, attachments.get(index)).content().array();
-    } catch (MalformedException e) {
-      throw catalog.damage(entry(position).span().range(), e.getMessage());
-    }
+    return read(position, attachments.get(index), block -> block.content().array());
   }
 
   /** For a position that this node has, or at which the series or a gap begins or ends. */
@@ -55,8 +52,13 @@ public final class HistoryReader implements Closeable {
     if (edge.isPresent()) {
       return edge.get();
     }
-    Boundary start = entry(position).span().start();
-    return start.position() == position ? start : block(position).boundaryAt(position);
+    return boundaryAt(position, position);
+  }
+
+  /** The boundary at a position, from the file that covers it or the position just before it. */
+  Boundary boundaryAt(long position, long covered) throws IOException {
+    Optional<Boundary> edge = open(covered).outline().index().edgeAt(position);
+    return edge.isPresent() ? edge.get() : block(covered).boundaryAt(position);
   }
 
   /**
@@ -95,32 +97,6 @@ public final class HistoryReader implements Closeable {
             .orElse(block.span().end().position()));
   }
 
-  /** Says where the block that covers a position lies, and the attachments of its record. */
-  Entry entry(long position) throws IOException {
-    Optional<Entry> entry = file(position).entryAt(position);
-    if (entry.isEmpty()) {
-      throw catalog.damage(new Range(position, position + 1), "Its block can't be found.");
-    }
-    return entry.get();
-  }
-
-  /** Reads one of the blocks that {@link #entry} has named for that position. */
-  StoredBlock stored(long position, Location location) throws IOException {
-    try {
-      return file(position).read(location);
-    } catch (MalformedException e) {
-      throw catalog.damage(entry(position).span().range(), e.getMessage());
-    }
-  }
-
-  HistoryFile file(long position) throws IOException {
-    if (current.isEmpty() || !current.get().range().contains(position)) {
-      close();
-      current = Optional.of(catalog.fileAt(position));
-    }
-    return current.get();
-  }
-
   /**
    * Checks the index of each file with some of a range. Reads do without an index that is damaged,
    * so only this shows it.
@@ -130,19 +106,74 @@ public final class HistoryReader implements Closeable {
   public Ranges damagedIndexes(Range range) throws IOException {
     Ranges damaged = Ranges.NONE;
     for (long position = range.from(); position < range.until(); ) {
-      HistoryFile file = file(position);
-      damaged = file.hasSoundIndex() ? damaged : damaged.with(file.range());
-      position = file.range().until();
+      Opened opened = open(position);
+      Range covered = opened.outline().range();
+      if (!ActiveFile.isOpen(opened.outline().path())
+          && !opened.file().savedIndex().ranges().equals(Ranges.of(covered))) {
+        damaged = damaged.with(covered);
+      }
+      position = covered.until();
     }
     return damaged;
   }
 
+  /** As {@link HistoryFile#isSound}, for the entry that covers a position. */
+  boolean isSound(long position) throws IOException {
+    return open(position).file().isSound(entry(position));
+  }
+
+  /** The range of the file that covers a position. */
+  Range fileRange(long position) throws IOException {
+    return open(position).outline().range();
+  }
+
+  /** Says where the block that covers a position lies, and the attachments of its record. */
+  Entry entry(long position) throws IOException {
+    return open(position)
+        .outline()
+        .index()
+        .entryAt(position)
+        .orElseThrow(() -> catalog.damage(Range.at(position), "Its block can't be found."));
+  }
+
+  /** Reads and decodes one of the blocks that {@link #entry} has named for that position. */
+  <T> T read(long position, Location location, Function<StoredBlock, T> decoder)
+      throws IOException {
+    try {
+      return decoder.apply(open(position).file().read(location));
+    } catch (MalformedException e) {
+      throw catalog.damage(entry(position).span().range(), e.getMessage());
+    }
+  }
+
+  /** A file may be renamed or replaced between being found and being opened, hence a second try. */
+  private Opened open(long position) throws IOException {
+    for (int tries = 0; tries < 2 && !isOpenAt(position); tries++) {
+      close();
+      Optional<Outline> found = catalog.outlineAt(position, tries > 0);
+      if (found.isPresent()) {
+        HistoryFile file = new HistoryFile(disk, catalog.id(), found.get().path());
+        // An open file is made only when its first record comes.
+        boolean isUnwritten =
+            ActiveFile.isOpen(found.get().path())
+                && found.get().index().entries().stream().noneMatch(one -> one.block().isWritten());
+        current =
+            Optional.of(new Opened(found.get(), file)).filter(one -> file.exists() || isUnwritten);
+      }
+    }
+    return current.orElseThrow(() -> catalog.damage(Range.at(position), "Its file is missing."));
+  }
+
+  private boolean isOpenAt(long position) {
+    return current.filter(opened -> opened.outline().range().contains(position)).isPresent();
+  }
+
   @Override
   public void close() throws IOException {
-    Optional<HistoryFile> closing = current;
+    Optional<Opened> closing = current;
     current = Optional.empty();
     if (closing.isPresent()) {
-      closing.get().close();
+      closing.get().file().close();
     }
   }
 }

@@ -171,7 +171,7 @@ public final class HistoryWriter {
       boolean follows =
           header.isAttachment()
               || header.span().start().equals(end) && block.decode().isConsistent();
-      if (!follows || header.attachmentsBefore() != attached || !header.series().equals(series)) {
+      if (!follows || header.attachmentsBefore() != attached || !header.isOf(series)) {
         throw new MalformedException("A block does not follow the one before it.");
       }
       attached = header.isAttachment() ? attached + 1 : 0;
@@ -193,8 +193,17 @@ public final class HistoryWriter {
     return index;
   }
 
+  /** For readers, the empty tail is a block like any other. */
+  Outline outline() {
+    List<Location> tail =
+        emptyTail().isEmpty()
+            ? List.of()
+            : List.of(new Location(StoredBlock.empty(series, emptyTail()).header(), 0));
+    return new Outline(path, span().range(), index.with(tail));
+  }
+
   /** The positions at the end that have no records, and no block yet. */
-  Range emptyTail() {
+  private Range emptyTail() {
     return new Range(written.end().position(), emptyUntil);
   }
 
@@ -224,7 +233,7 @@ public final class HistoryWriter {
     if (!emptyTail().isEmpty()) {
       write(0, List.of(StoredBlock.empty(series, emptyTail())));
     }
-    byte[] footer = FileFormat.footer(index);
+    byte[] footer = HistoryFile.footer(index);
     Disk.File open = prepare();
     open.write(index.bytes(), footer, 0, footer.length);
     open.sync();

@@ -50,11 +50,7 @@ sealed interface Message {
   }
 
   default byte[] toBytes(SeriesId series) {
-    return writeTo(series.writeTo(MessageTopic.HISTORY.message(sizeHint()))).toBytes();
-  }
-
-  default int sizeHint() {
-    return 64;
+    return writeTo(series.writeTo(MessageTopic.HISTORY.message())).toBytes();
   }
 
   /** Asks what a node has. */
@@ -166,13 +162,11 @@ sealed interface Message {
           .list(pieces, (to, piece) -> piece.writeTo(to));
     }
 
-    @Override
-    public int sizeHint() {
-      return pieces.stream().mapToInt(piece -> 256 + piece.maxBytes()).sum() + 64;
-    }
-
     long storedBytes() {
-      return pieces.stream().mapToLong(Piece::storedBytes).sum();
+      return pieces.stream()
+          .flatMap(piece -> piece.blocks().stream())
+          .mapToLong(block -> block.header().storedBytes())
+          .sum();
     }
   }
 
@@ -184,14 +178,6 @@ sealed interface Message {
 
     void writeTo(WireWriter out) {
       span.writeTo(out).list(blocks, (to, block) -> block.writeTo(to));
-    }
-
-    int maxBytes() {
-      return blocks.stream().mapToInt(StoredBlock::maxBytesInFile).sum();
-    }
-
-    long storedBytes() {
-      return blocks.stream().mapToLong(block -> block.header().storedBytes()).sum();
     }
   }
 }

@@ -13,6 +13,11 @@ public record Range(long from, long until) {
   /** Positions have the same bounds as times, since those of an archive are times. */
   public static final Range ALL = new Range(Micros.BEGINNING, Micros.NEVER);
 
+  /** Just that position. */
+  public static Range at(long position) {
+    return new Range(position, position + 1);
+  }
+
   public static Range read(WireReader in) {
     Range range = new Range(Micros.read(in), Micros.read(in));
     if (range.isEmpty()) {

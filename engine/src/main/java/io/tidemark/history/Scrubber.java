@@ -75,11 +75,12 @@ final class Scrubber {
           break;
         }
         long position = unread.get().until() - 1;
-        HistoryFile file = reader.file(position);
         Entry entry = reader.entry(position);
         reached = entry.span().start().position();
         bytes += Math.max(MIN_BLOCK_BYTES, entry.bytes());
-        if (!file.isSound(entry) || position == file.range().until() - 1 && !file.hasSoundIndex()) {
+        boolean endsFile = position == reader.fileRange(position).until() - 1;
+        if (!reader.isSound(position)
+            || (endsFile && !reader.damagedIndexes(Range.at(position)).isEmpty())) {
           catalog.damage(entry.span().range(), "The scrubber found it.");
         }
       }

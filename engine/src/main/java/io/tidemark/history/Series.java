@@ -198,12 +198,12 @@ final class Series {
   }
 
   private void mend() throws IOException {
-    Optional<Range> range = catalog.mend();
-    if (range.isPresent()) {
+    Ranges damaged = catalog.damaged();
+    if (catalog.mend()) {
       LOG.warn(
-          "The file of {} {} was damaged or missing. What was not sound is fetched again.",
+          "A file of {} was damaged or missing at the positions {}. What it lost is fetched again.",
           catalog.id().folder(),
-          range.get());
+          damaged);
       context.host().counters().add(catalog.id().kind().repairs, 1);
     }
   }

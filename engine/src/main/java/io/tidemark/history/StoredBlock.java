@@ -66,13 +66,9 @@ record StoredBlock(BlockHeader header, ByteBuffer stored) {
     return out.raw(stored.array(), stored.arrayOffset(), stored.remaining());
   }
 
-  int maxBytesInFile() {
-    return BlockHeader.MAX_FRAME_BYTES + header.storedBytes();
-  }
-
   /** Returns this block, or throws {@link MalformedException} if its bytes are damaged. */
   StoredBlock checked() {
-    if (checksum(stored) != header.checksum()) {
+    if (stored.remaining() != header.storedBytes() || checksum(stored) != header.checksum()) {
       throw new MalformedException("A block's checksum is wrong.");
     }
     return this;

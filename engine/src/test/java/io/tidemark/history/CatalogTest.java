@@ -356,6 +356,14 @@ class CatalogTest {
   }
 
   @Test
+  void aReaderBesideARunningNodeFollowsTheOpenFileWhenThatIsClosed() throws IOException {
+    appendEntries(lane, 10);
+    Catalog auditor = Catalog.open(disk, LANE);
+    appendEntries(lane, 25);
+    assertEntriesAreRight(auditor);
+  }
+
+  @Test
   void aSeekFindsTheLastBoundaryBeforeATime() throws IOException {
     appendEntries(lane, 47);
     lane.skipTo(boundary(60));

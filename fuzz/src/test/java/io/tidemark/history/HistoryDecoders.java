@@ -102,7 +102,13 @@ public final class HistoryDecoders implements FuzzTarget {
         bytes[0] = MESSAGE;
         seeds.add(bytes);
       }
-      seeds.add(catalog.fileAt(0).index().writeTo(new WireWriter().int8(INDEX)).toBytes());
+      seeds.add(
+          catalog
+              .outlineAt(0, false)
+              .orElseThrow()
+              .index()
+              .writeTo(new WireWriter().int8(INDEX))
+              .toBytes());
       catalog.skipTo(Boundary.ofTime(2 * END));
       seeds.add(catalog.coverage().writeTo(new WireWriter().int8(COVERAGE)).toBytes());
     }
