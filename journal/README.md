@@ -34,6 +34,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [slow-start.md](slow-start.md) | How do nodes that return or join get their work back without delaying finals? |
 | [planned-restarts.md](planned-restarts.md) | What does SIGTERM cost, and why? |
 | [journal-format.md](journal-format.md) | How did lanes first lie on disk, and how is a torn tail told from damage? |
+| [one-history.md](one-history.md) | How do lanes and archives share one file format, copier, policy and scrubber? |
 | [chunks.md](chunks.md) | Why is each entry of a lane written twice, and what does that cost? |
 | [copying-history.md](copying-history.md) | How does a new holder vote at once, and get a lane's past afterwards? |
 | [lost-history.md](lost-history.md) | How does `--gone` know what it would lose, and what becomes of history that no disk has? |

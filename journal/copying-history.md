@@ -1,5 +1,7 @@
 # Copying history
 
+The files and the copier described here were later [replaced](one-history.md). Skipping, and asking who has what, stay.
+
 **Problem.** A lane's leader streamed an emptied follower the whole log before that follower could vote. So the time for
 which a lane had no copy to spare grew with its history, and a spare node could not have stood in for an absent one within
 seconds. Damaged entries were fetched by a second mechanism, `Repair`, which asked only the lane's fixed holders, and only

@@ -51,14 +51,17 @@ On a busy machine with 32 cores, so the times are rough.
 Half of a lane's cost is the hash, and saving the copies made no difference to it that we could measure. A thousand empty entries, whose frontiers jitter by a
 millisecond, take 7.0 bytes each as differences and 2.3 deflated. So blocks of tiny records are deflated, which also shows that a codec needs no other change.
 
-The tests cut the power at every write of a short life, refuse every call once, and damage every third byte of every file. We broke the package in 43 ways by hand. Four of those
-passed at first, which showed one test that could not fail and two that were missing. In a run with real threads, 219,000 reads beside a writer that
-closed 1,541 files and deleted old ones met no wrong or missing block.
+The tests cut the power at every write of a short life, refuse every call once, and damage every third byte of every file. We broke the package in 44 ways by hand. Four of those
+passed at first, which showed one test that could not fail and two that were missing. In a run with real threads, 253,000 reads beside a writer that
+closed 1,770 files and deleted old ones met no wrong or missing block.
 
 ## Wrong guesses
 
-- We expected about 1,900 lines, and the package has LINES_HISTORY. The copier, its policy and its messages are a third of that. The rest is what makes a file safe
-  against crashes, full disks, damage and concurrent readers, which the plan's estimate had left out. LINES_TOTAL
+- We expected about 1,900 lines, and the package has about 4,450. The copier, its policy and its messages are a third of that. The rest is what makes a file safe
+  against crashes, full disks, damage and concurrent readers, which the plan's estimate had left out. The code that it replaced, with what is left of the lanes' store and the archives,
+  went from 9,250 lines to about as many. We gained one mechanism, and not a smaller engine.
 - The first release deleted a series up to its end at the time of the job. But a former holder can still append, when its last entries turn out to be committed, so the job now
   deletes only what the policy judged.
+- While shortening the reader we made it trust the name of the open file. An audit beside a running node then called that file missing once the node had closed it.
+  Only the run with real threads showed it, and it now has a test.
 - A chore that failed for lack of room also skipped the tidying that would have freed some.
