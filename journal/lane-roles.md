@@ -21,5 +21,5 @@ Two differences are intended, and no seed meets them:
 - A follower whose incarnation is fenced forgets its deadline for a takeover. It gets a later one when it is admitted again.
 - A leader ignores entries that claim to be of its own term. No other node can lead in that term, so only a malformed message has them.
 
-The split itself added 136 lines, in constructors, imports and comments. Removing nulls, constants, two interfaces with one implementation and some methods that only passed
+The split itself added 136 lines, in constructors, imports and comments. Removing nulls, constants, three interfaces with one implementation and some methods that only passed
 calls on took away slightly more.

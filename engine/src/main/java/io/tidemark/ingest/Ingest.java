@@ -14,7 +14,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Lane;
-import io.tidemark.lane.Lanes;
+import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
@@ -54,7 +54,7 @@ public final class Ingest {
 
   private final Host host;
   private final Clock clock;
-  private final Lanes lanes;
+  private final FencedLanes lanes;
   private final Lane home;
   private final BooleanSupplier ownersOverloaded;
   private final Holds holds;
@@ -70,7 +70,7 @@ public final class Ingest {
   public Ingest(
       Host host,
       Clock clock,
-      Lanes lanes,
+      FencedLanes lanes,
       EventActivity activity,
       BooleanSupplier ownersOverloaded) {
     this.host = host;

@@ -2,7 +2,7 @@ package io.tidemark.node;
 
 import io.tidemark.host.Timing;
 import io.tidemark.ingest.Ingest;
-import io.tidemark.lane.Lanes;
+import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.route.FeedRouting;
 import io.tidemark.time.Loop;
 
@@ -37,13 +37,13 @@ public final class GracefulShutdown {
 
   private final Loop loop;
   private final Ingest ingest;
-  private final Lanes lanes;
+  private final FencedLanes lanes;
   private final QueryTransport queries;
   private final Runnable done;
   private boolean lingering;
 
   private GracefulShutdown(
-      Loop loop, Ingest ingest, Lanes lanes, QueryTransport queries, Runnable done) {
+      Loop loop, Ingest ingest, FencedLanes lanes, QueryTransport queries, Runnable done) {
     this.loop = loop;
     this.ingest = ingest;
     this.lanes = lanes;
@@ -54,7 +54,7 @@ public final class GracefulShutdown {
   static void run(
       Loop loop,
       Ingest ingest,
-      Lanes lanes,
+      FencedLanes lanes,
       FeedRouting routing,
       QueryTransport queries,
       Runnable done) {

@@ -9,7 +9,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.Lane;
-import io.tidemark.lane.Lanes;
+import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.membership.LostHistory;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
@@ -48,7 +48,7 @@ final class MemberChangeDriver {
 
   private final Host host;
   private final FailureDetector failureDetector;
-  private final Lanes lanes;
+  private final FencedLanes lanes;
   private final LostHistory lostHistory;
   private final BooleanSupplier whole;
   private final BiConsumer<MemberChange, Consumer<ChangeOutcome>> proposer;
@@ -65,7 +65,7 @@ final class MemberChangeDriver {
   MemberChangeDriver(
       Host host,
       FailureDetector failureDetector,
-      Lanes lanes,
+      FencedLanes lanes,
       LostHistory lostHistory,
       BooleanSupplier whole,
       BiConsumer<MemberChange, Consumer<ChangeOutcome>> proposer) {

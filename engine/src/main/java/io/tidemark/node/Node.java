@@ -30,7 +30,6 @@ import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Frontier;
 import io.tidemark.lane.Lane;
-import io.tidemark.lane.Lanes;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
@@ -77,7 +76,7 @@ public final class Node implements NodeService {
   private final ClusterProgress progress;
   private final History history;
   private final LaneStore store;
-  private final Lanes lanes;
+  private final FencedLanes lanes;
   private final Ingest ingest;
   private final FeedRouting routing;
   private final Owner owner;
@@ -361,7 +360,7 @@ public final class Node implements NodeService {
     return gossip.failureDetector();
   }
 
-  public Lanes lanes() {
+  public FencedLanes lanes() {
     return lanes;
   }
 

@@ -60,7 +60,7 @@ public interface NodeService {
   void considerGone(
       Set<Integer> nodes, DiskLoss.Declaration word, boolean repeated, Consumer<DiskLoss> done);
 
-  /** The act alone, with no survey: as {@link io.tidemark.lane.Lanes#declareGone}. */
+  /** The act alone, with no survey: as {@link io.tidemark.lane.FencedLanes#declareGone}. */
   List<String> declareGone(Set<Integer> nodes, boolean acceptLoss);
 
   /**

@@ -3,6 +3,7 @@ package io.tidemark.owner;
 import io.tidemark.history.Range;
 import io.tidemark.history.Throttle;
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.state.ShardContext;
@@ -19,8 +20,8 @@ import java.util.function.IntFunction;
  * of which writes segments into one gap of its partition's archive.
  */
 final class Recomputation extends ShardGroup {
-  private static final long MIN_LEAD_MICROS = 2 * Micros.SECOND;
-  private static final long MAX_LEAD_MICROS = 40 * Micros.SECOND;
+  private static final long MIN_LEAD_MICROS = 2 * Timing.REFRESH_MICROS;
+  private static final long MAX_LEAD_MICROS = 20 * MIN_LEAD_MICROS;
 
   private final InfluenceBounds influence;
   private final Throttle throttle;

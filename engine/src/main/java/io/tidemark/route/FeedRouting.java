@@ -9,7 +9,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.EventActivity;
-import io.tidemark.lane.Lanes;
+import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.membership.ChangeLog;
 import io.tidemark.route.stream.StreamMultiplexer;
 import io.tidemark.route.stream.StreamRequest;
@@ -58,7 +58,7 @@ public final class FeedRouting implements Feeds.Opener {
   public FeedRouting(
       Host host,
       Clock clock,
-      Lanes lanes,
+      FencedLanes lanes,
       ClusterProgress progress,
       FailureDetector failureDetector,
       EventActivity activity,

@@ -54,7 +54,7 @@ final class LaneFixture {
   /** How many appends have been answered with false. */
   int unconfirmed;
 
-  private final Lanes[] lanes;
+  private final FencedLanes[] lanes;
   private final long[][] checked;
   private final List<Map<Long, byte[]>> history = new ArrayList<>();
   private final List<Set<Long>> confirmed = new ArrayList<>();
@@ -67,7 +67,7 @@ final class LaneFixture {
 
   LaneFixture(long seed, int nodes, Map<String, String> settings) {
     world = new World(seed, Cluster.standard(nodes, Settings.of(settings)));
-    lanes = new Lanes[nodes];
+    lanes = new FencedLanes[nodes];
     checked = new long[nodes][nodes];
     for (int lane = 0; lane < nodes; lane++) {
       history.add(new TreeMap<>());
@@ -102,7 +102,7 @@ final class LaneFixture {
     return lanes[node].get(lane);
   }
 
-  Lanes lanes(int node) {
+  FencedLanes lanes(int node) {
     return lanes[node];
   }
 
@@ -180,7 +180,7 @@ final class LaneFixture {
 
   private NodeProgram.Receiver open(Host host) throws IOException {
     JournalFixture store = JournalFixture.open(host, SEGMENT_BYTES);
-    Lanes opened =
+    FencedLanes opened =
         new FencedLanes(
             host,
             store.journal(),

@@ -16,7 +16,6 @@ import io.tidemark.host.MessageTopic;
 import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Frontier;
-import io.tidemark.lane.Lanes;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.JournalFixture;
@@ -63,7 +62,7 @@ final class RouteFixture {
               new SlowStart(
                   host, gossip.failureDetector(), () -> sinks[host.self()].stuckAt == Micros.NEVER);
           JournalFixture store = JournalFixture.open(host, Journal.SEGMENT_BYTES);
-          Lanes lanes =
+          FencedLanes lanes =
               new FencedLanes(
                   host,
                   store.journal(),

@@ -12,7 +12,6 @@ import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
-import io.tidemark.lane.Lanes;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.testkit.world.NodeProgram;
@@ -61,7 +60,7 @@ class NeedlessTakeoverTest {
   }
 
   private NodeProgram.Receiver open(Host host, long appendPeriodMicros) throws IOException {
-    Lanes lanes =
+    FencedLanes lanes =
         new FencedLanes(
             host,
             Journal.open(host, History.open(host), Journal.SEGMENT_BYTES),

@@ -6,7 +6,6 @@ import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.Lane;
-import io.tidemark.lane.Lanes;
 import io.tidemark.lane.store.LaneStore;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
@@ -22,9 +21,10 @@ import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A node's lane copies. All of it runs on the node's loop. */
-public final class FencedLanes implements Lanes {
+public final class FencedLanes {
   private final Host host;
   private final LaneStore store;
   private final FencedLane.Shared shared;
@@ -64,7 +64,7 @@ public final class FencedLanes implements Lanes {
     host.loop().every(Timing.TICK_MICROS, this::tick);
   }
 
-  @Override
+  /** The lanes that need this node: those in which it votes, or ought to. They come and go. */
   public List<Lane> all() {
     return byNumber.values().stream()
         .filter(lane -> !lane.isAheadOfLayout() && !isAbandoned(lane.id()) && lane.isHeld())
@@ -72,18 +72,18 @@ public final class FencedLanes implements Lanes {
         .toList();
   }
 
-  @Override
-  public Lane get(int lane) {
+  /** The copy of that lane, or null if this node has never had to do with it. */
+  public @Nullable Lane get(int lane) {
     return byNumber.get(lane);
   }
 
-  @Override
+  /** Calls the listener with every copy that is open now, and each that is opened later. */
   public void onOpen(Consumer<Lane> listener) {
     openListeners.add(listener);
     byNumber.values().forEach(listener);
   }
 
-  @Override
+  /** Takes a message of topic {@code LANE} or {@code LANE_TAIL}. */
   public void receive(MessageTopic topic, int from, WireReader message) {
     if (store.isStalled()) {
       // Whatever it took would pile up in memory. Being deaf, it stops leading, and counts as away.
@@ -127,23 +127,28 @@ public final class FencedLanes implements Lanes {
     }
   }
 
-  @Override
+  /** Takes the hint that a node has probably died, so that its lanes are taken over at once. */
   public void connectionLost(int peer) {
     byNumber.values().forEach(lane -> lane.connectionLost(peer));
   }
 
-  /** A replica's disk counts too: this node's events would use up its reserve. */
-  @Override
+  /**
+   * True while there is too little room to take in events. Frontiers go on in what is left. A
+   * replica's disk counts too: this node's events would use up its reserve.
+   */
   public boolean diskFull() {
     return store.diskFull() || replicaDiskFull;
   }
 
-  @Override
+  /** The entries that this node should have and does not, in words; empty if there are none. */
   public List<String> missingHistory() {
     return store.missingHistory();
   }
 
-  @Override
+  /**
+   * Says so, in words, until this node has learnt and saved who holds every lane. It does that
+   * after each start, and is not whole before.
+   */
   public Optional<String> missingMemberships() {
     int[] unlearnt = shared.directory().unlearnt().toArray();
     if (unlearnt.length > 0) {
@@ -158,24 +163,30 @@ public final class FencedLanes implements Lanes {
         : Optional.of("It has not yet saved who holds each lane.");
   }
 
-  @Override
+  /** What keeps lanes from going on after an operator has accepted a loss, in words. */
   public List<String> blockersToForcing() {
     return byNumber.values().stream()
         .flatMap(lane -> lane.forcedChange.blocker().stream())
         .toList();
   }
 
-  @Override
+  /** True while too much waits in memory for this node's own disk, even if others have saved it. */
   public boolean diskBackedUp() {
     return store.isBackedUp();
   }
 
-  @Override
+  /** Frees, when it suits, entries whose reach and frontier are both before {@code timeMicros}. */
   public void removeBefore(long timeMicros) {
     store.removeBefore(timeMicros);
   }
 
-  @Override
+  /**
+   * Takes an operator's word that those nodes' disks are lost, for the lanes that this node holds.
+   * It may be repeated. A node that is running and is heard is judged by the disk that it has now.
+   *
+   * @return the names of the lanes that have lost a majority. If there are any and the loss is not
+   *     accepted, nothing has changed
+   */
   public List<String> declareGone(Set<Integer> nodes, boolean acceptLoss) {
     List<String> atRisk = atRiskWithout(nodes);
     if (atRisk.isEmpty() || acceptLoss) {
@@ -184,7 +195,7 @@ public final class FencedLanes implements Lanes {
     return atRisk;
   }
 
-  @Override
+  /** What {@link #declareGone} would return. It declares nothing. */
   public List<String> atRiskWithout(Set<Integer> nodes) {
     Layout layout = host.layout();
     for (int lane = 0; lane < layout.cluster().size(); lane++) {
@@ -198,14 +209,17 @@ public final class FencedLanes implements Lanes {
         .toList();
   }
 
-  @Override
+  /**
+   * Messages that name the newest incarnations of a node that are known here. A process of that
+   * node which gets them stops if it has been replaced, and goes on if it has not.
+   */
   public List<byte[]> incarnationNotices(int node) {
     return byNumber.values().stream()
         .flatMap(lane -> lane.incarnationNotice(node).stream())
         .toList();
   }
 
-  @Override
+  /** Passes on every lane that this node leads. Calls back when others lead, or after 3 s. */
   public void handOver(Runnable done) {
     stopping = true;
     List.copyOf(byNumber.values()).forEach(FencedLane::prepareToStop);

@@ -4,6 +4,7 @@ import io.tidemark.history.NodeConditions;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.UnavailableEntries;
+import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.wire.WireReader;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -20,7 +21,7 @@ public interface LaneStore {
   /** Whether the folder has data that was set aside because it could not be read. */
   boolean hasSetAsideData();
 
-  /** As {@link Lanes#missingHistory}. */
+  /** As {@link FencedLanes#missingHistory}. */
   List<String> missingHistory();
 
   /**
@@ -50,10 +51,10 @@ public interface LaneStore {
   /** Takes a message of topic {@code LANE_TAIL}. */
   void receive(int from, WireReader message);
 
-  /** As {@link Lanes#diskFull}. */
+  /** As {@link FencedLanes#diskFull}. */
   boolean diskFull();
 
-  /** As {@link Lanes#diskBackedUp}. */
+  /** As {@link FencedLanes#diskBackedUp}. */
   boolean isBackedUp();
 
   /**
@@ -61,6 +62,6 @@ public interface LaneStore {
    */
   boolean isStalled();
 
-  /** As {@link Lanes#removeBefore}. */
+  /** As {@link FencedLanes#removeBefore}. */
   void removeBefore(long timeMicros);
 }

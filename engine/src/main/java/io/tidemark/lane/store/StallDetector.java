@@ -1,6 +1,7 @@
 package io.tidemark.lane.store;
 
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,10 +12,10 @@ import org.slf4j.LoggerFactory;
  */
 final class StallDetector {
   private static final Logger LOG = LoggerFactory.getLogger(StallDetector.class);
-  private static final long MIN_LIMIT_MICROS = 5 * Micros.SECOND;
+  private static final long MIN_LIMIT_MICROS = Timing.EXPIRY_MICROS;
 
   /** Of a longer gap between two checks, only this much counts: the process itself stood still. */
-  private static final long MAX_STEP_MICROS = Micros.SECOND;
+  private static final long MAX_STEP_MICROS = Timing.REFRESH_MICROS;
 
   private final Host host;
   private long checkedAtMicros;

@@ -1,12 +1,13 @@
 package io.tidemark.owner.archive;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 
 /** How far in time one event can affect another, under a cluster's settings. */
 public record InfluenceBounds(Settings settings) {
   /** Readers may be this far behind what the other owners have stored, and find no gap. */
-  private static final long READERS_LAG_MICROS = 5 * Micros.SECOND;
+  private static final long READERS_LAG_MICROS = Timing.EXPIRY_MICROS;
 
   public long window() {
     return settings.windowMicros();

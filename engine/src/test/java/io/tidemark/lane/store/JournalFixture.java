@@ -4,7 +4,7 @@ import io.tidemark.history.History;
 import io.tidemark.history.NodeConditions;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
-import io.tidemark.lane.Lanes;
+import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
@@ -63,7 +63,7 @@ public record JournalFixture(Journal journal, History history) {
     }
   }
 
-  public void receive(Lanes lanes, MessageTopic topic, int from, WireReader in) {
+  public void receive(FencedLanes lanes, MessageTopic topic, int from, WireReader in) {
     if (topic == MessageTopic.HISTORY) {
       history.receive(from, in);
     } else {

@@ -6,7 +6,7 @@ import io.tidemark.event.Event;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
-import io.tidemark.lane.Lanes;
+import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
@@ -48,7 +48,7 @@ public final class ReplicationChecker {
   }
 
   /** Follows what a node that has just started commits from now on. */
-  public void watch(Host host, Lanes lanes) {
+  public void watch(Host host, FencedLanes lanes) {
     lanes.onOpen(
         lane -> {
           HolderReader follower =
@@ -76,7 +76,7 @@ public final class ReplicationChecker {
   }
 
   /** Reads a node's copies from end to end, and calls back if it lives to show all of them. */
-  public void inspect(Host host, Lanes lanes, Runnable whole) {
+  public void inspect(Host host, FencedLanes lanes, Runnable whole) {
     // A stand-in need not have a lane's old entries, and may be relieved at any time.
     List<Lane> held =
         IntStream.of(world.layout().lanesHeldBy(host.self())).mapToObj(lanes::get).toList();

@@ -12,7 +12,7 @@ import io.tidemark.host.Counters;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.lane.Lane;
-import io.tidemark.lane.Lanes;
+import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.UnusableFolderException;
 import io.tidemark.node.Node;
 import io.tidemark.node.NodeService;
@@ -339,7 +339,7 @@ public final class SimulatedCluster {
   /** Calls back once the node's present process has caught up and shown all its log copies. */
   public void whenWhole(int node, Runnable whole) {
     Host host = world.machine(node).host();
-    Lanes lanes = nodes.get(node).lanes();
+    FencedLanes lanes = nodes.get(node).lanes();
     host.loop()
         .schedule(
             LOOK_AGAIN_MICROS,
@@ -357,7 +357,7 @@ public final class SimulatedCluster {
    * A stand-in whose disk was emptied does not itself know which lanes count on it. The lane of a
    * node that was removed while it was joining has saved nothing, and counts on nobody.
    */
-  private boolean votesWhereItShould(int node, Lanes lanes) {
+  private boolean votesWhereItShould(int node, FencedLanes lanes) {
     return IntStream.range(0, world.layout().cluster().size())
         .filter(
             lane -> world.layout().holders(lane).length > 0 || !replication.events(lane).isEmpty())
