@@ -75,7 +75,7 @@
               <goal>copy-dependencies</goal>
             </goals>
             <configuration>
-              <includeArtifactIds>tidemark-client,tidemark-protocol,hash4j</includeArtifactIds>
+              <includeScope>runtime</includeScope>
               <outputDirectory>${project.build.directory}/plugin/tidemark</outputDirectory>
             </configuration>
           </execution>

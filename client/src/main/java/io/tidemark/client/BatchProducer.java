@@ -6,7 +6,7 @@ import java.util.concurrent.Semaphore;
 
 /** Starts each batch's {@link BatchDelivery}, and bounds the bytes that have not settled. */
 final class BatchProducer {
-  private final SelectorLoop loop;
+  private final ClientLoop loop;
   private final ClusterMetadata nodes;
   private final InFlightLimiter limiter;
   private final NodeSelector nodeSelector;
@@ -15,7 +15,7 @@ final class BatchProducer {
   private final Semaphore room;
   private volatile boolean draining;
 
-  BatchProducer(SelectorLoop loop, ClusterMetadata nodes, ClientConfig config) {
+  BatchProducer(ClientLoop loop, ClusterMetadata nodes, ClientConfig config) {
     this.loop = loop;
     this.nodes = nodes;
     this.limiter = new InFlightLimiter(nodes.layout().nodes(MemberState.ACTIVE), loop);
@@ -70,7 +70,7 @@ final class BatchProducer {
     loop.execute(() -> limiter.join(new BatchDelivery(this, node, run, count, listener)));
   }
 
-  SelectorLoop loop() {
+  ClientLoop loop() {
     return loop;
   }
 

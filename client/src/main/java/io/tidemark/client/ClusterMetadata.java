@@ -29,7 +29,7 @@ final class ClusterMetadata {
   /** What a seed has told us. */
   record Bootstrap(String address, Welcome welcome, ClusterDirectory directory) {}
 
-  private final SelectorLoop loop;
+  private final ClientLoop loop;
   private final ClientConfig config;
   private final Bootstrap seed;
   private final int region;
@@ -42,7 +42,7 @@ final class ClusterMetadata {
   private int newestAnnounced;
   private int nextToIntroduce;
 
-  ClusterMetadata(SelectorLoop loop, ClientConfig config, Bootstrap seed) {
+  ClusterMetadata(ClientLoop loop, ClientConfig config, Bootstrap seed) {
     this.loop = loop;
     this.config = config;
     this.seed = seed;
@@ -64,7 +64,7 @@ final class ClusterMetadata {
 
   /** Asks the node at {@code address} about its cluster. Call it on the loop. */
   static CompletableFuture<Bootstrap> introduce(
-      SelectorLoop loop, ClientConfig config, String address) {
+      ClientLoop loop, ClientConfig config, String address) {
     NodeConnection seed = new NodeConnection(loop, config, address, 0, welcome -> true);
     return seed.call(Frame.DESCRIBE, new WireWriter(), ClusterDirectory::read)
         .thenCombine(

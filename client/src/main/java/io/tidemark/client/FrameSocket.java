@@ -1,176 +1,180 @@
 package io.tidemark.client;
 
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslHandler;
 import io.tidemark.binary.Frame;
-import io.tidemark.wire.MalformedException;
-import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.StandardSocketOptions;
 import java.net.URI;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.SelectionKey;
-import java.nio.channels.SocketChannel;
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Deque;
-import java.util.Iterator;
+import java.security.NoSuchAlgorithmException;
 import java.util.Objects;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
 
-/** A socket that takes bytes, and gives whole frames. */
-final class FrameSocket {
-  private static final int BUFFERS_PER_WRITE = 16;
+/** A socket to one node, plain or through TLS, that takes bytes and gives whole frames. */
+final class FrameSocket extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final int MAX_UNSENT_BYTES = 2 * Frame.MAX_REQUEST_BYTES;
 
-  private final SelectorLoop loop;
+  private final ClientLoop loop;
+  private final Runnable onConnected;
   private final Consumer<byte[]> onFrame;
   private final Consumer<String> onBroken;
-  private final Deque<ByteBuffer> unsent = new ArrayDeque<>();
-  private final ByteBuffer length =
-      ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-  private ByteBuffer frame;
-  private long unsentBytes;
-  private boolean flushDue;
-  private SocketChannel channel;
-  private SelectionKey key;
-  private ByteTransport transport;
+  private @Nullable Channel channel;
   private boolean closed;
 
-  FrameSocket(SelectorLoop loop, Consumer<byte[]> onFrame, Consumer<String> onBroken) {
+  /** Writing may begin at {@code onConnected}. {@code onBroken} runs in a turn of its own. */
+  FrameSocket(
+      ClientLoop loop, Runnable onConnected, Consumer<byte[]> onFrame, Consumer<String> onBroken) {
     this.loop = loop;
+    this.onConnected = onConnected;
     this.onFrame = onFrame;
     this.onBroken = onBroken;
   }
 
-  void connect(String address, SSLContext tls) {
+  /** An {@code https} address uses {@code tls}, or the JVM's own context if that is null. */
+  void connect(String address, @Nullable SSLContext tls) {
     try {
       URI uri = URI.create(address.contains("://") ? address : "http://" + address);
       var target = new InetSocketAddress(uri.getHost(), uri.getPort());
-      channel = SocketChannel.open();
-      channel.configureBlocking(false);
-      channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
-      channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
-      transport =
-          uri.getScheme().equals("https")
-              ? new TlsTransport(channel, tls, uri)
-              : new ByteTransport.Plain(channel);
-      key =
-          loop.register(
-              channel,
-              channel.connect(target) ? SelectionKey.OP_WRITE : SelectionKey.OP_CONNECT,
-              this::onReady);
-    } catch (IOException e) {
-      loop.execute(() -> fail(e.toString()));
+      if (target.isUnresolved()) {
+        throw new IllegalArgumentException(uri.getHost());
+      }
+      channel =
+          new Bootstrap()
+              .group(loop.eventLoop())
+              .channel(NioSocketChannel.class)
+              .option(ChannelOption.TCP_NODELAY, true)
+              .option(ChannelOption.SO_KEEPALIVE, true)
+              .option(
+                  ChannelOption.WRITE_BUFFER_WATER_MARK,
+                  new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES))
+              .handler(pipeline(uri, tls))
+              .connect(target)
+              .addListener(
+                  connecting -> {
+                    if (!connecting.isSuccess()) {
+                      fail(describe(connecting.cause()));
+                    }
+                  })
+              .channel();
     } catch (IllegalArgumentException e) {
-      loop.execute(() -> fail("Not a known host and a port, such as http://127.0.0.1:7400"));
+      fail("Not a known host and a port, such as http://127.0.0.1:7400");
     }
+  }
+
+  /** Whether so much waits to be sent that no more should be written. */
+  boolean isFull() {
+    return channel != null && channel.isActive() && !channel.isWritable();
   }
 
   /** All that is written in one turn of the loop leaves together. */
   void write(byte[] bytes) {
-    unsent.add(ByteBuffer.wrap(bytes));
-    unsentBytes += bytes.length;
-    if (!flushDue) {
-      flushDue = true;
-      loop.execute(this::flush);
+    if (channel != null && !closed) {
+      channel.writeAndFlush(Unpooled.wrappedBuffer(bytes), channel.voidPromise());
     }
-  }
-
-  long unsentBytes() {
-    return unsentBytes;
   }
 
   void close() {
     closed = true;
-    unsent.clear();
-    try {
-      if (channel != null) {
-        channel.close();
-      }
-    } catch (IOException ignored) {
-      // The socket is released all the same.
+    if (channel != null) {
+      channel.close();
     }
   }
 
-  private void onReady() {
-    try {
-      if (!closed && channel.finishConnect()) {
-        if (key.isReadable()) {
-          read();
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    // A connection on loopback may be made before connect() has returned its channel.
+    channel = context.channel();
+    onConnected.run();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    if (!closed) {
+      ClientLoop.runSafely(() -> onFrame.accept(ByteBufUtil.getBytes(frame)));
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    fail("The node closed the connection");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    fail(describe(cause));
+  }
+
+  private ChannelInitializer<Channel> pipeline(URI address, @Nullable SSLContext tls) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel opened) throws NoSuchAlgorithmException {
+        if (address.getScheme().equals("https")) {
+          opened
+              .pipeline()
+              .addLast(tlsHandler(address, tls != null ? tls : SSLContext.getDefault()));
         }
-        flush();
+        opened
+            .pipeline()
+            .addLast(
+                new FlushConsolidationHandler(
+                    FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES,
+                    /* consolidateWhenNoReadInProgress= */ true),
+                new LengthFieldBasedFrameDecoder(
+                    ByteOrder.LITTLE_ENDIAN,
+                    Integer.BYTES + Frame.MAX_REPLY_BYTES,
+                    /* lengthFieldOffset= */ 0,
+                    /* lengthFieldLength= */ Integer.BYTES,
+                    /* lengthAdjustment= */ 0,
+                    /* initialBytesToStrip= */ Integer.BYTES,
+                    /* failFast= */ true),
+                FrameSocket.this);
       }
-    } catch (IOException | MalformedException e) {
-      fail(Objects.requireNonNullElse(e.getMessage(), e.toString()));
-    }
+    };
   }
 
-  private void flush() {
-    flushDue = false;
-    if (closed || key == null || !channel.isConnected()) {
-      return;
-    }
-    try {
-      boolean room;
-      ByteBuffer[] some;
-      do {
-        some = oldestUnsent();
-        room = transport.write(some);
-        while (!unsent.isEmpty() && !unsent.peek().hasRemaining()) {
-          unsentBytes -= unsent.remove().limit();
-        }
-      } while (room && !unsent.isEmpty() && !ByteTransport.hasRemaining(some));
-      key.interestOps(SelectionKey.OP_READ | (room ? 0 : SelectionKey.OP_WRITE));
-    } catch (IOException e) {
-      fail(Objects.requireNonNullElse(e.getMessage(), e.toString()));
-    }
+  /** The node's certificate must name the host that was dialled, as in HTTPS. */
+  private static SslHandler tlsHandler(URI address, SSLContext context) {
+    SSLEngine engine = context.createSSLEngine(address.getHost(), address.getPort());
+    engine.setUseClientMode(true);
+    SSLParameters parameters = engine.getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    engine.setSSLParameters(parameters);
+    return new SslHandler(engine);
   }
 
-  private ByteBuffer[] oldestUnsent() {
-    ByteBuffer[] some = new ByteBuffer[Math.min(unsent.size(), BUFFERS_PER_WRITE)];
-    Iterator<ByteBuffer> each = unsent.iterator();
-    Arrays.setAll(some, index -> each.next());
-    return some;
-  }
-
-  private void read() throws IOException {
-    ByteBuffer in = loop.scratch();
-    boolean open = transport.read(in);
-    for (in.flip(); in.hasRemaining() && !closed; ) {
-      if (frame == null && fill(length, in)) {
-        frame = allocate(length.getInt(0));
-        length.clear();
-      }
-      if (frame != null && fill(frame, in)) {
-        byte[] whole = frame.array();
-        frame = null;
-        onFrame.accept(whole);
-      }
+  private static String describe(Throwable failure) {
+    if (failure instanceof TooLongFrameException) {
+      return "The reply is not Tidemark's. Check the port, and http or https";
     }
-    if (!open) {
-      fail("The node closed the connection");
+    Throwable cause = failure.getCause();
+    if (cause != null && failure instanceof DecoderException) {
+      return describe(cause);
     }
-  }
-
-  private static ByteBuffer allocate(int length) {
-    if (length < 0 || length > Frame.MAX_REPLY_BYTES) {
-      throw new MalformedException(
-          "The reply is not Tidemark's. Check the port, and http or https");
-    }
-    return ByteBuffer.allocate(length);
-  }
-
-  /** Returns whether {@code to} is full. */
-  private static boolean fill(ByteBuffer to, ByteBuffer from) {
-    int count = Math.min(to.remaining(), from.remaining());
-    from.get(to.array(), to.position(), count);
-    return !to.position(to.position() + count).hasRemaining();
+    return Objects.requireNonNullElse(failure.getMessage(), failure.toString());
   }
 
   private void fail(String why) {
     if (!closed) {
       close();
-      onBroken.accept(why);
+      loop.execute(() -> onBroken.accept(why));
     }
   }
 }

@@ -10,21 +10,21 @@ import io.tidemark.result.ResultBlock;
 record GuardedListener(Subscription.Listener listener) implements Subscription.Listener {
   @Override
   public void onFinal(ResultBlock block, int owner) {
-    SelectorLoop.runSafely(() -> listener.onFinal(block, owner));
+    ClientLoop.runSafely(() -> listener.onFinal(block, owner));
   }
 
   @Override
   public void onProvisional(ResultBlock block, int owner) {
-    SelectorLoop.runSafely(() -> listener.onProvisional(block, owner));
+    ClientLoop.runSafely(() -> listener.onProvisional(block, owner));
   }
 
   @Override
   public void onCompleteBefore(long window) {
-    SelectorLoop.runSafely(() -> listener.onCompleteBefore(window));
+    ClientLoop.runSafely(() -> listener.onCompleteBefore(window));
   }
 
   @Override
   public void onEnd(Answer why) {
-    SelectorLoop.runSafely(() -> listener.onEnd(why));
+    ClientLoop.runSafely(() -> listener.onEnd(why));
   }
 }

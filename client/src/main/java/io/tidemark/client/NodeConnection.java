@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One connection to one node: the greeting, then calls and their replies. It is never reopened. */
 final class NodeConnection {
@@ -24,8 +25,6 @@ final class NodeConnection {
   /** A node that owes a reply and says nothing for this long is taken as gone. */
   private static final long SILENCE_MICROS = 20 * Micros.SECOND;
 
-  private static final long MAX_UNSENT_BYTES = 2L * Frame.MAX_REQUEST_BYTES;
-
   private record Pending<T>(Function<WireReader, T> decoder, PendingCall<T> call) {
     Runnable decode(WireReader body) {
       T reply = decoder.apply(body);
@@ -33,8 +32,9 @@ final class NodeConnection {
     }
   }
 
-  private final SelectorLoop loop;
+  private final ClientLoop loop;
   private final String address;
+  private final @Nullable String token;
   private final Predicate<Welcome> isExpected;
   private final long delayMicros;
   private final FrameSocket socket;
@@ -50,13 +50,14 @@ final class NodeConnection {
 
   /** {@code delayMicros} is the simulated time that traffic takes each way. */
   NodeConnection(
-      SelectorLoop loop,
+      ClientLoop loop,
       ClientConfig config,
       String address,
       long delayMicros,
       Predicate<Welcome> isExpected) {
     this.loop = loop;
     this.address = address;
+    this.token = config.token;
     this.delayMicros = delayMicros;
     this.isExpected = isExpected;
     this.heardAtMicros = loop.nowMicros();
@@ -64,14 +65,10 @@ final class NodeConnection {
     this.socket =
         new FrameSocket(
             loop,
+            this::sayHello,
             frame -> travel(() -> onFrame(new WireReader(frame))),
             why -> travel(() -> close(why)));
     socket.connect(address, config.tls);
-    socket.write(ByteBuffer.allocate(Integer.BYTES).putInt(Frame.MAGIC).array());
-    write(
-        Frame.HELLO,
-        Frame.CONNECTION,
-        new WireWriter().varint(Frame.VERSION).optional(config.token).toBytes());
   }
 
   /** Completes when the node has greeted us, or can't be reached. */
@@ -100,7 +97,7 @@ final class NodeConnection {
   /** Returns a way to withdraw the call. It is told of its end only in a later turn. */
   <T> Cancellable call(
       Frame type, byte[] body, Function<WireReader, T> decoder, PendingCall<T> call) {
-    if (closed || socket.unsentBytes() > MAX_UNSENT_BYTES) {
+    if (closed || socket.isFull()) {
       return loop.schedule(0, () -> call.onLost(false, address + " is not taking requests."));
     }
     if (pending.isEmpty() && isOpen()) {
@@ -164,6 +161,14 @@ final class NodeConnection {
     } else {
       untilWelcome.add(() -> send(type, id, body));
     }
+  }
+
+  private void sayHello() {
+    socket.write(ByteBuffer.allocate(Integer.BYTES).putInt(Frame.MAGIC).array());
+    write(
+        Frame.HELLO,
+        Frame.CONNECTION,
+        new WireWriter().varint(Frame.VERSION).optional(token).toBytes());
   }
 
   private void write(Frame type, long id, byte[] body) {

@@ -10,10 +10,10 @@ import java.util.function.Supplier;
  * and from elsewhere a moment later.
  */
 public final class ResultStream implements AutoCloseable {
-  private final SelectorLoop loop;
+  private final ClientLoop loop;
   private Subscription subscription;
 
-  ResultStream(SelectorLoop loop, Supplier<Subscription> starter) {
+  ResultStream(ClientLoop loop, Supplier<Subscription> starter) {
     this.loop = loop;
     loop.execute(() -> subscription = starter.get());
   }

@@ -41,7 +41,7 @@ import java.util.stream.Stream;
  */
 public final class TidemarkClient implements AutoCloseable {
 
-  private final SelectorLoop loop;
+  private final ClientLoop loop;
   private final ClusterMetadata nodes;
   private final BatchProducer producer;
 
@@ -51,7 +51,7 @@ public final class TidemarkClient implements AutoCloseable {
   private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
-  private TidemarkClient(SelectorLoop loop, ClientConfig config, ClusterMetadata.Bootstrap seed) {
+  private TidemarkClient(ClientLoop loop, ClientConfig config, ClusterMetadata.Bootstrap seed) {
     this.loop = loop;
     this.nodes = new ClusterMetadata(loop, config, seed);
     this.producer = new BatchProducer(loop, nodes, config);
@@ -62,7 +62,7 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** Learns the cluster from the first seed that answers. */
   public static TidemarkClient connect(ClientConfig config) throws IOException {
-    SelectorLoop loop = SelectorLoop.start();
+    ClientLoop loop = new ClientLoop();
     try {
       return new TidemarkClient(loop, config, firstIntroduction(loop, config));
     } catch (IOException | RuntimeException e) {
@@ -71,7 +71,7 @@ public final class TidemarkClient implements AutoCloseable {
     }
   }
 
-  private static ClusterMetadata.Bootstrap firstIntroduction(SelectorLoop loop, ClientConfig config)
+  private static ClusterMetadata.Bootstrap firstIntroduction(ClientLoop loop, ClientConfig config)
       throws IOException {
     List<String> failures = new ArrayList<>();
     for (String seed : config.seeds) {

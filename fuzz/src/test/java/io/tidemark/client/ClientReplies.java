@@ -26,7 +26,7 @@ public final class ClientReplies implements FuzzTarget {
       List.of(ClusterDirectory::read, ReceiptCodec::read, AnswerCodec::read);
   private static final Logger CLIENT_LOG = Logger.getLogger(TidemarkClient.class.getName());
 
-  private final SelectorLoop loop;
+  private final ClientLoop loop = new ClientLoop();
   private final ServerSocket node;
 
   public ClientReplies() {
@@ -36,7 +36,6 @@ public final class ClientReplies implements FuzzTarget {
           return false;
         });
     try {
-      loop = SelectorLoop.start();
       node = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
