@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -45,7 +46,7 @@ public final class Main implements Callable<Integer> {
   @ArgGroup(
       exclusive = false,
       heading = "%nTo run one part against a cluster that is already running:%n")
-  private PartOptions part;
+  private @Nullable PartOptions part;
 
   @Parameters(
       arity = "0..1",
@@ -57,13 +58,13 @@ public final class Main implements Callable<Integer> {
       names = "--nodes",
       paramLabel = "N",
       description = "How many nodes. Default: the workload's.")
-  private Integer nodes;
+  private @Nullable Integer nodes;
 
   @Option(
       names = "--per-process",
       paramLabel = "K",
       description = "Nodes to a process. Default: 1, or 25 if there are over 48.")
-  private Integer perProcess;
+  private @Nullable Integer perProcess;
 
   @Option(names = "--wan", description = "Delays traffic between regions, the clients' too.")
   private boolean wan;
@@ -78,13 +79,13 @@ public final class Main implements Callable<Integer> {
       names = "--dir",
       paramLabel = "D",
       description = "Where the run makes its own folder. Default: the system's temporary folder.")
-  private Path dir;
+  private @Nullable Path dir;
 
   @Option(
       names = "--port",
       paramLabel = "P",
       description = "The first of 2N ports. Default: free ones.")
-  private Integer port;
+  private @Nullable Integer port;
 
   @Option(names = "--keep-data", description = "Leaves the data and logs, for an audit.")
   private boolean keepData;
@@ -94,7 +95,7 @@ public final class Main implements Callable<Integer> {
       usageHelp = true,
       scope = ScopeType.INHERIT,
       description = "Shows this help.")
-  private boolean help;
+  boolean help;
 
   public static void main(String[] args) {
     System.exit(commandLine().execute(args));

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -30,7 +31,7 @@ final class MergeCommand implements Callable<Integer> {
       names = "--windows",
       paramLabel = "FILE",
       description = "Also writes every window's time to final, as CSV.")
-  private Path windows;
+  private @Nullable Path windows;
 
   @Override
   public Integer call() throws IOException {

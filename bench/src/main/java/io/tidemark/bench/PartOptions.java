@@ -1,5 +1,7 @@
 package io.tidemark.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.bench.load.LoadPart;
 import io.tidemark.bench.load.RegionClients;
 import io.tidemark.bench.parts.PartRun;
@@ -77,7 +79,8 @@ final class PartOptions {
         ? new RegionClients.Endpoint(file, null, null)
         : new RegionClients.Endpoint(
             file,
-            new Credentials(cluster.toAbsolutePath().getParent()).token(Permission.ADMINISTER),
+            new Credentials(requireNonNull(cluster.toAbsolutePath().getParent()))
+                .token(Permission.ADMINISTER),
             Credentials.trusting(file.security().authority()));
   }
 }

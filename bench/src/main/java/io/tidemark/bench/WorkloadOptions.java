@@ -7,6 +7,7 @@ import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The flags that scale a workload. */
@@ -17,26 +18,26 @@ final class WorkloadOptions {
       names = "--rate",
       paramLabel = "R",
       description = "Scales the workload so that its highest rate is R events/s.")
-  private Double rate;
+  private @Nullable Double rate;
 
   @Option(
       names = "--seconds",
       paramLabel = "S",
       description = "How long new events are sent, warm-up included.")
-  private Double seconds;
+  private @Nullable Double seconds;
 
   @Option(names = "--seed", description = "Draws other events, clocks and victims.")
-  private Long seed;
+  private @Nullable Long seed;
 
   @Option(
       names = "--linger-ms",
       paramLabel = "MS",
       description =
           "How long producers gather a batch. Default: 3, rising to 8 at 400 nodes, times the pace.")
-  private Integer lingerMs;
+  private @Nullable Integer lingerMs;
 
   /** {@code nodes} may be null. */
-  Workload read(Path file, Integer nodes) throws IOException {
+  Workload read(Path file, @Nullable Integer nodes) throws IOException {
     return WorkloadFile.parse(text(file), new Workload.Flags(nodes, rate, seconds, seed));
   }
 

@@ -56,7 +56,7 @@ public final class Main {
       usageHelp = true,
       scope = ScopeType.INHERIT,
       description = "Shows this help.")
-  private boolean help;
+  boolean help;
 
   public static void main(String[] args) {
     System.exit(commandLine().execute(args));

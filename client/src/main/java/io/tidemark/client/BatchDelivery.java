@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one batch, and what is left of it again, until each of its events has an outcome. */
 final class BatchDelivery implements InFlightLimiter.Waiter {
@@ -34,14 +35,14 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
   private final BatchListener listener;
   private final long deadlineMicros;
   private final List<Attempt> open = new ArrayList<>(2);
-  private Attempt newest;
+  private @Nullable Attempt newest;
   private Cancellable timer = Cancellable.NOTHING;
   private String trouble = "No receipt came in time.";
   private boolean inLine;
   private boolean settled;
 
   /** Made only if the first attempt does not settle everything. */
-  private BatchOutcomes outcomes;
+  private @Nullable BatchOutcomes outcomes;
 
   BatchDelivery(BatchProducer producer, int wanted, byte[] run, int count, BatchListener listener) {
     this.producer = producer;
@@ -68,7 +69,7 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
   @Override
   public void onTurn() {
     inLine = false;
-    if (settled || outcomes != null && !outcomes.wantsResend()) {
+    if (settled || (outcomes != null && !outcomes.wantsResend())) {
       return;
     }
     Optional<NodeSelector.Choice> choice =
@@ -82,9 +83,9 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
   public void onTooLate(Receipt.Refused why) {
     inLine = false;
     if (!settled && outcomes().wantsResend()) {
-      outcomes.record(outcomes.toResend(), new Receipts(why, Map.of()));
+      outcomes().record(outcomes().toResend(), new Receipts(why, Map.of()));
       if (open.isEmpty()) {
-        settle(outcomes.outcome(trouble));
+        settle(outcomes().outcome(trouble));
       }
     }
   }
@@ -121,7 +122,7 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
   }
 
   private void wake() {
-    if (open.contains(newest)) {
+    if (newest != null && open.contains(newest)) {
       recordRefusal(newest, unavailable("No receipt came in time."));
     }
     if (loop.nowMicros() >= deadlineMicros) {
@@ -151,7 +152,7 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
   /**
    * {@code receipts} is null if there are none; {@code left} is whether the node may have read it.
    */
-  private void onEnd(Attempt attempt, Receipts receipts, boolean left) {
+  private void onEnd(Attempt attempt, @Nullable Receipts receipts, boolean left) {
     open.remove(attempt);
     boolean conclusive = receipts != null && isConclusive(receipts);
     if (!conclusive) {
@@ -172,7 +173,7 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
     }
     if (settled) {
       tellIfDone();
-    } else if (conclusive && outcomes == null) {
+    } else if (receipts != null && conclusive && outcomes == null) {
       settle(receipts);
     } else {
       if (left) {
@@ -187,8 +188,8 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
       if (ended == newest) {
         wakeIn(newest.sentAtMicros + BETWEEN_TRIES_MICROS - loop.nowMicros());
       }
-    } else if (open.isEmpty() || outcomes.isCertain()) {
-      settle(outcomes.outcome(trouble));
+    } else if (open.isEmpty() || outcomes().isCertain()) {
+      settle(outcomes().outcome(trouble));
     }
   }
 
@@ -220,11 +221,11 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
 
   private final class Attempt implements PendingCall<Receipts> {
     private final NodeSelector.Choice choice;
-    private final int[] positions;
+    private final int @Nullable [] positions;
     private final int bytes;
     private final long sentAtMicros = loop.nowMicros();
 
-    Attempt(NodeSelector.Choice choice, int[] positions, int bytes) {
+    Attempt(NodeSelector.Choice choice, int @Nullable [] positions, int bytes) {
       this.bytes = bytes;
       this.choice = choice;
       this.positions = positions;

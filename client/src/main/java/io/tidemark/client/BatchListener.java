@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.event.Receipts;
+import org.jspecify.annotations.Nullable;
 
 /** Follows one batch. It is called on the client's thread, and must neither block nor throw. */
 public interface BatchListener {
@@ -16,7 +17,7 @@ public interface BatchListener {
    * @param positions where in the batch the attempt's events are; null if it carried them all
    * @param receipts by position in the attempt; null if they will never come
    */
-  default void onAttempt(int node, int[] positions, Receipts receipts) {}
+  default void onAttempt(int node, int @Nullable [] positions, @Nullable Receipts receipts) {}
 
   /** Last of all, when the batch has settled and every attempt has ended. */
   default void onDone() {}

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What is known of each event of a batch, from all its attempts together. */
 final class BatchOutcomes {
@@ -28,17 +29,18 @@ final class BatchOutcomes {
   /** Whether a receipt leaves nothing to gain from another try. */
   static boolean isConclusive(Receipt receipt) {
     return receipt instanceof Receipt.Saved
-        || receipt instanceof Receipt.Refused refused && !refused.refusal().tryAnotherNode();
+        || (receipt instanceof Receipt.Refused refused && !refused.refusal().tryAnotherNode());
   }
 
   /** Takes an attempt's end, in the terms of {@link BatchListener#onAttempt}. */
-  void record(int[] positions, Receipts receipts) {
+  void record(int @Nullable [] positions, @Nullable Receipts receipts) {
     for (int i = 0; i < (positions == null ? count : positions.length); i++) {
       int position = positions == null ? i : positions[i];
       Receipt receipt = receipts == null ? null : receipts.get(i);
       if (receipt == null || receipt instanceof Receipt.Unknown) {
         doubtful.set(position);
-      } else if (wanted.get(position) || receipt instanceof Receipt.Saved && !isCertain(position)) {
+      } else if (wanted.get(position)
+          || (receipt instanceof Receipt.Saved && !isCertain(position))) {
         known[position] = receipt;
         wanted.set(position, !isConclusive(receipt));
       }
@@ -50,7 +52,7 @@ final class BatchOutcomes {
   }
 
   /** The events to send again; null for all. */
-  int[] toResend() {
+  int @Nullable [] toResend() {
     return wanted.cardinality() == count ? null : wanted.stream().toArray();
   }
 
@@ -62,9 +64,9 @@ final class BatchOutcomes {
   /** Saved, or so wrong in itself that every node refuses every copy. */
   private boolean isCertain(int position) {
     return known[position] instanceof Receipt.Saved
-        || known[position] instanceof Receipt.Refused refused
+        || (known[position] instanceof Receipt.Refused refused
             && (refused.refusal() == Refusal.MALFORMED
-                || refused.refusal() == Refusal.TOO_UNCERTAIN);
+                || refused.refusal() == Refusal.TOO_UNCERTAIN));
   }
 
   /** {@code trouble} is why the last attempt without receipts failed. */

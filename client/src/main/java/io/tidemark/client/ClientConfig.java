@@ -12,13 +12,14 @@ import java.time.Duration;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 
 /** How a {@link TidemarkClient} finds its cluster, and how it behaves. Read once, on connecting. */
 public final class ClientConfig {
   final List<String> seeds;
-  String region;
-  String token;
-  SSLContext tls;
+  @Nullable String region;
+  @Nullable String token;
+  @Nullable SSLContext tls;
   boolean simulateDistance;
   int maxBytesInFlight = 64 << 20;
   Duration linger = Duration.ofMillis(2);
@@ -38,13 +39,13 @@ public final class ClientConfig {
     return this;
   }
 
-  public ClientConfig token(String token) {
+  public ClientConfig token(@Nullable String token) {
     this.token = token;
     return this;
   }
 
   /** For {@code https} addresses. By default, the JVM's own. */
-  public ClientConfig tls(SSLContext context) {
+  public ClientConfig tls(@Nullable SSLContext context) {
     tls = context;
     return this;
   }

@@ -32,7 +32,7 @@ final class EventAccumulator {
     if (!fits(event.id())
         || !fits(event.key())
         || event.kind() == null
-        || event.device() != null && !fits(event.device())) {
+        || (event.device() != null && !fits(event.device()))) {
       return refuse(
           Refusal.MALFORMED,
           "An event needs a kind, and an id and a key of 1 to "

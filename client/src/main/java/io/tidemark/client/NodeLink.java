@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The way to one node: a connection that is opened when it is needed, and again when it breaks. */
 final class NodeLink {
@@ -10,7 +11,7 @@ final class NodeLink {
 
   private final Loop loop;
   private final Supplier<NodeConnection> opener;
-  private NodeConnection connection;
+  private @Nullable NodeConnection connection;
   private long openedAtMicros;
   private boolean reopened;
 
@@ -22,7 +23,7 @@ final class NodeLink {
   /** A closed one, if the last try to connect has only just failed. */
   NodeConnection connection() {
     if (connection == null
-        || connection.isClosed() && loop.nowMicros() >= openedAtMicros + RECONNECT_PAUSE_MICROS) {
+        || (connection.isClosed() && loop.nowMicros() >= openedAtMicros + RECONNECT_PAUSE_MICROS)) {
       reopened = connection != null;
       openedAtMicros = loop.nowMicros();
       connection = opener.get();

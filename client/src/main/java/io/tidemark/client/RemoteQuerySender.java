@@ -41,7 +41,7 @@ final class RemoteQuerySender implements QuerySender {
 
   private static final class Asked implements PendingCall<Answer>, Cancellable {
     private Consumer<Answer> reply;
-    private Cancellable call;
+    private Cancellable call = Cancellable.NOTHING;
 
     Asked(Consumer<Answer> reply) {
       this.reply = reply;

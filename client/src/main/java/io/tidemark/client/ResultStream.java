@@ -11,34 +11,36 @@ import java.util.function.Supplier;
  */
 public final class ResultStream implements AutoCloseable {
   private final ClientLoop loop;
-  private Subscription subscription;
+
+  /** Complete before any later task runs on the loop. */
+  private final CompletableFuture<Subscription> subscription;
 
   ResultStream(ClientLoop loop, Supplier<Subscription> starter) {
     this.loop = loop;
-    loop.execute(() -> subscription = starter.get());
+    this.subscription = CompletableFuture.supplyAsync(starter, loop::execute);
   }
 
   /** A paused stream asks for nothing, and loses nothing. */
   public void pause() {
-    onLoop(() -> subscription.pause());
+    onLoop(() -> subscription.join().pause());
   }
 
   public void resume() {
-    onLoop(() -> subscription.resume());
+    onLoop(() -> subscription.join().resume());
   }
 
   /** Where a later subscription can go on. Already complete when the listener calls it. */
   public CompletableFuture<Position> position() {
-    return CompletableFuture.supplyAsync(() -> subscription.position(), this::onLoop);
+    return CompletableFuture.supplyAsync(() -> subscription.join().position(), this::onLoop);
   }
 
   @Override
   public void close() {
-    onLoop(() -> subscription.cancel());
+    onLoop(() -> subscription.join().cancel());
   }
 
   private void onLoop(Runnable task) {
-    if (loop.isCurrent() && subscription != null) {
+    if (loop.isCurrent() && subscription.isDone()) {
       task.run();
     } else {
       loop.execute(task);

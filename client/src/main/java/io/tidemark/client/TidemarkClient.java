@@ -32,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends events to a Tidemark cluster and reads its results, going round nodes that fail.
@@ -81,7 +82,7 @@ public final class TidemarkClient implements AutoCloseable {
             .join()
             .join();
       } catch (CompletionException e) {
-        failures.add(e.getCause().getMessage());
+        failures.add(Objects.requireNonNullElse(e.getCause(), e).getMessage());
       }
     }
     throw new IOException("No Tidemark node let this client in. " + String.join(" ", failures));
@@ -175,7 +176,7 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** A page of a key's pairs. {@code cursor} is null, or the {@code next} of the page before. */
   public CompletableFuture<Answer.PairPage> pairs(
-      String key, long window, Grade grade, String cursor, int limit) {
+      String key, long window, Grade grade, @Nullable String cursor, int limit) {
     return ask(
             new Query.Pairs(layout().partitionOf(key), key, window, grade, null, cursor, limit),
             Duration.ZERO)
@@ -184,7 +185,7 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** The copy of an event that counts. {@code sent} may be null; it finds older events. */
   public CompletableFuture<Optional<Answer.Found>> findEvent(
-      String key, Kind kind, String id, Long sent, Duration wait) {
+      String key, Kind kind, String id, @Nullable Long sent, Duration wait) {
     return ask(new Query.FindEvent(layout().partitionOf(key), key, kind, id, sent), wait)
         .thenApply(
             answer ->
@@ -253,6 +254,7 @@ public final class TidemarkClient implements AutoCloseable {
         });
   }
 
+  @SuppressWarnings("CollectionUndefinedEquality") // Futures are compared by identity.
   private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> call) {
     CompletableFuture<T> future =
         CompletableFuture.supplyAsync(call, loop::execute).thenCompose(started -> started);

@@ -10,7 +10,6 @@ import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.common.config.ConfigDef.Range;
-import org.apache.kafka.common.config.ConfigDef.Type;
 import org.apache.kafka.common.config.ConfigDef.ValidString;
 import org.apache.kafka.connect.errors.ConnectException;
 
@@ -35,31 +34,31 @@ final class ConnectorOptions extends AbstractConfig {
       common()
           .define(
               HOLD_MS,
-              Type.LONG,
+              ConfigDef.Type.LONG,
               0,
               Range.atLeast(0),
               Importance.MEDIUM,
               "For records with their own stamps: how late, or out of order, they may be. Every final waits this long. 0 places no hold.")
           .define(
               IGNORE,
-              Type.LIST,
+              ConfigDef.Type.LIST,
               "",
               Importance.MEDIUM,
               "Fields to leave out. Any other that an event does not have makes the record malformed.");
 
   static final ConfigDef SOURCE =
       common()
-          .define(TOPIC, Type.STRING, Importance.HIGH, "The topic that gets the finals.")
+          .define(TOPIC, ConfigDef.Type.STRING, Importance.HIGH, "The topic that gets the finals.")
           .define(
               FROM,
-              Type.LONG,
+              ConfigDef.Type.LONG,
               0,
               Range.atLeast(0),
               Importance.MEDIUM,
               "The first window, in microseconds since the Unix epoch. 0 starts with the oldest that is kept.")
           .define(
               FINAL,
-              Type.STRING,
+              ConfigDef.Type.STRING,
               "pairs",
               ValidString.in("pairs", "totals"),
               Importance.MEDIUM,
@@ -73,19 +72,24 @@ final class ConnectorOptions extends AbstractConfig {
     return new ConfigDef()
         .define(
             NODES,
-            Type.LIST,
+            ConfigDef.Type.LIST,
             Importance.HIGH,
             "Addresses of a few nodes, such as http://127.0.0.1:7400.")
         .define(
             REGION,
-            Type.STRING,
+            ConfigDef.Type.STRING,
             null,
             Importance.MEDIUM,
             "The worker's region. By default, that of the first node that answers.")
-        .define(TOKEN, Type.PASSWORD, null, Importance.MEDIUM, "A token, if the cluster has them.")
+        .define(
+            TOKEN,
+            ConfigDef.Type.PASSWORD,
+            null,
+            Importance.MEDIUM,
+            "A token, if the cluster has them.")
         .define(
             AUTHORITY,
-            Type.STRING,
+            ConfigDef.Type.STRING,
             null,
             Importance.MEDIUM,
             "A PEM file with the authority that signed the nodes' certificates.");

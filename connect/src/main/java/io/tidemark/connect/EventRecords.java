@@ -14,6 +14,7 @@ import java.util.Map;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a record as an event. Nothing comes from the moment of delivery, so a record that is
@@ -31,11 +32,11 @@ final class EventRecords {
       throw malformed("An authorization needs an 'amount', and a signal has none.");
     }
     String id = text(value, "id");
-    String key = text(value, "key");
+
     Stamp stamp = stamp(number(value, "earliest"), number(value, "latest"));
     return new Event(
         id != null ? id : idFromPlace(record),
-        key == null && record.key() instanceof String recordKey ? recordKey : key,
+        key(record, text(value, "key")),
         kind,
         amount == null ? 0 : amount,
         text(value, "device"),
@@ -63,6 +64,16 @@ final class EventRecords {
     return members;
   }
 
+  private static String key(SinkRecord record, @Nullable String member) {
+    if (member != null) {
+      return member;
+    }
+    if (record.key() instanceof String recordKey) {
+      return recordKey;
+    }
+    throw malformed("An event needs a 'key', or a record whose own key is a string.");
+  }
+
   private static String idFromPlace(SinkRecord record) {
     return Long.toHexString(KeyHash.hash(record.originalTopic()))
         + "-"
@@ -71,7 +82,7 @@ final class EventRecords {
         + record.originalKafkaOffset();
   }
 
-  private static long sent(SinkRecord record, Long sent, Stamp stamp) {
+  private static long sent(SinkRecord record, @Nullable Long sent, @Nullable Stamp stamp) {
     if (sent != null) {
       return sent;
     }
@@ -84,7 +95,7 @@ final class EventRecords {
     return record.timestamp() * Micros.MILLI;
   }
 
-  private static Kind kind(String name, Settings settings) {
+  private static Kind kind(@Nullable String name, Settings settings) {
     return Arrays.stream(Kind.values())
         .filter(kind -> settings.nameOf(kind).equals(name))
         .findFirst()
@@ -98,7 +109,7 @@ final class EventRecords {
                         + "."));
   }
 
-  private static Stamp stamp(Long earliest, Long latest) {
+  private static @Nullable Stamp stamp(@Nullable Long earliest, @Nullable Long latest) {
     if (earliest == null && latest == null) {
       return null;
     }
@@ -108,7 +119,7 @@ final class EventRecords {
     return new Stamp(earliest, latest);
   }
 
-  private static String text(Map<Object, Object> value, String name) {
+  private static @Nullable String text(Map<Object, Object> value, String name) {
     Object field = value.get(name);
     if (field != null && !(field instanceof String)) {
       throw malformed("'" + name + "' must be a string.");
@@ -116,7 +127,7 @@ final class EventRecords {
     return (String) field;
   }
 
-  private static Long number(Map<Object, Object> value, String name) {
+  private static @Nullable Long number(Map<Object, Object> value, String name) {
     Object field = value.get(name);
     if (field instanceof Long
         || field instanceof Integer

@@ -1,5 +1,7 @@
 package io.tidemark.connect;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
@@ -20,6 +22,7 @@ import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTask;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sink's task. {@link #put} returns only when each record is saved or has been handed to the
@@ -38,7 +41,7 @@ public final class EventsTask extends SinkTask {
   private StreamProgress<TopicPartition> progress;
 
   /** Null unless records bring their own stamps. */
-  private MovingHold hold;
+  private @Nullable MovingHold hold;
 
   @Override
   public void start(Map<String, String> values) {
@@ -53,7 +56,10 @@ public final class EventsTask extends SinkTask {
               + " needs a token with the right to hold, such as tokens/hold.token.");
     }
     progress = new StreamProgress<>(slack);
-    hold = slack == 0 ? null : new MovingHold(client, values.get(ConnectorOptions.TASK));
+    hold =
+        slack == 0
+            ? null
+            : new MovingHold(client, requireNonNull(values.get(ConnectorOptions.TASK)));
     context.timeout(CALL_AGAIN_MS);
   }
 
@@ -106,7 +112,7 @@ public final class EventsTask extends SinkTask {
     Event event = item.event();
     progress.settled(
         new TopicPartition(record.originalTopic(), record.originalKafkaPartition()),
-        event.stamp() != null ? event.stamp().earliest() : event.sent());
+        event.stamp() != null ? event.stamp().earliest() : requireNonNull(event.sent()));
   }
 
   private CompletableFuture<Receipt> send(Event event) {
@@ -142,7 +148,7 @@ public final class EventsTask extends SinkTask {
                 return new Receipt.Unknown(unavailable.detail());
               }
               return answer instanceof Answer.Found found
-                  ? new Receipt.Saved(found.event().stamp())
+                  ? new Receipt.Saved(found.event().savedStamp())
                   : late;
             });
   }

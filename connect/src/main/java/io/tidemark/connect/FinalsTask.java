@@ -1,5 +1,7 @@
 package io.tidemark.connect;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.query.Answer;
 import io.tidemark.result.Result;
@@ -13,6 +15,7 @@ import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
+import org.jspecify.annotations.Nullable;
 
 /** The source's task. Its offset is the window and key of the last final that was written. */
 public final class FinalsTask extends SourceTask {
@@ -38,15 +41,15 @@ public final class FinalsTask extends SourceTask {
     lastWindow = options.getLong(ConnectorOptions.FROM);
     Map<String, Object> offset = context.offsetStorageReader().offset(STREAM);
     if (offset != null) {
-      lastWindow = ((Number) offset.get("window")).longValue();
-      lastKey = (String) offset.get("key");
+      lastWindow = ((Number) requireNonNull(offset.get("window"))).longValue();
+      lastKey = (String) requireNonNull(offset.get("key"));
     }
     client = options.connect();
     windows = WindowReader.subscribe(client, stage, lastWindow);
   }
 
   @Override
-  public List<SourceRecord> poll() throws InterruptedException {
+  public @Nullable List<SourceRecord> poll() throws InterruptedException {
     if (!unwritten.hasNext()) {
       checkForEnd();
       unwritten = windows.next().iterator();

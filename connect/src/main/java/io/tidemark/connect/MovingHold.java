@@ -70,7 +70,7 @@ final class MovingHold {
         onFailure(not.why().detail(), nowMicros);
       }
     } catch (CompletionException e) {
-      onFailure(e.getCause().toString(), nowMicros);
+      onFailure(String.valueOf(e.getCause()), nowMicros);
     }
   }
 

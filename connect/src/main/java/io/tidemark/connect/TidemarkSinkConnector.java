@@ -10,7 +10,7 @@ import org.apache.kafka.connect.sink.SinkConnector;
 
 /** Sends a topic's records to Tidemark as events. */
 public final class TidemarkSinkConnector extends SinkConnector {
-  private Map<String, String> values;
+  private Map<String, String> values = Map.of();
 
   @Override
   public void start(Map<String, String> values) {

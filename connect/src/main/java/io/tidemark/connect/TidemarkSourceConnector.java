@@ -9,7 +9,7 @@ import org.apache.kafka.connect.source.SourceConnector;
 
 /** Writes Tidemark's finals to a topic, in order of window and then key. */
 public final class TidemarkSourceConnector extends SourceConnector {
-  private Map<String, String> values;
+  private Map<String, String> values = Map.of();
 
   @Override
   public void start(Map<String, String> values) {

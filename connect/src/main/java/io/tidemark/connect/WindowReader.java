@@ -19,6 +19,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A subscription that another thread reads a window at a time. It pauses while that one lags. */
 final class WindowReader implements Subscription.Listener {
@@ -27,7 +28,7 @@ final class WindowReader implements Subscription.Listener {
   private final NavigableMap<Long, List<ResultBlock>> partial = new TreeMap<>();
   private final BlockingQueue<List<ResultBlock>> whole = new LinkedBlockingQueue<>();
   private final CompletableFuture<ResultStream> stream = new CompletableFuture<>();
-  private volatile Answer end;
+  private volatile @Nullable Answer end;
 
   private WindowReader() {}
 
@@ -54,7 +55,7 @@ final class WindowReader implements Subscription.Listener {
   }
 
   /** Why no more windows will come, or null. */
-  Answer end() {
+  @Nullable Answer end() {
     return whole.isEmpty() ? end : null;
   }
 

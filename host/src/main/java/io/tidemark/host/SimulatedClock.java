@@ -2,6 +2,7 @@ package io.tidemark.host;
 
 import io.tidemark.time.Stamp;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Stands in for clock hardware: true time plus an error that can be made to lie. Thread-safe. */
 public final class SimulatedClock implements ClockSource {
@@ -15,7 +16,7 @@ public final class SimulatedClock implements ClockSource {
   private long jumpMicros;
   private long faultyPpm;
   private long faultySinceMicros;
-  private Long frozenAtMicros;
+  private @Nullable Long frozenAtMicros;
   private long declaredBoundMicros;
 
   /**

@@ -40,7 +40,7 @@ public final class ThresholdWaiters {
   /** Runs the tasks whose thresholds have been reached, the lowest first. */
   public void release() {
     if (hasWaiters()) {
-      for (Waiter due : List.copyOf(waiters.headSet(new Waiter(value(), added, null)))) {
+      for (Waiter due : List.copyOf(waiters.headSet(new Waiter(value(), added, () -> {})))) {
         if (waiters.remove(due)) {
           due.task().run();
         }

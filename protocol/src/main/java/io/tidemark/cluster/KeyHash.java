@@ -20,6 +20,6 @@ public final class KeyHash {
 
   /** Uses the hash's upper half, which leaves the lower half free for tables and shares. */
   public static int partition(long hash, int partitions) {
-    return (int) ((hash >>> 32) * partitions >>> 32);
+    return (int) (((hash >>> 32) * partitions) >>> 32);
   }
 }

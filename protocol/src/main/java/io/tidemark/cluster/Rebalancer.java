@@ -38,6 +38,7 @@ final class Rebalancer {
     holders = new ArrayList<>(Arrays.asList(before.holders()));
     rows = new ArrayList<>(Arrays.asList(before.rows()));
     owners = before.owners().clone();
+    count();
   }
 
   /** The change must be one that {@link ChangeRules} has no objection to. */
@@ -205,7 +206,7 @@ final class Rebalancer {
     for (int region = 0; region < ranks.length; region++) {
       for (int other = 0; other < ranks.length; other++) {
         boolean nearer = distanceMicros(home, other) < distanceMicros(home, region);
-        if (sharing[other] < sharing[region] || sharing[other] == sharing[region] && nearer) {
+        if (sharing[other] < sharing[region] || (sharing[other] == sharing[region] && nearer)) {
           ranks[region]++;
         }
       }
@@ -286,9 +287,9 @@ final class Rebalancer {
     int[] next = replaced(old, copy.place(), node);
     long gained = regionsOf(next) - regionsOf(old);
     return gained > 0
-        || gained == 0
+        || (gained == 0
             && partitionsOwned[sourceOf(copy)] > partitionsOwned[node] + 1
-            && farthestReader(next) <= farthestReader(old) * 5 / 4;
+            && farthestReader(next) <= farthestReader(old) * 5 / 4);
   }
 
   private int sourceOf(Copy copy) {

@@ -1,5 +1,7 @@
 package io.tidemark.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.event.Kind;
 import io.tidemark.time.Micros;
 import java.util.LinkedHashMap;
@@ -105,7 +107,7 @@ public record Settings(
             require(
                 all.replace(name, value) != null,
                 "'" + name + "' is unknown; the settings are " + all.keySet()));
-    require(all.get("match_device").matches("true|false"), "match_device must be true or false");
+    require(text(all, "match_device").matches("true|false"), "match_device must be true or false");
     return new Settings(
         durationMicros(all, "window"),
         durationMicros(all, "within"),
@@ -113,9 +115,9 @@ public record Settings(
         durationMicros(all, "horizon"),
         durationMicros(all, "grace"),
         number(all, "replicas"),
-        Boolean.parseBoolean(all.get("match_device")),
-        all.get("authorization_kind"),
-        all.get("signal_kind"),
+        Boolean.parseBoolean(text(all, "match_device")),
+        text(all, "authorization_kind"),
+        text(all, "signal_kind"),
         durationMicros(all, "keep"),
         (long) number(all, "memory_mb") << 20,
         number(all, "pace"),
@@ -123,7 +125,7 @@ public record Settings(
         durationMicros(all, "away_after"),
         (long) number(all, "copy_mb_per_s") << 20,
         durationMicros(all, "copy_delay"),
-        new ClockFaults(all.get("clock_faults")));
+        new ClockFaults(text(all, "clock_faults")));
   }
 
   public Map<String, String> toMap() {
@@ -184,17 +186,21 @@ public record Settings(
     return kind == Kind.SIGNAL ? signalKind : authorizationKind;
   }
 
+  private static String text(Map<String, String> all, String name) {
+    return requireNonNull(all.get(name), name);
+  }
+
   private static long durationMicros(Map<String, String> all, String name) {
     try {
-      return Micros.parse(all.get(name));
+      return Micros.parse(text(all, name));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("Bad setting " + name + ": " + e.getMessage(), e);
     }
   }
 
   private static int number(Map<String, String> all, String name) {
-    require(all.get(name).matches("\\d{1,9}"), name + " must be a whole number");
-    return Integer.parseInt(all.get(name));
+    require(text(all, name).matches("\\d{1,9}"), name + " must be a whole number");
+    return Integer.parseInt(text(all, name));
   }
 
   private static void require(boolean holds, String rule) {

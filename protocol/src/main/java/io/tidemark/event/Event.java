@@ -1,14 +1,23 @@
 package io.tidemark.event;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.time.Stamp;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One copy of an event. {@code device}, {@code sent} and {@code stamp} may be null; a saved copy
  * always has a stamp. A signal's amount is 0.
  */
 public record Event(
-    String id, String key, Kind kind, long amount, String device, Long sent, Stamp stamp) {
+    String id,
+    String key,
+    Kind kind,
+    long amount,
+    @Nullable String device,
+    @Nullable Long sent,
+    @Nullable Stamp stamp) {
   /** What an event may have, by the names that JSON, CSV and Kafka records use. */
   public static final List<String> MEMBERS =
       List.of("id", "key", "kind", "amount", "device", "sent", "earliest", "latest");
@@ -24,6 +33,11 @@ public record Event(
 
   public static Event signal(String id, String key) {
     return new Event(id, key, Kind.SIGNAL, 0, null, null, null);
+  }
+
+  /** The stamp of a saved copy. It throws if this copy has none. */
+  public Stamp savedStamp() {
+    return requireNonNull(stamp, "The event has no stamp.");
   }
 
   public Event withDevice(String device) {

@@ -3,6 +3,7 @@ package io.tidemark.event;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a run of events: the one format of producers' batches, lane entries and feeds.
@@ -53,7 +54,8 @@ public final class EventWriter {
   }
 
   /** Writes an event without a stamp, and makes no objects. {@code device} may be null. */
-  public void add(Kind kind, byte[] key, byte[] id, byte[] device, long amount, long sent) {
+  public void add(
+      Kind kind, byte[] key, byte[] id, byte @Nullable [] device, long amount, long sent) {
     int form = IdCodec.formOf(id, 0, id.length);
     head(
         form
@@ -97,7 +99,7 @@ public final class EventWriter {
 
   /** Copies a body, and any saved events behind it that share its stamp. They count as one. */
   public void addStretch(int flags, long earliest, long latest, byte[] bytes, int from, int to) {
-    head(flags & EventFlags.OF_BODY | EventFlags.STAMPED, earliest, latest, 0);
+    head((flags & EventFlags.OF_BODY) | EventFlags.STAMPED, earliest, latest, 0);
     out.raw(bytes, from, to - from);
   }
 

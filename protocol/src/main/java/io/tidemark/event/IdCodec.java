@@ -40,7 +40,7 @@ public final class IdCodec {
     boolean dashed = length == UUID_LENGTH && text[offset + 8] == '-';
     long dashes = dashed ? AFTER_DASH : 0;
     for (int at = offset; at < offset + length; at += 2, dashes >>>= 1) {
-      if ((dashes & 1) != 0 && text[at++] != '-' || pair(text, at) < 0) {
+      if (((dashes & 1) != 0 && text[at++] != '-') || pair(text, at) < 0) {
         return TEXT;
       }
     }

@@ -2,6 +2,7 @@ package io.tidemark.event;
 
 import io.tidemark.time.Stamp;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The receipts of one batch, told by exception so that a full batch costs a few bytes.
@@ -11,7 +12,7 @@ import java.util.Map;
  * @param ownClock the node's own interval when the batch arrived, before its peers narrowed it;
  *     null if it had none, or if these are not one node's receipts
  */
-public record Receipts(Receipt usual, Map<Integer, Receipt> exceptions, Stamp ownClock) {
+public record Receipts(Receipt usual, Map<Integer, Receipt> exceptions, @Nullable Stamp ownClock) {
   public Receipts(Receipt usual, Map<Integer, Receipt> exceptions) {
     this(usual, exceptions, null);
   }

@@ -6,6 +6,7 @@ import io.tidemark.result.PairCounts;
 import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an owner says to a {@link Query}. {@code owner} is the number of the node that computed it.
@@ -19,10 +20,10 @@ public sealed interface Answer {
   record OneResult(int owner, Result result) implements Answer {}
 
   /** {@code next} is null on the last page. */
-  record PairPage(boolean isFinal, List<Pair> pairs, String next) implements Answer {}
+  record PairPage(boolean isFinal, List<Pair> pairs, @Nullable String next) implements Answer {}
 
   /** The copy that counts. {@code pairs} is null for a signal. */
-  record Found(Event event, boolean isFinal, PairCounts pairs) implements Answer {}
+  record Found(Event event, boolean isFinal, @Nullable PairCounts pairs) implements Answer {}
 
   /** The owner has every event that was saved before it was asked, and this is not among them. */
   record NotFound() implements Answer {}

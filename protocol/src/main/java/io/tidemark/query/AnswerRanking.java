@@ -31,8 +31,8 @@ final class AnswerRanking {
     }
     boolean open =
         answer instanceof Answer.NotFound
-            || answer instanceof Answer.Found found && !found.isFinal()
-            || answer instanceof Answer.PairPage page && !page.isFinal();
+            || (answer instanceof Answer.Found found && !found.isFinal())
+            || (answer instanceof Answer.PairPage page && !page.isFinal());
     return open ? Stage.PROVISIONAL : Stage.FINAL;
   }
 

@@ -7,6 +7,7 @@ import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /** One partition's provisional results, for a {@link Subscription}. */
 final class ChangesPoller {
@@ -23,7 +24,7 @@ final class ChangesPoller {
   private int owner;
   private long token;
   private long askedAtMicros;
-  private Cancellable pending;
+  private @Nullable Cancellable pending;
 
   ChangesPoller(Subscription subscription, HedgedReads reads, FinalsPoller finals) {
     this.subscription = subscription;

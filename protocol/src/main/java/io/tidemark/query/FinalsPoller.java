@@ -6,6 +6,7 @@ import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /** One partition's finals, for a {@link Subscription}: each answer says what to ask for next. */
 final class FinalsPoller {
@@ -19,7 +20,7 @@ final class FinalsPoller {
   private final Deque<ResultBlock> undelivered = new ArrayDeque<>();
   private Query.Finals query;
   private int owner;
-  private Cancellable asking;
+  private @Nullable Cancellable asking;
   private long askedAtMicros;
 
   /** When a window's final usually arrives: on the loop's clock, less the window's end. */

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One query on its way round a partition's owners. See {@link HedgedReads#ask}. */
 final class HedgedRead implements Cancellable {
@@ -46,8 +47,8 @@ final class HedgedRead implements Cancellable {
   private long dueAtMicros;
   private int started;
   private int provisionalAnswers;
-  private Answer best;
-  private Answer.Removed removed;
+  private @Nullable Answer best;
+  private Answer.@Nullable Removed removed;
   private String trouble = "None answered in time.";
   private Cancellable hedge = Cancellable.NOTHING;
   private Cancellable end = Cancellable.NOTHING;

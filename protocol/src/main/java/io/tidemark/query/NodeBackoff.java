@@ -26,14 +26,13 @@ public final class NodeBackoff {
   }
 
   public void failed(int node) {
-    if (!contains(node)) {
+    Failure last = failures.get(node);
+    if (last == null || !contains(node)) {
       failures.put(node, new Failure(loop.nowMicros(), FIRST_BACKOFF_MICROS));
     } else if (!isResting(node)) {
       failures.put(
           node,
-          new Failure(
-              loop.nowMicros(),
-              Math.min(2 * failures.get(node).backoffMicros(), MAX_BACKOFF_MICROS)));
+          new Failure(loop.nowMicros(), Math.min(2 * last.backoffMicros(), MAX_BACKOFF_MICROS)));
     }
   }
 

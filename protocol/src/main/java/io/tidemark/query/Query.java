@@ -5,6 +5,7 @@ import io.tidemark.result.Grade;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
 import io.tidemark.time.Micros;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A question for one partition's owners. Every read is one of these, and a subscription is a chain
@@ -40,13 +41,14 @@ public sealed interface Query {
       String key,
       long window,
       Grade grade,
-      String authorization,
-      String cursor,
+      @Nullable String authorization,
+      @Nullable String cursor,
       int limit)
       implements Query {}
 
   /** Answered by {@link Answer.Found} or {@link Answer.NotFound}. {@code sent} may be null. */
-  record FindEvent(int partition, String key, Kind kind, String id, Long sent) implements Query {
+  record FindEvent(int partition, String key, Kind kind, String id, @Nullable Long sent)
+      implements Query {
     /** How long after the wait an owner may take to make sure that the event is absent. */
     public static final long CONFIRMATION_MICROS = 2 * Micros.SECOND;
   }

@@ -45,7 +45,7 @@ public final class KeyFilter {
 
   /** Shares cut across partitions: each has keys in all of them. */
   public static int shareOf(long keyHash, int shares) {
-    return (int) ((keyHash & 0xFFFFFFFFL) * shares >>> 32);
+    return (int) (((keyHash & 0xFFFFFFFFL) * shares) >>> 32);
   }
 
   public boolean accepts(byte[] key, int offset, int length) {
@@ -54,9 +54,9 @@ public final class KeyFilter {
 
   /** For a caller that already has the key's {@link KeyHash#hash}. */
   public boolean accepts(long hash, byte[] key, int offset, int length) {
-    return shares > 0 && shareOf(hash, shares) == share
-        || (bitFilter[bitFilterWord(hash)] >>> hash & 1) != 0
-            && keySet.contains(new String(key, offset, length, StandardCharsets.US_ASCII));
+    return (shares > 0 && shareOf(hash, shares) == share)
+        || ((bitFilter[bitFilterWord(hash)] >>> hash & 1) != 0
+            && keySet.contains(new String(key, offset, length, StandardCharsets.US_ASCII)));
   }
 
   public boolean isAll() {

@@ -39,7 +39,7 @@ public record ResultBlock(int partition, long window, Stage stage, boolean hasPa
 
   /** Roughly what it takes on the heap. */
   public long memoryBytes() {
-    return 64 + bytes.length;
+    return 64L + bytes.length;
   }
 
   public static long bytesOf(Collection<ResultBlock> blocks) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads what {@link WireWriter} wrote. It trusts no length, and fails by {@link
@@ -62,16 +63,17 @@ public final class WireReader {
    * A zigzag if {@code present} is 1, and nothing if it is 0. Whether an event has an amount, and
    * how long it is, follow no pattern, so the usual case does without a branch on either.
    */
+  @SuppressWarnings("ShortCircuitBoolean") // && would be a branch.
   public long zigzagIf(int present) {
     if (end - position >= Long.BYTES) {
       long word = LittleEndian.getLong(bytes, position) & -present;
       int lastBit = Long.numberOfTrailingZeros(~word & 0x8080808080808080L);
       long digits = word & (1L << lastBit) - 1 & 0x7F7F7F7F7F7F7F7FL;
-      if (lastBit < Long.SIZE & (digits | 0x7F) >>> lastBit - 7 != 0) {
+      if (lastBit < Long.SIZE & (digits | 0x7F) >>> (lastBit - 7) != 0) {
         position += (lastBit >>> 3) + present;
-        digits = digits & 0x007F007F007F007FL | (digits & 0x7F007F007F007F00L) >>> 1;
-        digits = digits & 0x00003FFF00003FFFL | (digits & 0x3FFF00003FFF0000L) >>> 2;
-        digits = digits & 0x000000000FFFFFFFL | (digits & 0x0FFFFFFF00000000L) >>> 4;
+        digits = (digits & 0x007F007F007F007FL) | (digits & 0x7F007F007F007F00L) >>> 1;
+        digits = (digits & 0x00003FFF00003FFFL) | (digits & 0x3FFF00003FFF0000L) >>> 2;
+        digits = (digits & 0x000000000FFFFFFFL) | (digits & 0x0FFFFFFF00000000L) >>> 4;
         return digits >>> 1 ^ -(digits & 1);
       }
     }
@@ -124,7 +126,7 @@ public final class WireReader {
   }
 
   /** A string, or null. */
-  public String optional() {
+  public @Nullable String optional() {
     return bool() ? string() : null;
   }
 

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Appends little-endian numbers, varints and strings to a growing array. */
 public final class WireWriter {
@@ -78,7 +79,7 @@ public final class WireWriter {
   }
 
   /** A string that may be null. */
-  public WireWriter optional(String value) {
+  public WireWriter optional(@Nullable String value) {
     return value == null ? bool(false) : bool(true).string(value);
   }
 

@@ -11,8 +11,8 @@ enum Absence {
   REGION;
 
   boolean stops(Cluster cluster, int victim, int node) {
-    return this == NODE && node == victim
-        || this == REGION && cluster.region(node) == cluster.region(victim);
+    return (this == NODE && node == victim)
+        || (this == REGION && cluster.region(node) == cluster.region(victim));
   }
 
   boolean takesEvents(Cluster cluster, int victim, int node) {

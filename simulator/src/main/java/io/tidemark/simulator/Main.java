@@ -1,5 +1,7 @@
 package io.tidemark.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cluster.Settings;
@@ -22,6 +24,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -111,7 +114,7 @@ public final class Main implements Callable<Integer> {
       names = "--explain",
       paramLabel = "MS",
       description = "With --fault: say what each window waited for that took longer than this.")
-  private Integer explainOverMillis;
+  private @Nullable Integer explainOverMillis;
 
   @Option(
       names = "--without",
@@ -132,7 +135,7 @@ public final class Main implements Callable<Integer> {
       names = {"-h", "--help"},
       usageHelp = true,
       description = "Shows this help.")
-  private boolean help;
+  boolean help;
 
   public static void main(String[] args) {
     // Chosen by name, because the launcher's class path has the server's provider too.
@@ -148,12 +151,13 @@ public final class Main implements Callable<Integer> {
     require(nodes >= 0 && threads > 0, "--nodes and --threads must be 1 or more.");
     require(nodes != 2, "A cluster has one node, or at least three.");
     require(calm || !restart, "--restart needs --calm: other runs draw their faults.");
-    require(faults.isEmpty() || calm && !restart, "--fault needs --calm, and excludes --restart.");
     require(
-        !faults.isEmpty() || load == 0 && explainOverMillis == null,
+        faults.isEmpty() || (calm && !restart), "--fault needs --calm, and excludes --restart.");
+    require(
+        !faults.isEmpty() || (load == 0 && explainOverMillis == null),
         "--load and --explain need --fault.");
     require(
-        absence == Absence.NOTHING || calm && faults.isEmpty() && !restart,
+        absence == Absence.NOTHING || (calm && faults.isEmpty() && !restart),
         "--without needs --calm, and excludes --fault and --restart.");
     require(windows > 0, "--for must be 1 or more.");
     require(
@@ -163,7 +167,7 @@ public final class Main implements Callable<Integer> {
     try {
       Settings.of(settings);
     } catch (IllegalArgumentException e) {
-      require(false, e.getMessage());
+      require(false, requireNonNull(e.getMessage()));
     }
     SimulatedLog.show(verbose);
     ExecutorService pool = Executors.newFixedThreadPool(verbose ? 1 : threads);
@@ -216,7 +220,7 @@ public final class Main implements Callable<Integer> {
   }
 
   private void explain(SeedResult outcome, PrintWriter err) {
-    Throwable violation = outcome.violation();
+    Throwable violation = requireNonNull(outcome.violation());
     err.printf("Seed %d: %s%n", outcome.seed(), violation.getMessage());
     for (Throwable note : violation.getSuppressed()) {
       err.println("  " + note.getMessage());

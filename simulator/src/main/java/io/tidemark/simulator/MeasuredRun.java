@@ -1,5 +1,7 @@
 package io.tidemark.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
@@ -42,6 +44,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -134,10 +137,10 @@ final class MeasuredRun {
   private final BitSet withoutProducers = new BitSet();
 
   /** Null if work is free. */
-  private final HeavyLoad heavyLoad;
+  private final @Nullable HeavyLoad heavyLoad;
 
-  private List<SimulatedSubscriber> totals;
-  private List<SimulatedSubscriber> pairs;
+  private List<SimulatedSubscriber> totals = List.of();
+  private List<SimulatedSubscriber> pairs = List.of();
 
   private MeasuredRun(World world) {
     this.world = world;
@@ -314,7 +317,7 @@ final class MeasuredRun {
   }
 
   private static DoubleStream each(List<MeasuredPhase> phases, MeasuredPhase calm, String figure) {
-    return phases.stream().mapToDouble(phase -> phase.figures(calm).get(figure));
+    return phases.stream().mapToDouble(phase -> requireNonNull(phase.figures(calm).get(figure)));
   }
 
   /** Each cell is as wide as the name of its figure. */

@@ -202,7 +202,7 @@ final class RecoveryCheck {
     Oracle oracle = new Oracle(world.layout().settings(), nodes.replication().events());
     List<Event> settled =
         nodes.replication().events().stream()
-            .filter(event -> event.stamp().latest() + reach < endMicros)
+            .filter(event -> event.savedStamp().latest() + reach < endMicros)
             .toList();
     return IntStream.range(0, settled.isEmpty() ? 0 : SEARCHES)
         .mapToObj(i -> settled.get(i * settled.size() / SEARCHES))

@@ -3,6 +3,7 @@ package io.tidemark.simulator;
 import io.tidemark.testkit.world.World;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What came of one seed.
@@ -10,7 +11,8 @@ import java.util.function.Supplier;
  * @param violation null if every promise was kept
  * @param figures what else was measured, by its name in the report
  */
-record SeedResult(long seed, long trace, Throwable violation, Map<String, Double> figures) {
+record SeedResult(
+    long seed, long trace, @Nullable Throwable violation, Map<String, Double> figures) {
   /** Plays a story in a world. Whatever it throws is the outcome, and not the caller's problem. */
   static SeedResult of(long seed, World world, Supplier<Map<String, Double>> story) {
     try {

@@ -14,6 +14,8 @@ public record CheckStatistics(
   public record Stamps(Histogram widths, double slowestClock) {}
 
   /**
+   * What the check has counted.
+   *
    * @param eventsWithTruth those in windows where true times are known and no clock was at fault;
    *     {@code misfiled} and the counts after it are counted only there
    */

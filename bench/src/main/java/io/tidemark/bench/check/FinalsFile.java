@@ -68,7 +68,9 @@ public final class FinalsFile implements ReceivedFinals, Closeable {
         CompletableFuture.supplyAsync(() -> write(block.bytes(), position), writer);
     byWindow
         .computeIfAbsent(block.window(), window -> new ArrayList<>())
-        .add(new Kept(subscriber, stage, withBytes(block, null), block.bytes().length, written));
+        .add(
+            new Kept(
+                subscriber, stage, withBytes(block, new byte[0]), block.bytes().length, written));
   }
 
   @Override

@@ -18,23 +18,24 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Holds all that the subscribers were told about one window against what it should be. */
 final class WindowComparison {
-  private record Problems(Stage stage, ResultFigures figures) {}
+  private record Problems(Stage stage, @Nullable ResultFigures figures) {}
 
   /** What was said about one key. A bit stands for one subscriber at one stage. */
   private static final class Key {
-    ResultFigures expected;
+    @Nullable ResultFigures expected;
     int told;
     int toldRight;
-    Long digest;
+    @Nullable Long digest;
     boolean digestsDiffer;
 
     /** Null figures stand for a result that never came. */
     List<Problems> wrong = List.of();
 
-    void addWrong(Stage stage, ResultFigures figures) {
+    void addWrong(Stage stage, @Nullable ResultFigures figures) {
       wrong = new ArrayList<>(wrong);
       wrong.add(new Problems(stage, figures));
     }
@@ -101,7 +102,7 @@ final class WindowComparison {
           if (!key.wrong.isEmpty()) {
             judge(name, key);
           }
-          if (key.digestsDiffer || !key.wrong.isEmpty() && reportsDiffer(key)) {
+          if (key.digestsDiffer || (!key.wrong.isEmpty() && reportsDiffer(key))) {
             failures.add(
                 FailureKind.DISAGREEMENTS,
                 1,
@@ -151,10 +152,10 @@ final class WindowComparison {
   }
 
   private static int bit(int subscriber, Stage stage) {
-    return 1 << subscriber + (stage == Stage.FINAL ? Workload.REGIONS : 0);
+    return 1 << (subscriber + (stage == Stage.FINAL ? Workload.REGIONS : 0));
   }
 
-  private static long events(ResultFigures figures) {
+  private static long events(@Nullable ResultFigures figures) {
     return figures == null ? 0 : figures.events();
   }
 

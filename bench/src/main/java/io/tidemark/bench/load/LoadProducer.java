@@ -9,6 +9,7 @@ import io.tidemark.event.Receipts;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one part's batches when they are due, whatever the cluster does. */
 final class LoadProducer {
@@ -62,7 +63,7 @@ final class LoadProducer {
     BatchListener listener =
         new BatchListener() {
           @Override
-          public void onAttempt(int node, int[] positions, Receipts receipts) {
+          public void onAttempt(int node, int @Nullable [] positions, @Nullable Receipts receipts) {
             account.attempted(node, positions, receipts, WallClock.nowMicros());
           }
 

@@ -1,5 +1,7 @@
 package io.tidemark.bench.load;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.bench.record.Observations;
 import io.tidemark.bench.record.Samples;
 import io.tidemark.bench.traffic.GeneratedBatch;
@@ -77,7 +79,10 @@ final class PairSampler {
         .authorizations()
         .add(
             new Samples.Authorization(
-                serial, WallClock.nowMicros(), found.event().stamp(), found.pairs()));
+                serial,
+                WallClock.nowMicros(),
+                found.event().savedStamp(),
+                requireNonNull(found.pairs())));
     open.decrementAndGet();
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.bench.load;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.bench.record.CopyStamp;
 import io.tidemark.bench.record.FailureKind;
 import io.tidemark.bench.record.Observations;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Enters one region's receipts in the receipt log, judges them, and times them. */
 final class ReceiptRecorder {
@@ -35,9 +38,9 @@ final class ReceiptRecorder {
   /**
    * Each is written by one thread only: the first by the producer's, the others by the client's.
    */
-  private volatile long offered;
+  private final AtomicLong offered = new AtomicLong();
 
-  private volatile long settled;
+  private final AtomicLong settled = new AtomicLong();
   private final AtomicLong shed = new AtomicLong();
 
   /** With {@code sharesClock}, the nodes run on this machine, so that stamps can be judged. */
@@ -54,7 +57,7 @@ final class ReceiptRecorder {
   BatchRecord open(GeneratedBatch batch, long nowMicros) {
     long due = plan.dueMicros(batch.tick());
     if (!batch.isResends()) {
-      offered += batch.size();
+      offered.addAndGet(batch.size());
       if (plan.measures(due - 1)) {
         tally.offered += batch.size();
         tally.lateness.recordValue(Math.max(0, nowMicros - due));
@@ -64,11 +67,11 @@ final class ReceiptRecorder {
   }
 
   long settled() {
-    return settled;
+    return settled.get();
   }
 
   long unsettled() {
-    return offered - settled - shed.get();
+    return offered.get() - settled.get() - shed.get();
   }
 
   /** Hands in the tally. An event that was shed is as missing as one that was never answered. */
@@ -99,7 +102,7 @@ final class ReceiptRecorder {
     private int newlySettled;
 
     /** Of the attempt whose receipts are being entered. */
-    private Stamp ownClock;
+    private @Nullable Stamp ownClock;
 
     private BatchRecord(GeneratedBatch batch, long dueMicros) {
       this.batch = batch;
@@ -111,7 +114,8 @@ final class ReceiptRecorder {
      * @param positions which of the batch's events the attempt carried; null for all
      * @param replied in the attempt's order; null if no reply will ever come
      */
-    void attempted(int node, int[] positions, Receipts replied, long nowMicros) {
+    void attempted(
+        int node, int @Nullable [] positions, @Nullable Receipts replied, long nowMicros) {
       Receipts receipts = replied == null ? NO_RECEIPTS : replied;
       ownClock = receipts.ownClock();
       int[] carried = positions == null ? IntStream.range(0, batch.size()).toArray() : positions;
@@ -128,7 +132,7 @@ final class ReceiptRecorder {
       if (!doubtful.isEmpty()) {
         unknowns.accept(new UnknownCopies(node, doubtful.toLongArray(), false));
       }
-      settled += newlySettled;
+      settled.addAndGet(newlySettled);
       newlySettled = 0;
     }
 
@@ -202,7 +206,8 @@ final class ReceiptRecorder {
         case LATE -> {
           Stamp own = new GeneratedEvent(seen.traffic()).at(serial).ownStamp();
           judge(position, saved, saved.stamp().equals(own));
-          seen.receiptLog().savedSingle(serial, new CopyStamp(own, CopyStamp.NO_NODE));
+          seen.receiptLog()
+              .savedSingle(serial, new CopyStamp(requireNonNull(own), CopyStamp.NO_NODE));
         }
         default -> judge(position, saved, false);
       }
@@ -214,9 +219,9 @@ final class ReceiptRecorder {
       return role == EventCase.LATE
           ? refusal != Refusal.MALFORMED
           : refusal == role.refusal()
-              || refusal == Refusal.PAST_HORIZON
+              || (refusal == Refusal.PAST_HORIZON
                   && nowMicros - dueMicros
-                      > plan.settings().horizonMicros() - plan.settings().maxUncertaintyMicros();
+                      > plan.settings().horizonMicros() - plan.settings().maxUncertaintyMicros());
     }
 
     private void judge(int position, Receipt receipt, boolean isRight) {

@@ -9,6 +9,7 @@ import io.tidemark.server.runtime.ClusterFile;
 import java.io.IOException;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A part's two clients. Each has a thread, so that receipts and results never wait for each other.
@@ -18,7 +19,7 @@ public record RegionClients(LoadPart part, TidemarkClient sender, TidemarkClient
   private static final int MAX_BYTES_IN_FLIGHT = 512 << 20;
 
   /** How to reach a cluster. {@code token} and {@code tls} are null unless it is secure. */
-  public record Endpoint(ClusterFile file, String token, SSLContext tls) {
+  public record Endpoint(ClusterFile file, @Nullable String token, @Nullable SSLContext tls) {
     /** The cluster's node that plays a workload's node: the same, if it is laid out as usual. */
     public static int nodeFor(Layout layout, int node) {
       return nodeFor(layout, node, 0);

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Settles doubts by looking for just those copies in the lane of the node that they were sent to.
@@ -31,7 +32,7 @@ final class LaneSearch {
   private final int lane;
   private final LongSet doubtful = new LongOpenHashSet();
   private final GeneratedEvent draw;
-  private CopyStamp previous;
+  private @Nullable CopyStamp previous;
 
   private LaneSearch(Observations seen, int lane, List<UnknownCopies> unknowns) {
     this.seen = seen;
@@ -89,7 +90,9 @@ final class LaneSearch {
     if (seen.confirms(serial, event.toEvent())) {
       // Only a receipt tells what the node's own clock read.
       CopyStamp copy = new CopyStamp(event.earliest(), event.latest(), CopyStamp.NO_NODE);
-      previous = copy.equals(previous) ? previous : copy;
+      if (previous == null || !previous.equals(copy)) {
+        previous = copy;
+      }
       seen.receiptLog().savedSingle(serial, previous);
     }
   }

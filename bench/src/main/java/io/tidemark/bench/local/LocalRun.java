@@ -1,5 +1,7 @@
 package io.tidemark.bench.local;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.bench.check.CheckStatistics;
 import io.tidemark.bench.check.FinalsCheck;
 import io.tidemark.bench.check.FinalsFile;
@@ -38,6 +40,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A whole benchmark on this machine: starts a cluster, loads it, stops it, and checks. */
 public final class LocalRun {
@@ -49,8 +52,8 @@ public final class LocalRun {
       boolean wan,
       boolean secure,
       Map<String, String> settings,
-      Path parent,
-      Integer port,
+      @Nullable Path parent,
+      @Nullable Integer port,
       boolean keepData,
       long lingerMicros) {}
 
@@ -60,9 +63,8 @@ public final class LocalRun {
   private final Settings settings;
   private final List<ClockSpec> clocks;
   private final Collection<UnknownCopies> unknowns = new ConcurrentLinkedQueue<>();
-  private Path dir;
 
-  private volatile LocalCluster local;
+  private volatile @Nullable LocalCluster local;
 
   public LocalRun(Workload workload, Options options, PrintWriter log) {
     this.workload = workload;
@@ -79,19 +81,19 @@ public final class LocalRun {
   public RunResult run() throws IOException, InterruptedException {
     Path parent =
         Objects.requireNonNullElse(options.parent, Path.of(System.getProperty("java.io.tmpdir")));
-    dir = Files.createTempDirectory(Files.createDirectories(parent), "tidemark-bench-");
-    Thread atExit = new Thread(this::cleanUp);
+    Path dir = Files.createTempDirectory(Files.createDirectories(parent), "tidemark-bench-");
+    Thread atExit = new Thread(() -> cleanUp(dir));
     Runtime.getRuntime().addShutdownHook(atExit);
     try {
-      double startSeconds = startCluster();
-      return loadAndCheck(connect(), startSeconds);
+      double startSeconds = startCluster(dir);
+      return loadAndCheck(dir, connect(), startSeconds);
     } finally {
-      cleanUp();
+      cleanUp(dir);
       Runtime.getRuntime().removeShutdownHook(atExit);
     }
   }
 
-  private double startCluster() {
+  private double startCluster(Path dir) {
     LocalSpec spec =
         new LocalSpec(dir)
             .nodes(workload.nodes())
@@ -112,7 +114,11 @@ public final class LocalRun {
   }
 
   private RegionClients.Endpoint access() {
-    return new RegionClients.Endpoint(local.file(), local.token(), local.sslContext());
+    return new RegionClients.Endpoint(local().file(), local().token(), local().sslContext());
+  }
+
+  private LocalCluster local() {
+    return requireNonNull(local, "The cluster has not been started.");
   }
 
   private List<RegionClients> connect() throws IOException {
@@ -123,7 +129,7 @@ public final class LocalRun {
     return sites;
   }
 
-  private RunResult loadAndCheck(List<RegionClients> sites, double startSeconds)
+  private RunResult loadAndCheck(Path dir, List<RegionClients> sites, double startSeconds)
       throws IOException, InterruptedException {
     long start = ((WallClock.nowMicros() + Micros.SECOND / 2) / Micros.SECOND + 1) * Micros.SECOND;
     Observations seen =
@@ -139,7 +145,7 @@ public final class LocalRun {
           Locale.ROOT,
           "Checking every final; %,d copies without a receipt are looked up in the lanes.%n",
           inDoubt);
-      LaneSearch.resolve(unknowns, local, seen);
+      LaneSearch.resolve(unknowns, local(), seen);
       CheckStatistics findings = FinalsCheck.run(seen, finals, new SimulatedTime(clocks));
       return new RunResult(
           seen,
@@ -163,35 +169,35 @@ public final class LocalRun {
             seen.plan(),
             this::access,
             IntStream.range(0, workload.nodesEver()).boxed().toList(),
-            local::pids);
+            local()::pids);
     try (WorkloadFaultInjector injector =
-            new WorkloadFaultInjector(local, seen.plan(), meter, clocks, seen.failures(), log);
+            new WorkloadFaultInjector(local(), seen.plan(), meter, clocks, seen.failures(), log);
         LoadRun load = new LoadRun(sites, seen, finals, true, unknowns::add)) {
       load.await(injector::isDone, log);
     }
     RunUsage usage = meter.finish(seen.failures());
-    for (int node : local.nodes()) {
+    for (int node : local().nodes()) {
       seen.failures()
           .add(
               FailureKind.MISHAPS,
-              local.running(node) ? 0 : 1,
-              () -> local.cluster().name(node) + " ended by itself:\n" + endOfLog(node));
+              local().running(node) ? 0 : 1,
+              () -> local().cluster().name(node) + " ended by itself:\n" + endOfLog(node));
     }
-    local.stop();
+    local().stop();
     return usage;
   }
 
   private long diskBytes() throws IOException {
     long bytes = 0;
-    for (int node = 0; node < local.cluster().size(); node++) {
-      bytes += Folders.bytes(local.dataFolder(node));
+    for (int node = 0; node < local().cluster().size(); node++) {
+      bytes += Folders.bytes(local().dataFolder(node));
     }
     return bytes;
   }
 
   private String endOfLog(int node) {
     try {
-      List<String> lines = Files.readAllLines(local.log(node));
+      List<String> lines = Files.readAllLines(local().log(node));
       return String.join(
           "\n", lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size()));
     } catch (IOException e) {
@@ -199,7 +205,7 @@ public final class LocalRun {
     }
   }
 
-  private synchronized void cleanUp() {
+  private synchronized void cleanUp(Path dir) {
     try {
       if (local != null && Files.exists(dir)) {
         local.stop();

@@ -1,5 +1,7 @@
 package io.tidemark.bench.meter;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.bench.load.RegionClients;
 import io.tidemark.bench.load.WallClock;
 import io.tidemark.bench.record.FailureKind;
@@ -19,6 +21,7 @@ import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what some nodes use, at both ends of the measured period and now and then between. */
 public final class UsageMeter {
@@ -31,7 +34,7 @@ public final class UsageMeter {
   private final RunPlan plan;
   private final NodeMetrics metrics;
   private final List<Integer> nodes;
-  private final Supplier<List<Long>> pids;
+  private final @Nullable Supplier<List<Long>> pids;
   private final ProcessUsage footprint = new ProcessUsage();
   private final CounterIncrease generatorCpu = new CounterIncrease();
   private final Map<Counter, CounterIncrease> counters = new EnumMap<>(Counter.class);
@@ -49,7 +52,7 @@ public final class UsageMeter {
       RunPlan plan,
       Supplier<RegionClients.Endpoint> access,
       List<Integer> nodes,
-      Supplier<List<Long>> pids) {
+      @Nullable Supplier<List<Long>> pids) {
     this.plan = plan;
     this.nodes = nodes;
     this.pids = pids;
@@ -156,7 +159,7 @@ public final class UsageMeter {
             Counter.PAYLOAD_BYTES_SENT,
             Counter.CROSS_REGION_BYTES_SENT,
             Counter.LANE_TAKEOVERS)
-        .forEach(counter -> counters.get(counter).zero());
+        .forEach(counter -> requireNonNull(counters.get(counter)).zero());
   }
 
   private synchronized RunUsage snapshot() {
@@ -175,7 +178,7 @@ public final class UsageMeter {
   }
 
   private synchronized double total(Counter counter) {
-    return counters.get(counter).total();
+    return requireNonNull(counters.get(counter)).total();
   }
 
   private int minute() {

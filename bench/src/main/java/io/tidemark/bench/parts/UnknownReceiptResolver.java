@@ -101,7 +101,7 @@ final class UnknownReceiptResolver {
       return found.isEmpty() && sent.stamp() != null;
     }
     if (seen.confirms(question.serial, found.get().event())) {
-      CopyStamp copy = new CopyStamp(found.get().event().stamp(), CopyStamp.NO_NODE);
+      CopyStamp copy = new CopyStamp(found.get().event().savedStamp(), CopyStamp.NO_NODE);
       GeneratedEvent event = new GeneratedEvent(seen.traffic()).at(question.serial);
       if (question.forBatch) {
         seen.receiptLog().savedBatch(event.node(), event.tick(), copy);

@@ -1,6 +1,7 @@
 package io.tidemark.bench.record;
 
 import io.tidemark.time.Stamp;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A saved copy's stamp.
@@ -24,10 +25,14 @@ public record CopyStamp(long earliest, long latest, int node, long reading) {
    * The one that counts; either may be null. Our copies never differ in content, and {@code sent}
    * keeps them within two horizons of each other, so the stamps decide.
    */
-  public static CopyStamp first(CopyStamp a, CopyStamp b) {
+  public static CopyStamp first(@Nullable CopyStamp a, CopyStamp b) {
     if (a == null || b == null) {
       return a == null ? b : a;
     }
-    return b.earliest < a.earliest || b.earliest == a.earliest && b.latest < a.latest ? b : a;
+    return b.precedes(a) ? b : a;
+  }
+
+  boolean precedes(CopyStamp other) {
+    return earliest < other.earliest || (earliest == other.earliest && latest < other.latest);
   }
 }

@@ -7,6 +7,8 @@ import java.util.TreeMap;
 /** When each window's finals of one stage had reached the subscribers. Any thread may use it. */
 public final class FinalArrivals {
   /**
+   * How far one window's finals have come.
+   *
    * @param lastMicros when the last subscriber so far had all of it
    * @param lastCold the same for the partitions without a hot key, and {@code lastHot} for those
    *     with

@@ -1,5 +1,7 @@
 package io.tidemark.bench.record;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.bench.traffic.GeneratedEvent;
 import io.tidemark.bench.traffic.TrafficModel;
 import io.tidemark.bench.workload.RunPlan;
@@ -47,8 +49,8 @@ public record Observations(
   /** Whether a copy that the cluster shows has the content that was sent. If not, that is wrong. */
   public boolean confirms(long serial, Event found) {
     Event sent = new GeneratedEvent(traffic).at(serial).toEvent();
-    Stamp stamp = Objects.requireNonNullElse(sent.stamp(), found.stamp());
-    boolean same = sent.withStamp(stamp).equals(found.withSent(sent.sent()));
+    Stamp stamp = Objects.requireNonNullElse(sent.stamp(), found.savedStamp());
+    boolean same = sent.withStamp(stamp).equals(found.withSent(requireNonNull(sent.sent())));
     if (!same) {
       failures.add(FailureKind.WRONG, 1, () -> sent + " was saved as " + found);
     }

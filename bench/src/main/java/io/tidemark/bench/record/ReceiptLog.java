@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The generator's record of {@code saved} receipts. A batch's plain events share one stamp, which
@@ -59,7 +60,8 @@ public final class ReceiptLog {
     }
     CopyStamp first = CopyStamp.first(batch(node, tick), copy);
     pages[page][place(node, tick)] = first.earliest();
-    pages[page][place(node, tick) + 1] = first.latest() - first.earliest() << 24 | first.node() + 1;
+    pages[page][place(node, tick) + 1] =
+        (first.latest() - first.earliest()) << 24 | first.node() + 1;
     pages[page][place(node, tick) + 2] = first.reading();
     pageEarliest[page] = Math.min(pageEarliest[page], first.earliest());
     pageLatest[page] = Math.max(pageLatest[page], first.latest());
@@ -87,7 +89,7 @@ public final class ReceiptLog {
   }
 
   /** The first saved copy of a batch, or null. */
-  public CopyStamp batch(int node, int tick) {
+  public @Nullable CopyStamp batch(int node, int tick) {
     long[] page = pages[tick / TICKS_PER_PAGE];
     int place = place(node, tick);
     if (page == null || page[place] == 0) {
@@ -108,7 +110,7 @@ public final class ReceiptLog {
       event.at(single.serial);
       CopyStamp ofBatch =
           event.role() == EventCase.PLAIN ? batch(event.node(), event.tick()) : null;
-      if (CopyStamp.first(ofBatch, single.copy) == single.copy) {
+      if (ofBatch == null || single.copy.precedes(ofBatch)) {
         counting.merge(single.serial, single.copy, CopyStamp::first);
       }
     }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The figures of a run. {@code docs/benchmarking.md} says what each means. */
 public final class BenchReport {
@@ -241,7 +242,7 @@ public final class BenchReport {
   }
 
   /** Null for what is not known. */
-  private static BigDecimal round(double value, int digits) {
+  private static @Nullable BigDecimal round(double value, int digits) {
     return Double.isFinite(value)
         ? BigDecimal.valueOf(value).setScale(digits, RoundingMode.HALF_UP)
         : null;

@@ -2,11 +2,12 @@ package io.tidemark.bench.report;
 
 import java.util.Arrays;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /**
  * In milliseconds. A percentile is the nearest rank, so with under 100 samples p99 is the worst.
  */
-record Latency(Double p50, Double p99, Double max) {
+record Latency(@Nullable Double p50, @Nullable Double p99, @Nullable Double max) {
   private static final Latency NONE = new Latency(null, null, null);
 
   static Latency of(Histogram micros) {

@@ -1,5 +1,7 @@
 package io.tidemark.bench.report;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.bench.record.FinalArrivals;
 import io.tidemark.bench.workload.RunPlan;
 import java.util.Arrays;
@@ -43,7 +45,8 @@ record WindowTimes(RunPlan plan, FinalArrivals timeline) {
     int quarter = (times.length + 3) / 4;
     return quarter == 0
         ? 0
-        : Latency.of(Arrays.copyOfRange(times, times.length - quarter, times.length)).p50()
-            - Latency.of(Arrays.copyOf(times, quarter)).p50();
+        : requireNonNull(
+                Latency.of(Arrays.copyOfRange(times, times.length - quarter, times.length)).p50())
+            - requireNonNull(Latency.of(Arrays.copyOf(times, quarter)).p50());
   }
 }

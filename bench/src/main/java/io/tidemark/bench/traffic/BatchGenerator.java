@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Turns one region's traffic into batches, tick by tick. It reads no clock, and sends nothing. */
 public final class BatchGenerator {
@@ -26,7 +27,7 @@ public final class BatchGenerator {
   private final int capacity;
   private final byte[] key = new byte[8];
   private final byte[] id;
-  private final byte[] device;
+  private final byte @Nullable [] device;
 
   /** By tick, in a ring, and then by node. */
   private final GeneratedBatch[][] gathering;

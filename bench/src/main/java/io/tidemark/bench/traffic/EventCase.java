@@ -1,6 +1,7 @@
 package io.tidemark.bench.traffic;
 
 import io.tidemark.event.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /** What an event is meant to try. */
 public enum EventCase {
@@ -12,14 +13,14 @@ public enum EventCase {
   TOO_OLD(Refusal.PAST_HORIZON),
   KEYLESS(Refusal.MALFORMED);
 
-  private final Refusal refusal;
+  private final @Nullable Refusal refusal;
 
-  EventCase(Refusal refusal) {
+  EventCase(@Nullable Refusal refusal) {
     this.refusal = refusal;
   }
 
   /** The refusal that it must get, or null if it is valid. */
-  public Refusal refusal() {
+  public @Nullable Refusal refusal() {
     return refusal;
   }
 }

@@ -8,6 +8,7 @@ import io.tidemark.event.Kind;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One event of a {@link TrafficModel} at a time. Each property is worked out when it is asked for.
@@ -195,7 +196,7 @@ public final class GeneratedEvent {
   }
 
   /** Null unless it brings one. */
-  public Stamp ownStamp() {
+  public @Nullable Stamp ownStamp() {
     long now = plan.startMicros() + elapsedMicros();
     return switch (role()) {
       case PLAIN, KEYLESS -> null;

@@ -31,7 +31,7 @@ final class IdText {
         HexKeys.write(high, out, 0);
         HexKeys.write((int) filling, out, 9);
         HexKeys.write((int) (filling >>> 32), out, 17);
-        HexKeys.write((int) (StatelessRandom.mix(filling)), out, 20);
+        HexKeys.write((int) StatelessRandom.mix(filling), out, 20);
         HexKeys.write((int) number, out, 28);
         out[8] = out[13] = out[18] = out[23] = '-';
         out[14] = '4';
@@ -54,7 +54,7 @@ final class IdText {
   }
 
   private static void writeHalf(int half, long filling, byte[] out, int offset) {
-    long value = (long) StatelessRandom.below(filling, FILLINGS) << 32 | half & 0xFFFFFFFFL;
+    long value = (long) StatelessRandom.below(filling, FILLINGS) << 32 | (half & 0xFFFFFFFFL);
     for (int i = HALF - 1; i >= 0; i--) {
       out[offset + i] = ALPHABET[(int) (value % ALPHABET.length)];
       value /= ALPHABET.length;

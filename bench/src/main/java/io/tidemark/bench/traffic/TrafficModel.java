@@ -1,5 +1,7 @@
 package io.tidemark.bench.traffic;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.bench.workload.RunPlan;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.time.Micros;
@@ -138,7 +140,7 @@ public final class TrafficModel {
       }
     }
     return shares.keySet().stream()
-        .sorted(Comparator.comparingDouble(rank -> -shares.get(rank)))
+        .sorted(Comparator.comparingDouble(rank -> -requireNonNull(shares.get(rank))))
         .limit(BUSIEST)
         .map(rank -> HexKeys.of(merchantOfRank(rank)))
         .toList();

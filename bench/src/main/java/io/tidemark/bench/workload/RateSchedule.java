@@ -10,7 +10,7 @@ public record RateSchedule(List<Point> points) {
     Point before = points.get(0);
     for (Point after : points) {
       if (time < after.time) {
-        return after == before
+        return after.time == before.time
             ? after.perSecond
             : before.perSecond
                 + (after.perSecond - before.perSecond)

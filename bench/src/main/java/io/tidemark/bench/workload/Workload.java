@@ -4,6 +4,7 @@ import io.tidemark.server.runtime.ClockSpec;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file of {@code workloads/}, read and scaled. Times are microseconds from the start of the run.
@@ -31,7 +32,11 @@ public record Workload(
   public static final int ANY_REGION = -1;
 
   /** What the command line may change. Null leaves the file's value. */
-  public record Flags(Integer nodes, Double rate, Double seconds, Long seed) {
+  public record Flags(
+      @Nullable Integer nodes,
+      @Nullable Double rate,
+      @Nullable Double seconds,
+      @Nullable Long seed) {
     public static final Flags NONE = new Flags(null, null, null, null);
   }
 

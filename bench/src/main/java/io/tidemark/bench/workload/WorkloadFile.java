@@ -268,7 +268,7 @@ public final class WorkloadFile {
             .formatted(
                 a.type().label(), Micros.format(a.at()), b.type().label(), Micros.format(b.at()));
     require(
-        !a.type().changesMembers() && !b.type().changesMembers() || a.at() <= b.at(),
+        (!a.type().changesMembers() && !b.type().changesMembers()) || a.at() <= b.at(),
         both + " must be listed in order of time, since one changes the members.");
     require(
         !a.type().losesData() || !b.type().losesData() || gap >= DATA_LOSS_GAP_MICROS,

@@ -1,5 +1,7 @@
 package io.tidemark.bench.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,7 +23,8 @@ final class WorkloadNodes {
   /** The present nodes of a region, or of all for {@link Workload#ANY_REGION}. */
   List<Integer> in(int region) {
     return regionOf.keySet().stream()
-        .filter(node -> region == Workload.ANY_REGION || regionOf.get(node) == region)
+        .filter(
+            node -> region == Workload.ANY_REGION || requireNonNull(regionOf.get(node)) == region)
         .toList();
   }
 

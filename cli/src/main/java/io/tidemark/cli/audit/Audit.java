@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays a cluster's logs and holds every node's stored finals against them. It only reads, so the
@@ -38,8 +39,8 @@ public final class Audit {
   private final long budgetBytes =
       Math.min(MAX_BYTES_PER_THREAD, Runtime.getRuntime().maxMemory() / 3 / threads);
   private WindowSpan span = WindowSpan.ALL;
-  private Path recordsFile;
-  private Path resultsFile;
+  private @Nullable Path recordsFile;
+  private @Nullable Path resultsFile;
   private Path scratchParent = Path.of(System.getProperty("java.io.tmpdir"));
   private Consumer<Event> onCounted = copy -> {};
   private Consumer<String> progress = line -> {};
@@ -56,7 +57,7 @@ public final class Audit {
   }
 
   /** Where to export every saved copy; null for nowhere. */
-  public Audit records(Path file) {
+  public Audit records(@Nullable Path file) {
     recordsFile = file;
     return this;
   }
@@ -158,7 +159,7 @@ public final class Audit {
               EventWriter run = new EventWriter(section.size() * 48);
               StringBuilder lines = new StringBuilder();
               for (Event copy : section) {
-                if (deciding.contains(copy.stamp().earliest())) {
+                if (deciding.contains(copy.savedStamp().earliest())) {
                   run.add(copy);
                   lines.append(recordsFile == null ? "" : Ndjson.record(copy));
                 }

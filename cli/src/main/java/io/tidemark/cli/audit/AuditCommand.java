@@ -16,6 +16,7 @@ import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -41,7 +42,7 @@ public final class AuditCommand implements Callable<Integer> {
       names = "--dir",
       paramLabel = "D",
       description = "A cluster's folder, running or stopped, or any folder of data folders.")
-  private Path dir;
+  private @Nullable Path dir;
 
   @Option(
       names = "--data",
@@ -67,7 +68,7 @@ public final class AuditCommand implements Callable<Integer> {
       names = "--records",
       paramLabel = "FILE",
       description = "Exports every saved copy, as NDJSON.")
-  private Path records;
+  private @Nullable Path records;
 
   @Option(
       names = "--results",

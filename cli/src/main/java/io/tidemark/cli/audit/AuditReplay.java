@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns saved copies, in any order, into results. One sort brings each event's copies together, and
@@ -50,8 +51,8 @@ final class AuditReplay {
     return row.text(copy.key())
         .flag(copy.kind() == Kind.SIGNAL)
         .text(copy.id())
-        .number(copy.stamp().earliest())
-        .number(copy.stamp().latest())
+        .number(copy.savedStamp().earliest())
+        .number(copy.savedStamp().latest())
         .number(copy.amount())
         .text(Objects.requireNonNullElse(copy.device(), ""));
   }
@@ -74,7 +75,7 @@ final class AuditReplay {
         sink.counted(copy);
         file(copy);
       }
-      long window = settings.windowOf(copy.stamp().earliest());
+      long window = settings.windowOf(copy.savedStamp().earliest());
       if (!copy.equals(before) && span.contains(window)) {
         copiesByWindow.add(write(copy, new SortKey().number(window)).toBytes());
       }
@@ -97,14 +98,15 @@ final class AuditReplay {
     return copy.id().equals(before.id())
         && copy.kind() == before.kind()
         && copy.key().equals(before.key())
-        && copy.stamp().earliest() - before.stamp().earliest() <= 2 * settings.horizonMicros();
+        && copy.savedStamp().earliest() - before.savedStamp().earliest()
+            <= 2 * settings.horizonMicros();
   }
 
   /** A signal also goes to the windows whose authorizations can reach out to it. */
   private void file(Event event) throws IOException {
     boolean signal = event.kind() == Kind.SIGNAL;
     long margin = signal ? settings.maxUncertaintyMicros() / 2 + 1 + settings.withinMicros() : 0;
-    Stamp stamp = event.stamp();
+    Stamp stamp = event.savedStamp();
     for (long window = settings.windowOf(stamp.earliest() - margin);
         window <= stamp.latest() + margin;
         window += settings.windowMicros()) {
@@ -147,8 +149,9 @@ final class AuditReplay {
   }
 
   /** Returns the first row of a later window, or null. */
-  private static byte[] giveCopiesUpTo(
-      long window, byte[] first, ExternalSorter.Source rest, Sink sink) throws IOException {
+  private static byte @Nullable [] giveCopiesUpTo(
+      long window, byte @Nullable [] first, ExternalSorter.Source rest, Sink sink)
+      throws IOException {
     for (byte[] row = first; row != null; row = rest.next()) {
       SortKey.Fields fields = new SortKey.Fields(row);
       if (fields.number() > window) {
@@ -159,7 +162,7 @@ final class AuditReplay {
     return null;
   }
 
-  private static void finish(ResultCalculator recount, Sink sink) throws IOException {
+  private static void finish(@Nullable ResultCalculator recount, Sink sink) throws IOException {
     Optional<Result> result = recount == null ? Optional.empty() : recount.finish();
     if (result.isPresent()) {
       sink.result(result.get());

@@ -6,13 +6,14 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** A file of lines that any thread may add to. */
 final class ExportFile implements Closeable {
   private final Writer out;
 
   /** With a null path, the lines go nowhere. */
-  ExportFile(Path file) {
+  ExportFile(@Nullable Path file) {
     try {
       out = file == null ? Writer.nullWriter() : Files.newBufferedWriter(file);
     } catch (IOException e) {

@@ -9,12 +9,13 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /** Sorts any number of byte strings in a fixed amount of memory, by merging sorted spill files. */
 final class ExternalSorter {
   interface Source {
     /** The next string, or null after the last. */
-    byte[] next() throws IOException;
+    byte @Nullable [] next() throws IOException;
   }
 
   private record Head(byte[] bytes, Source rest) {}

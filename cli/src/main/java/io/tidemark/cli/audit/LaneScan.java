@@ -83,7 +83,7 @@ final class LaneScan {
     Event copy = event.toEvent();
     if (!printable(copy.key())
         || !printable(copy.id())
-        || copy.device() != null && !printable(copy.device())) {
+        || (copy.device() != null && !printable(copy.device()))) {
       throw new MalformedException("An event has a name that is not printable ASCII");
     }
     if (layout.partitionOf(copy.key()) != partition) {

@@ -21,9 +21,9 @@ final class Ndjson {
             : ", \"kind\": \"authorization\", \"amount\": " + copy.amount())
         + (copy.device() == null ? "" : ", \"device\": " + quote(copy.device()))
         + ", \"earliest\": "
-        + copy.stamp().earliest()
+        + copy.savedStamp().earliest()
         + ", \"latest\": "
-        + copy.stamp().latest()
+        + copy.savedStamp().latest()
         + "}\n";
   }
 

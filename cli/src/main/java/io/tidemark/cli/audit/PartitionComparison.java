@@ -25,8 +25,13 @@ final class PartitionComparison {
   private final Settings settings;
   private final int partition;
   private final CopyComparison copies;
+
+  @SuppressWarnings("NullAway.Init") // Set by begin.
   private MissingFinals missing;
+
+  @SuppressWarnings("NullAway.Init") // Set by begin.
   private WindowSpan span;
+
   private long nowMicros;
   private long window = Micros.BEGINNING;
   private long compared;
@@ -68,7 +73,7 @@ final class PartitionComparison {
 
   /** Takes what a {@link AuditReplay.Sink} is given, in the same order. */
   void expect(Event logged) {
-    compareBefore(settings.windowOf(logged.stamp().earliest()));
+    compareBefore(settings.windowOf(logged.savedStamp().earliest()));
     copies.expect(logged);
   }
 

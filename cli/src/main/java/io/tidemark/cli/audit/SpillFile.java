@@ -1,5 +1,7 @@
 package io.tidemark.cli.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -8,14 +10,15 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** A scratch file of byte strings: written by any threads, then read once, which deletes it. */
 final class SpillFile implements Closeable {
   private static final int BUFFER_BYTES = 32 << 10;
 
   private final Path path;
-  private DataOutputStream out;
-  private DataInputStream in;
+  private @Nullable DataOutputStream out;
+  private @Nullable DataInputStream in;
   private long unread;
 
   SpillFile(Path scratch) throws IOException {
@@ -24,7 +27,7 @@ final class SpillFile implements Closeable {
   }
 
   synchronized void write(byte[] bytes, int offset, int length) throws IOException {
-    out.writeInt(length);
+    requireNonNull(out, "Writing has ended.").writeInt(length);
     out.write(bytes, offset, length);
     unread++;
   }
@@ -37,7 +40,7 @@ final class SpillFile implements Closeable {
   }
 
   /** The next string, or null after the last. */
-  byte[] read() throws IOException {
+  byte @Nullable [] read() throws IOException {
     if (unread == 0) {
       close();
       return null;

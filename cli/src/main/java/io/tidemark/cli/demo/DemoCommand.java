@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -44,7 +45,7 @@ public final class DemoCommand implements Callable<Integer> {
   private int seconds;
 
   @Option(names = "--port", paramLabel = "P", description = "The first of 2N. Default: free ones.")
-  private Integer port;
+  private @Nullable Integer port;
 
   @Option(names = "--wan", description = "Delays traffic between regions.")
   private boolean wan;

@@ -1,5 +1,7 @@
 package io.tidemark.cli.demo;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.cli.audit.Audit;
@@ -18,7 +20,6 @@ import java.util.function.Predicate;
 
 /** Holds three independent accounts side by side: receipts, finals and a replay of the logs. */
 final class Reconciliation {
-  private static final String ROW = "  %-34s %9s authorizations for %16s%n";
 
   private Reconciliation() {}
 
@@ -44,7 +45,7 @@ final class Reconciliation {
                 event -> {
                   if (event.kind() == Kind.AUTHORIZATION
                       && !fromDemo.test(event)
-                      && event.stamp().window(window) <= lastWindow) {
+                      && event.savedStamp().window(window) <= lastWindow) {
                     fromUser.accumulateAndGet(
                         new CountAndSum(1, event.amount()), CountAndSum::plus);
                   }
@@ -57,7 +58,7 @@ final class Reconciliation {
       print(out, "  and with no receipt either way", receipts.doubtful(), receipts.doubtfulCents());
     }
     CountAndSum others = fromUser.get();
-    if (others.count() > 0) {
+    if (requireNonNull(others).count() > 0) {
       print(out, "  and what you sent", others.count(), others.cents());
     }
     print(out, "A subscriber's finals", finals.count(), finals.cents());
@@ -94,6 +95,8 @@ final class Reconciliation {
   }
 
   private static void print(PrintWriter out, String account, long count, long cents) {
-    out.printf(ROW, account, TextFormats.count(count), TextFormats.money(cents));
+    out.printf(
+        "  %-34s %9s authorizations for %16s%n",
+        account, TextFormats.count(count), TextFormats.money(cents));
   }
 }

@@ -23,6 +23,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds nodes to a local cluster: chooses their names and ports, and starts their processes.
@@ -50,15 +51,18 @@ public final class AddLocalMembers {
   }
 
   /** {@code region} is null to put each node in the region that has the fewest. */
-  public ObjectNode dryRun(int count, String region) throws IOException {
+  public ObjectNode dryRun(int count, @Nullable String region) throws IOException {
     return addition.dryRun(choose(count, region));
   }
 
   /**
+   * Starts new nodes in the folder, and adds them to the cluster.
+   *
    * @param clocks gives a clock for a place in the cluster file
    * @param alone the places in the cluster file of nodes that need a process each
    */
-  public ObjectNode add(int count, String region, IntFunction<ClockSpec> clocks, Set<Integer> alone)
+  public ObjectNode add(
+      int count, @Nullable String region, IntFunction<ClockSpec> clocks, Set<Integer> alone)
       throws IOException {
     synchronized (IN_THIS_PROCESS) {
       try (FileChannel lock =
@@ -103,7 +107,7 @@ public final class AddLocalMembers {
   }
 
   /** Nodes that an interrupted command left unfinished come first, and count if they fit. */
-  private List<NewNode> choose(int count, String region) throws IOException {
+  private List<NewNode> choose(int count, @Nullable String region) throws IOException {
     local.reload();
     MembersResponse members = client.list();
     if (region != null && !members.regions().contains(region)) {
@@ -156,7 +160,7 @@ public final class AddLocalMembers {
         .orElseThrow();
   }
 
-  private String freeName(String region, MembersResponse members, List<NewNode> chosen) {
+  private String freeName(@Nullable String region, MembersResponse members, List<NewNode> chosen) {
     Cluster listed = local.cluster();
     return IntStream.iterate(0, place -> place + 1)
         .mapToObj(place -> region + "-" + place)

@@ -1,5 +1,7 @@
 package io.tidemark.cli.members;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.server.runtime.SetupException;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The HTTP calls behind {@code members}. It stays with one node until that fails, and learns the
@@ -44,12 +47,12 @@ public final class MembersClient {
   private static final int MAX_NODES_ASKED = 4;
 
   private final List<String> urls;
-  private final String token;
+  private final @Nullable String token;
   private final HttpClient http;
   private int current;
 
   /** {@code token} and {@code tls} may be null. */
-  public MembersClient(List<String> urls, String token, SSLContext tls) {
+  public MembersClient(List<String> urls, @Nullable String token, @Nullable SSLContext tls) {
     this.urls = new ArrayList<>(urls);
     this.token = token;
     var builder =
@@ -78,7 +81,7 @@ public final class MembersClient {
         break;
       }
     }
-    return best;
+    return requireNonNull(best);
   }
 
   /** The cluster's frontier, as the node that is asked knows it; 0 if it knows none. */
@@ -130,7 +133,7 @@ public final class MembersClient {
         throw RetryLoop.interrupted();
       }
     }
-    throw new Unavailable(firstTrouble);
+    throw new Unavailable(requireNonNull(firstTrouble));
   }
 
   private void moveOn() {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Repeats a step until it is done, and shows what it waits for whenever that changes. */
 final class RetryLoop {
@@ -15,7 +16,7 @@ final class RetryLoop {
 
   private final PrintWriter out;
   private final long startedNanos = System.nanoTime();
-  private String lastLine;
+  private @Nullable String lastLine;
   private long lastLineNanos;
 
   RetryLoop(PrintWriter out) {

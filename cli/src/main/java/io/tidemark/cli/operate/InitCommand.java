@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -78,13 +79,13 @@ public final class InitCommand implements Callable<Integer> {
       paramLabel = "NODE",
       description =
           "Only makes a new key and certificate for this node, at its address in D's cluster file.")
-  private String renew;
+  private @Nullable String renew;
 
   @Override
   public Integer call() throws IOException {
     Path path = dir.resolve(ClusterFile.NAME);
     if (renew != null) {
-      renew(ClusterFile.read(path));
+      renew(ClusterFile.read(path), renew);
     } else if (Files.exists(path)) {
       throw new SetupException(path + " exists already. Edit it, or choose another --dir.");
     } else {
@@ -153,13 +154,13 @@ public final class InitCommand implements Callable<Integer> {
         new HostPort(bare, first + 1), new HostPort(bare, first), null, data.resolve(name), null);
   }
 
-  private void renew(ClusterFile file) throws IOException {
+  private void renew(ClusterFile file, String node) throws IOException {
     if (file.security() == null) {
       throw new SetupException("This cluster has no certificates to renew.");
     }
     CertificateAuthority.load(file.security())
-        .issue(renew, file.node(file.numberOf(renew)).client().host());
+        .issue(node, file.node(file.numberOf(node)).client().host());
     System.err.printf(
-        "Wrote %s and %s.%n", file.security().certificate(renew), file.security().key(renew));
+        "Wrote %s and %s.%n", file.security().certificate(node), file.security().key(node));
   }
 }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -43,19 +44,19 @@ public final class UpCommand implements Callable<Integer> {
       names = "--nodes",
       paramLabel = "N",
       description = "How many nodes, in six regions: one, or at least three.")
-  private Integer nodes;
+  private @Nullable Integer nodes;
 
   @Option(
       names = "--per-process",
       paramLabel = "K",
       description = "Nodes to a process. Default: 1.")
-  private Integer perProcess;
+  private @Nullable Integer perProcess;
 
   @Option(
       names = "--port",
       paramLabel = "P",
       description = "The first of 2N ports: N for clients, then N for peers. Default: free ones.")
-  private Integer port;
+  private @Nullable Integer port;
 
   @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Overrides a setting.")
   private Map<String, String> settings = new LinkedHashMap<>();
@@ -64,10 +65,10 @@ public final class UpCommand implements Callable<Integer> {
       names = "--clocks",
       paramLabel = "WORKLOAD",
       description = "Draws the clocks as that workload file does. Needs --nodes.")
-  private Path clocksOf;
+  private @Nullable Path clocksOf;
 
   @Option(names = "--wan", negatable = true, description = "Delays traffic between regions.")
-  private Boolean wan;
+  private @Nullable Boolean wan;
 
   @Option(names = "--secure", description = "Uses TLS and tokens.")
   private boolean secure;

@@ -1,5 +1,7 @@
 package io.tidemark.cli.use;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.security.Credentials;
 import java.io.PrintWriter;
@@ -7,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -23,20 +26,20 @@ final class ClusterOptions {
       split = ",",
       defaultValue = "${env:TIDEMARK_URL}",
       description = "A node, or several to try in turn. Default: $TIDEMARK_URL.")
-  private List<String> urls;
+  private @Nullable List<String> urls;
 
   @Option(names = "--dir", paramLabel = "D", description = "Instead, a local cluster's folder.")
-  private Path dir;
+  private @Nullable Path dir;
 
   @Option(
       names = "--token",
       paramLabel = "TOKEN",
       defaultValue = "${env:TIDEMARK_TOKEN}",
       description = "Default: $TIDEMARK_TOKEN, which other users can't see.")
-  private String token;
+  private @Nullable String token;
 
   @Option(names = "--ca", paramLabel = "FILE", description = "The authority to trust, in PEM.")
-  private Path authority;
+  private @Nullable Path authority;
 
   @Option(names = "--json", description = "Prints JSON, one object to a line.")
   boolean json;
@@ -74,7 +77,7 @@ final class ClusterOptions {
   String asArguments() {
     return dir != null
         ? "--dir " + dir
-        : "--url " + urls.get(0) + (authority == null ? "" : " --ca " + authority);
+        : "--url " + requireNonNull(urls).get(0) + (authority == null ? "" : " --ca " + authority);
   }
 
   PrintWriter out() {

@@ -15,11 +15,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads NDJSON or CSV, and judges each line's shape as a node judges an event sent by HTTP. */
 final class EventLines {
   /** Has an {@code event}, or else a {@code fault}. {@code id} may be null. */
-  record Line(long number, String id, Event event, String fault) {}
+  record Line(long number, @Nullable String id, @Nullable Event event, @Nullable String fault) {}
 
   private static final Set<String> NUMBERS = Set.of("amount", "sent", "earliest", "latest");
   private static final int BYTE_ORDER_MARK = 0xFEFF;

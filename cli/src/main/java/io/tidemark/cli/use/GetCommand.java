@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,7 +34,7 @@ public final class GetCommand implements Callable<Integer> {
   private String key;
 
   @Option(names = "--event", paramLabel = "ID", description = "Shows this event of the key.")
-  private String event;
+  private @Nullable String event;
 
   @Option(names = "--kind", description = "The event's kind. Default: authorization.")
   private String kind = "";
@@ -43,7 +44,7 @@ public final class GetCommand implements Callable<Integer> {
       paramLabel = "TIME",
       converter = TextFormats.TimeConverter.class,
       description = "When the event was sent, if that is over two horizons ago.")
-  private Long sent;
+  private @Nullable Long sent;
 
   @Override
   public Integer call() throws IOException {
@@ -51,7 +52,9 @@ public final class GetCommand implements Callable<Integer> {
       throw options.misspelt("--event needs the event's KEY too.");
     }
     NodeHttp node = options.connect();
-    return (event == null ? showResults(node) : showEvent(node)) ? ExitCodes.OK : ExitCodes.NO;
+    return (event == null ? showResults(node) : showEvent(node, event))
+        ? ExitCodes.OK
+        : ExitCodes.NO;
   }
 
   private boolean showResults(NodeHttp node) throws IOException {
@@ -68,7 +71,7 @@ public final class GetCommand implements Callable<Integer> {
     return table.allFinal();
   }
 
-  private boolean showEvent(NodeHttp node) throws IOException {
+  private boolean showEvent(NodeHttp node, String event) throws IOException {
     String path =
         "/v1/keys/%s/events/%s?kind=%s&sent=%s&%s"
             .formatted(

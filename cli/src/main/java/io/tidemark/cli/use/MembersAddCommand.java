@@ -1,5 +1,7 @@
 package io.tidemark.cli.use;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cli.members.AddLocalMembers;
 import io.tidemark.cli.members.AddMembers;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,13 +49,13 @@ final class MembersAddCommand implements Callable<Integer> {
       names = "--count",
       paramLabel = "K",
       description = "How many local nodes to start. Default: 1.")
-  private Integer count;
+  private @Nullable Integer count;
 
   @Option(
       names = "--region",
       paramLabel = "R",
       description = "Their region. Default: those with the fewest nodes.")
-  private String region;
+  private @Nullable String region;
 
   @Option(names = "--dry-run", description = "Only says what would be done.")
   private boolean dryRun;
@@ -98,7 +101,10 @@ final class MembersAddCommand implements Callable<Integer> {
             ? Optional.ofNullable(folder.get().file().security())
             : options
                 .authority()
-                .map(file -> new SecurityConfig(file.toAbsolutePath().getParent(), List.of()));
+                .map(
+                    file ->
+                        new SecurityConfig(
+                            requireNonNull(file.toAbsolutePath().getParent()), List.of()));
     if (security.isPresent()) {
       certify(security.get(), nodes);
     }

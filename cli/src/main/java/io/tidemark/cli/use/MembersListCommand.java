@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.members.MembersResponse;
 import java.io.PrintWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -64,7 +65,7 @@ final class MembersListCommand implements Runnable {
         json.get("stalls").isEmpty() ? "No single failure would stall finals." : null);
   }
 
-  private void section(String title, List<String> lines, String otherwise) {
+  private void section(String title, List<String> lines, @Nullable String otherwise) {
     PrintWriter out = options.out();
     if (!lines.isEmpty()) {
       int shown = all ? lines.size() : Math.min(lines.size(), MAX_LINES);

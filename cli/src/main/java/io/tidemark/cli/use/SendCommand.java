@@ -1,5 +1,7 @@
 package io.tidemark.cli.use;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
@@ -77,7 +79,7 @@ public final class SendCommand implements Callable<Integer> {
       }
       return allSaved ? ExitCodes.OK : ExitCodes.NO;
     } catch (TidemarkException e) {
-      throw new SetupException(e.getMessage(), e);
+      throw new SetupException(requireNonNull(e.getMessage()), e);
     } catch (JsonProcessingException e) {
       throw new SetupException(
           "The CSV is broken, and the rest was not sent: " + e.getMessage(), e);
@@ -89,7 +91,9 @@ public final class SendCommand implements Callable<Integer> {
   private Void report(SendReport report, EventLines.Line line, CompletableFuture<Receipt> receipt)
       throws IOException {
     try {
-      report.add(line, receipt.exceptionally(e -> new Receipt.Unknown(e.getMessage())).join());
+      report.add(
+          line,
+          receipt.exceptionally(e -> new Receipt.Unknown(String.valueOf(e.getMessage()))).join());
       return null;
     } finally {
       room.release();
@@ -99,14 +103,15 @@ public final class SendCommand implements Callable<Integer> {
   private static CompletableFuture<Receipt> send(TidemarkClient client, EventLines.Line line) {
     return line.event() != null
         ? client.send(line.event())
-        : CompletableFuture.completedFuture(new Receipt.Refused(Refusal.MALFORMED, line.fault()));
+        : CompletableFuture.completedFuture(
+            new Receipt.Refused(Refusal.MALFORMED, requireNonNull(line.fault())));
   }
 
   private TidemarkClient connect() {
     try {
       return TidemarkClient.connect(options.access().toClientConfig());
     } catch (IOException e) {
-      throw new SetupException(e.getMessage(), e);
+      throw new SetupException(requireNonNull(e.getMessage()), e);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.cli.use;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Receipt;
@@ -9,6 +11,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Tells what became of each line that {@code send} read, in the order of the input. */
 final class SendReport {
@@ -20,7 +23,7 @@ final class SendReport {
   private final Map<String, Long> notSaved = new TreeMap<>();
   private long lines;
   private long saved;
-  private String lastKey;
+  private @Nullable String lastKey;
   private long lastWindow;
 
   SendReport(ClusterOptions options, Settings settings) {
@@ -33,7 +36,7 @@ final class SendReport {
     lines++;
     if (receipt instanceof Receipt.Saved done) {
       saved++;
-      lastKey = line.event().key();
+      lastKey = requireNonNull(line.event()).key();
       lastWindow = done.stamp().window(settings.windowMicros());
     } else if (receipt instanceof Receipt.Refused refused) {
       explain(line, refused.refusal().code(), refused.detail());

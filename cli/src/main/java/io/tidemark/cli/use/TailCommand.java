@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,7 +38,7 @@ public final class TailCommand implements Callable<Integer> {
       paramLabel = "TIME",
       converter = TextFormats.TimeConverter.class,
       description = "Microseconds, or like 2027-01-04T13:40:00Z. Default: now.")
-  private Long from;
+  private @Nullable Long from;
 
   @Option(names = "--provisional", description = "Also shows results before they are final.")
   private boolean provisional;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that choose a window, and how long to wait for it. */
@@ -15,7 +16,7 @@ final class WindowOptions {
       description =
           "A time in the window: microseconds, or like 2027-01-04T13:40:00Z."
               + " Default: the newest window with final totals.")
-  private Long time;
+  private @Nullable Long time;
 
   @Option(
       names = "--wait",

@@ -1,5 +1,7 @@
 package io.tidemark.server.binary;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
@@ -20,6 +22,7 @@ import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,12 +41,12 @@ final class BinarySession extends ByteToMessageDecoder {
   private final CallScheduler scheduler;
   private boolean magicRead;
   private boolean closing;
-  private BinaryCalls calls;
+  private @Nullable BinaryCalls calls;
 
   /** The frame that is arriving, and the lease on it. Both are null if it is being skipped. */
-  private byte[] frame;
+  private byte @Nullable [] frame;
 
-  private Lease lease;
+  private @Nullable Lease lease;
   private int frameBytes;
   private int missingBytes;
   private boolean frameEnded;
@@ -120,7 +123,7 @@ final class BinarySession extends ByteToMessageDecoder {
     frameEnded |= missingBytes == 0;
     if (missingBytes == 0 && frame != null) {
       WireReader whole = new WireReader(frame);
-      Lease held = lease;
+      Lease held = requireNonNull(lease);
       frame = null;
       lease = null;
       onFrame(whole, held);
@@ -130,9 +133,10 @@ final class BinarySession extends ByteToMessageDecoder {
   private void onFrame(WireReader whole, Lease held) {
     Frame type = whole.oneOf(Frame.values());
     long call = whole.varint();
-    if (calls != null) {
+    BinaryCalls greeted = calls;
+    if (greeted != null) {
       client.begin(whole.array());
-      scheduler.submit(calls.caller(), () -> calls.serve(type, call, whole, held));
+      scheduler.submit(greeted.caller(), () -> greeted.serve(type, call, whole, held));
     } else if (type == Frame.HELLO) {
       greet(whole);
     } else {
@@ -192,7 +196,7 @@ final class BinarySession extends ByteToMessageDecoder {
       closeWithError(Frame.ErrorCode.OVERLOADED, why.getMessage());
     } else if (event == PipelineEvent.SHUTTING_DOWN && calls == null) {
       context.close();
-    } else if (event == PipelineEvent.SHUTTING_DOWN) {
+    } else if (event == PipelineEvent.SHUTTING_DOWN && calls != null) {
       client.send(Frame.GOODBYE, Frame.CONNECTION, new WireWriter());
       node.host().loop().execute(calls::sendReadersAway);
     } else if (event == PipelineEvent.MEMBERS_CHANGED && calls != null) {

@@ -1,5 +1,7 @@
 package io.tidemark.server.binary;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
@@ -7,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs clients' calls, and the sending of large answers, on the node's loop, in slices and taking
@@ -51,13 +54,13 @@ final class CallScheduler {
     }
   }
 
-  private synchronized Runnable next() {
+  private synchronized @Nullable Runnable next() {
     if (waiting.isEmpty()) {
       scheduled = false;
       return null;
     }
     Caller caller = waiting.keySet().iterator().next();
-    Queue<Runnable> calls = waiting.remove(caller);
+    Queue<Runnable> calls = requireNonNull(waiting.remove(caller));
     Runnable call = calls.remove();
     if (!calls.isEmpty()) {
       waiting.put(caller, calls);

@@ -1,5 +1,7 @@
 package io.tidemark.server.launch;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.ReplacedException;
 import io.tidemark.node.GracefulShutdown;
@@ -90,7 +92,9 @@ public final class NodeProcess {
                 halt(
                     name,
                     "It could not start.",
-                    failure instanceof CompletionException ? failure.getCause() : failure);
+                    failure instanceof CompletionException
+                        ? requireNonNull(failure.getCause())
+                        : failure);
                 return null;
               });
     }
@@ -164,7 +168,7 @@ public final class NodeProcess {
 
   private void followCut(List<RunningNode> followers) {
     try {
-      NetworkCutFile.Cut cut = new NetworkCutFile(config.getParent()).read();
+      NetworkCutFile.Cut cut = new NetworkCutFile(requireNonNull(config.getParent())).read();
       followers.forEach(node -> node.follow(cut));
     } catch (IOException e) {
       LOG.warn("Can't read which nodes are cut off: {}", e.toString());

@@ -1,5 +1,7 @@
 package io.tidemark.server.launch;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
@@ -48,6 +50,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,7 +70,7 @@ final class RunningNode implements NodeContext {
   private final PeerSetup setup;
   private final PeerNetwork network;
   private final Tokens tokens;
-  private final FaultControls faults;
+  private final @Nullable FaultControls faults;
   private final ServerHost host;
   private final NettyLoop loop;
   private final NodeEntry entry;
@@ -75,8 +78,8 @@ final class RunningNode implements NodeContext {
 
   private final Closeable folderLock;
 
-  private volatile Node engine;
-  private volatile Channel clientListener;
+  private volatile @Nullable Node engine;
+  private volatile @Nullable Channel clientListener;
   private final ChannelGroup clients;
   private String followedCut = "";
   private Set<Integer> followedVictims = Set.of();
@@ -146,7 +149,7 @@ final class RunningNode implements NodeContext {
       LOG.info("{}: Handing its work over, to shut down.", name);
       clientListener.close();
       tellClients(PipelineEvent.SHUTTING_DOWN);
-      host.loop().execute(() -> engine.shutDown(() -> done.complete(null)));
+      host.loop().execute(() -> requireNonNull(engine).shutDown(() -> done.complete(null)));
     }
     return done;
   }
@@ -166,7 +169,7 @@ final class RunningNode implements NodeContext {
     if (!cut.id().equals(followedCut) || !victims.equals(followedVictims)) {
       followedCut = cut.id();
       followedVictims = victims;
-      faults.cut(victims);
+      requireNonNull(faults).cut(victims);
     }
   }
 
@@ -203,7 +206,7 @@ final class RunningNode implements NodeContext {
 
   @Override
   public NodeService service() {
-    return engine;
+    return requireNonNull(engine, "The node has not started.");
   }
 
   @Override
@@ -212,7 +215,7 @@ final class RunningNode implements NodeContext {
   }
 
   @Override
-  public Caller caller(String token) {
+  public Caller caller(@Nullable String token) {
     return tokens.caller(token);
   }
 
@@ -222,7 +225,7 @@ final class RunningNode implements NodeContext {
   }
 
   @Override
-  public FaultControls faults() {
+  public @Nullable FaultControls faults() {
     return faults;
   }
 
@@ -265,7 +268,7 @@ final class RunningNode implements NodeContext {
         });
   }
 
-  private ClockSource clock(ClockSpec simulated) {
+  private ClockSource clock(@Nullable ClockSpec simulated) {
     if (simulated != null) {
       return simulated.start(SystemTime::micros);
     }

@@ -8,17 +8,18 @@ import io.tidemark.server.transport.Impairments;
 import io.tidemark.time.Micros;
 import java.util.Set;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A simulated node's clock and network, ready to be broken. Each fault is logged. */
 record SimulatedFaults(
-    String name, SimulatedClock clock, Impairments network, SecurityConfig security)
+    String name, SimulatedClock clock, Impairments network, @Nullable SecurityConfig security)
     implements FaultControls {
   private static final Logger LOG = LoggerFactory.getLogger("Fault");
 
   @Override
-  public SSLContext peerTrust() {
+  public @Nullable SSLContext peerTrust() {
     return security == null ? null : Credentials.trusting(security.authority());
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.server.limits;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.EnumMap;
@@ -55,7 +57,7 @@ public record ClientCapacity(Map<Resource, Long> amounts) {
   }
 
   public long total(Resource resource) {
-    return amounts.get(resource);
+    return requireNonNull(amounts.get(resource));
   }
 
   /** One token leaves a quarter for the others. */

@@ -28,7 +28,10 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   // These three are guarded by the limits.
   final long[] held = new long[Resource.COUNT];
+
+  @SuppressWarnings("NullAway.Init") // The limits set it as they admit the connection.
   ClientAccount account;
+
   boolean evicted;
 
   volatile long waitingSinceTick;

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +44,6 @@ public final class ClientLimits {
   private static final int CLOSING_SOCKETS = 32;
 
   static final List<Resource> RESOURCES = List.of(Resource.values());
-  static final LimitException OVER = new LimitException(Kind.TIMED_OUT, "The call is over.");
 
   /** Who gives way first. */
   private enum EvictionRank {
@@ -69,7 +69,7 @@ public final class ClientLimits {
   private final long[] held = new long[Resource.COUNT];
   private final Map<Object, ClientAccount> accounts = new HashMap<>();
   private final Set<ClientConnection> open = new LinkedHashSet<>();
-  private final Map<Resource, Set<ClientConnection>> holders = new EnumMap<>(Resource.class);
+  private final List<Set<ClientConnection>> holders = new ArrayList<>();
   private final Map<Label, Long> refusals = new HashMap<>();
   private final Map<Label, Long> evictions = new HashMap<>();
   private final Map<ClientDeadline, Long> timeouts = new EnumMap<>(ClientDeadline.class);
@@ -79,7 +79,7 @@ public final class ClientLimits {
   public ClientLimits(ClientCapacity capacity) {
     this.capacity = capacity;
     for (Resource resource : RESOURCES) {
-      holders.put(resource, new LinkedHashSet<>());
+      holders.add(new LinkedHashSet<>());
       refusals.put(new Label(resource, Caller.ANONYMOUS.name()), 0L);
       evictions.put(new Label(resource, Caller.ANONYMOUS.name()), 0L);
     }
@@ -145,7 +145,7 @@ public final class ClientLimits {
 
   synchronized void identify(ClientConnection connection, Caller caller) {
     if (connection.evicted || !open.contains(connection)) {
-      throw OVER;
+      throw LimitException.callIsOver();
     }
     if (caller.isAnonymous() || caller.equals(connection.account.caller)) {
       return;
@@ -206,7 +206,7 @@ public final class ClientLimits {
   /** {@code had} is what the same piece of work holds already. Only under this object's lock. */
   void makeRoom(ClientConnection asker, Resource resource, long amount, long had) {
     if (asker.evicted) {
-      throw OVER;
+      throw LimitException.callIsOver();
     }
     if (had + amount > shareOf(asker.account, resource)) {
       throw refuse(asker.account, resource, Kind.TOO_LARGE);
@@ -233,7 +233,7 @@ public final class ClientLimits {
     }
   }
 
-  private ClientConnection chooseVictim(
+  private @Nullable ClientConnection chooseVictim(
       ClientConnection asker,
       ClientAccount account,
       Resource resource,
@@ -244,11 +244,11 @@ public final class ClientLimits {
             .thenComparingLong(each -> each.waitingSinceTick);
     ClientConnection victim = null;
     EvictionRank lowest = EvictionRank.SAFE;
-    for (ClientConnection holder : holders.get(resource)) {
+    for (ClientConnection holder : holders.get(resource.ordinal())) {
       if (holder != asker && (!ownOnly || holder.account == account)) {
         EvictionRank standing = standingOf(holder, account, resource, amount);
         if (standing.compareTo(lowest) < 0
-            || standing == lowest && victim != null && amongEquals.compare(holder, victim) < 0) {
+            || (standing == lowest && victim != null && amongEquals.compare(holder, victim) < 0)) {
           victim = holder;
           lowest = standing;
         }
@@ -288,13 +288,13 @@ public final class ClientLimits {
     }
     int index = resource.ordinal();
     if (connection.held[index] == 0) {
-      holders.get(resource).add(connection);
+      holders.get(resource.ordinal()).add(connection);
     }
     held[index] += amount;
     connection.account.held[index] += amount;
     connection.held[index] += amount;
     if (connection.held[index] == 0) {
-      holders.get(resource).remove(connection);
+      holders.get(resource.ordinal()).remove(connection);
     }
   }
 
@@ -360,7 +360,7 @@ public final class ClientLimits {
     Map<Label, Long> byToken = new HashMap<>();
     for (Resource resource : RESOURCES) {
       byToken.put(new Label(resource, Caller.ANONYMOUS.name()), 0L);
-      for (ClientConnection holder : holders.get(resource)) {
+      for (ClientConnection holder : holders.get(resource.ordinal())) {
         Label label = new Label(resource, holder.account.caller.name());
         byToken.merge(label, holder.held(resource), Long::sum);
       }

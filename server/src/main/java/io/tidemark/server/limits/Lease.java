@@ -23,7 +23,7 @@ public final class Lease implements AutoCloseable {
   public void take(Resource resource, long amount) {
     synchronized (limits) {
       if (closed) {
-        throw ClientLimits.OVER;
+        throw LimitException.callIsOver();
       }
       limits.makeRoom(connection, resource, amount, held[resource.ordinal()]);
       charge(resource, amount);

@@ -1,5 +1,7 @@
 package io.tidemark.server.limits;
 
+import static java.util.Objects.requireNonNull;
+
 /** Why a client was refused something, or lost its connection. The message is for that client. */
 public final class LimitException extends RuntimeException {
   public enum Kind {
@@ -19,7 +21,16 @@ public final class LimitException extends RuntimeException {
     this.kind = kind;
   }
 
+  static LimitException callIsOver() {
+    return new LimitException(Kind.TIMED_OUT, "The call is over.");
+  }
+
   public Kind kind() {
     return kind;
+  }
+
+  @Override
+  public String getMessage() {
+    return requireNonNull(super.getMessage());
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.server.local;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
 import io.tidemark.server.local.NodesFile.Row;
@@ -29,6 +31,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster of real processes on this machine, with simulated clocks, kept in one folder. Nodes go
@@ -41,7 +44,7 @@ public final class LocalCluster implements AutoCloseable {
   private final NodesFile nodesFile;
   private final NodeProcesses processes;
   private final Thread stopAtExit;
-  private NodeCalls calls;
+  private @Nullable NodeCalls calls;
 
   private LocalCluster(Path dir, ClusterFile file, NodeProcesses processes) {
     this.dir = dir;
@@ -73,7 +76,10 @@ public final class LocalCluster implements AutoCloseable {
               }
               List<Row> rows =
                   file.present().stream()
-                      .map(node -> NodesFile.describe(file, node, processOf.get(listed.name(node))))
+                      .map(
+                          node ->
+                              NodesFile.describe(
+                                  file, node, requireNonNull(processOf.get(listed.name(node)))))
                       .toList();
               return launch(processes, rows, row -> true);
             });
@@ -143,12 +149,12 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** A token with every right; null unless the cluster is secure. */
-  public String token() {
+  public @Nullable String token() {
     return file.security() == null ? null : new Credentials(dir).token(Permission.ADMINISTER);
   }
 
   /** Trusts this cluster's nodes; null unless the cluster is secure. */
-  public SSLContext sslContext() {
+  public @Nullable SSLContext sslContext() {
     return file.security() == null ? null : Credentials.trusting(file.security().authority());
   }
 

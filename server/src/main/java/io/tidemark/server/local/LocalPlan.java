@@ -1,5 +1,7 @@
 package io.tidemark.server.local;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.server.runtime.ClockSpec;
@@ -22,12 +24,13 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a {@link LocalSpec}, and what its folder already holds, into a cluster file. */
 final class LocalPlan {
   private final LocalSpec spec;
   private final Path dir;
-  private final ClusterFile before;
+  private final @Nullable ClusterFile before;
   private final Cluster cluster;
 
   /** Refuses, before anything is touched, a spec that does not fit the folder's cluster. */
@@ -36,12 +39,12 @@ final class LocalPlan {
     this.dir = dir;
     Path path = dir.resolve(ClusterFile.NAME);
     before = Files.exists(path) ? ClusterFile.read(path) : null;
-    cluster = before == null ? newCluster() : sameCluster();
+    cluster = before == null ? newCluster() : sameCluster(before);
   }
 
   /** Call it while the cluster is stopped, because it checks that the ports are free. */
   ClusterFile file() throws IOException {
-    List<NodeEntry> nodes = keepsPorts() ? sameNodes() : nodes(firstPort());
+    List<NodeEntry> nodes = keepsPorts() ? sameNodes(requireNonNull(before)) : nodes(firstPort());
     SecurityConfig security = before == null ? null : before.security();
     if (security == null && spec.secure) {
       security = new Credentials(dir).create(listed(), nodes);
@@ -87,7 +90,7 @@ final class LocalPlan {
     return Cluster.standard(spec.nodes, Settings.of(settings));
   }
 
-  private Cluster sameCluster() {
+  private Cluster sameCluster(ClusterFile before) {
     Cluster old = before.cluster();
     if (!before.simulated()) {
       throw new SetupException(
@@ -110,7 +113,7 @@ final class LocalPlan {
     return new Cluster(old.members(), old.regions(), settings);
   }
 
-  private SetupException differs(String what, Object now, Object was) {
+  private SetupException differs(String what, @Nullable Object now, Object was) {
     return new SetupException(
         "%s is %s, but the cluster in %s was made with %s. Leave it at %4$s, or use a new --dir."
             .formatted(what, now, dir, was));
@@ -120,7 +123,7 @@ final class LocalPlan {
     return before != null && (spec.port == 0 || spec.port == before.node(0).client().port());
   }
 
-  private List<NodeEntry> sameNodes() {
+  private List<NodeEntry> sameNodes(ClusterFile before) {
     for (int node : before.present()) {
       Ports.requireFree(before.node(node).client().port(), 1);
       Ports.requireFree(before.node(node).peer().port(), 1);

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What {@link LocalCluster#start} is asked for. What is not set stays as it was on a restart. */
 public final class LocalSpec {
@@ -15,9 +16,9 @@ public final class LocalSpec {
   Set<Integer> alone = Set.of();
   int port;
   Map<String, String> settings = Map.of();
-  Boolean wan;
+  @Nullable Boolean wan;
   boolean secure;
-  List<ClockSpec> clocks;
+  @Nullable List<ClockSpec> clocks;
   boolean detached;
 
   public LocalSpec(Path dir) {

@@ -12,16 +12,17 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** The few HTTP calls that run a local cluster. */
 final class NodeCalls {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final IntFunction<String> addressOf;
-  private final String token;
+  private final @Nullable String token;
   private final HttpClient http;
 
-  NodeCalls(IntFunction<String> addressOf, String token, SSLContext tls) {
+  NodeCalls(IntFunction<String> addressOf, @Nullable String token, @Nullable SSLContext tls) {
     this.addressOf = addressOf;
     this.token = token;
     var builder =
@@ -46,7 +47,7 @@ final class NodeCalls {
             .POST(HttpRequest.BodyPublishers.ofString(JSON.valueToTree(body).toString())));
   }
 
-  private static String whyNotReady(String status) {
+  private static @Nullable String whyNotReady(String status) {
     try {
       JsonNode fields = JSON.readTree(status);
       return fields.path("ready").asBoolean()

@@ -1,5 +1,7 @@
 package io.tidemark.server.local;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.server.launch.NodeProcess;
 import io.tidemark.server.local.NodesFile.Row;
 import io.tidemark.server.runtime.ClusterFile;
@@ -48,7 +50,7 @@ final class NodeProcesses {
       Files.createDirectories(log.getParent());
       Process child =
           new ProcessBuilder(command(number, names, processes))
-              .directory(log.getParent().toFile())
+              .directory(requireNonNull(log.getParent()).toFile())
               .redirectInput(detached ? Redirect.from(new File("/dev/null")) : Redirect.PIPE)
               .redirectOutput(Redirect.appendTo(log.toFile()))
               .redirectErrorStream(true)
@@ -97,7 +99,7 @@ final class NodeProcesses {
 
   boolean alive(Row node) {
     Process child = children.get(node.process());
-    return child != null && child.pid() == node.pid()
+    return (child != null && child.pid() == node.pid())
         ? child.isAlive()
         : runsJavaWith(node.pid(), folderFlag() + " " + numberFlag(node.process()));
   }

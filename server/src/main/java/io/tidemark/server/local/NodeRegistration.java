@@ -9,6 +9,7 @@ import io.tidemark.server.runtime.SecurityConfig;
 import io.tidemark.server.security.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Files;
+import org.jspecify.annotations.Nullable;
 
 /** Enters a new node in a cluster's file, and gives it a certificate if the cluster needs one. */
 public final class NodeRegistration {
@@ -16,7 +17,7 @@ public final class NodeRegistration {
 
   /** Does nothing for a node that the file has. {@code clock} is null unless it is simulated. */
   public static ClusterFile enter(
-      ClusterFile file, Member member, NodeAddresses addresses, ClockSpec clock)
+      ClusterFile file, Member member, NodeAddresses addresses, @Nullable ClockSpec clock)
       throws IOException {
     if (file.entry(member.name()).isPresent()) {
       return file;

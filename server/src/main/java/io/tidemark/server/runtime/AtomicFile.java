@@ -1,5 +1,7 @@
 package io.tidemark.server.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,7 +19,7 @@ public final class AtomicFile {
     Files.writeString(temporary, text);
     sync(temporary);
     Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
-    sync(path.toAbsolutePath().getParent());
+    sync(requireNonNull(path.toAbsolutePath().getParent()));
   }
 
   /** Syncs a file, or a folder's list of names. */

@@ -8,8 +8,10 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,12 +30,12 @@ public final class ChronyClock implements ClockSource {
   private record Sample(long systemTimeMicros, long monotonicMicros, long boundMicros) {}
 
   private final List<String> command;
-  private volatile Sample sample;
-  private String trouble;
+  private volatile @Nullable Sample sample;
+  private @Nullable String trouble;
   private final Supplier<List<ProcessHandle>> findDaemons;
 
   /** The processes that {@link #slewsGently} was worked out for, or null before the first poll. */
-  private List<ProcessHandle> daemons;
+  private @Nullable List<ProcessHandle> daemons;
 
   private volatile boolean slewsGently;
   private int polls;
@@ -52,7 +54,7 @@ public final class ChronyClock implements ClockSource {
   }
 
   @Override
-  public Stamp read() {
+  public @Nullable Stamp read() {
     Sample last = sample;
     if (last == null) {
       return null;
@@ -79,8 +81,9 @@ public final class ChronyClock implements ClockSource {
       sample = new Sample(systemTime, monotonic, boundMicros(ask()));
       trouble = null;
     } catch (IOException e) {
-      if (!e.getMessage().equals(trouble)) {
-        trouble = e.getMessage();
+      String why = Objects.requireNonNullElse(e.getMessage(), e.toString());
+      if (!why.equals(trouble)) {
+        trouble = why;
         LOG.warn(
             "chrony gives no error bound: {}. Fix it, or set clock_bound in the cluster file.",
             trouble);
@@ -111,7 +114,7 @@ public final class ChronyClock implements ClockSource {
 
   /** As chrony's manual has it: the offset, plus the root dispersion, plus half the root delay. */
   static long boundMicros(String tracking) throws IOException {
-    String[] columns = tracking.split(",");
+    String[] columns = tracking.split(",", -1);
     if (columns.length <= LEAP_STATUS) {
       throw new IOException("chronyc said '" + tracking + "'");
     }

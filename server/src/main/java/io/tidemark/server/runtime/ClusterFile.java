@@ -1,5 +1,7 @@
 package io.tidemark.server.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one file that describes a cluster, the same on every machine. {@code docs/deployment.md}
@@ -39,7 +42,7 @@ public record ClusterFile(
     boolean simulated,
     boolean wan,
     long clockBoundMicros,
-    SecurityConfig security) {
+    @Nullable SecurityConfig security) {
   /** Its name in a folder that {@code up} or {@code init} made. */
   public static final String NAME = "cluster.toml";
 
@@ -53,14 +56,15 @@ public record ClusterFile(
       boolean simulated,
       boolean wan,
       long clockBoundMicros,
-      SecurityConfig security) {
+      @Nullable SecurityConfig security) {
     this(id, cluster, List.of(), Set.of(), nodes, simulated, wan, clockBoundMicros, security);
   }
 
   /** Paths in the file are relative to its folder. Fails by {@link SetupException}. */
   public static ClusterFile read(Path path) {
     try {
-      return ClusterFileReader.parse(Files.readString(path), path.toAbsolutePath().getParent());
+      return ClusterFileReader.parse(
+          Files.readString(path), requireNonNull(path.toAbsolutePath().getParent()));
     } catch (NoSuchFileException e) {
       throw new SetupException(
           "There is no cluster file " + path + ". `tidemark up` and `tidemark init` make one.");
@@ -70,7 +74,8 @@ public record ClusterFile(
   }
 
   public void write(Path path) throws IOException {
-    AtomicFile.write(path, ClusterFileWriter.format(this, path.toAbsolutePath().getParent()));
+    AtomicFile.write(
+        path, ClusterFileWriter.format(this, requireNonNull(path.toAbsolutePath().getParent())));
   }
 
   /**

@@ -84,7 +84,7 @@ final class ClusterFileReader {
             List.copyOf(nodes),
             simulated,
             top.flag("wan"),
-            Micros.parse(top.text("clock_bound", "0")),
+            Micros.parse(top.optionalText("clock_bound").orElse("0")),
             top.has("security")
                 ? security(top.table("security", "certificates", "token"), folder)
                 : null);
@@ -136,7 +136,7 @@ final class ClusterFileReader {
     return new NodeEntry(
         HostPort.parse(node.text("peer")),
         HostPort.parse(node.text("client")),
-        node.text("listen", null),
+        node.optionalText("listen").orElse(null),
         folder.resolve(node.text("data")).normalize(),
         simulated
             ? clock(

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a {@link ClusterFile} in sections, for people to edit. */
 final class ClusterFileWriter {
@@ -82,7 +83,7 @@ final class ClusterFileWriter {
     text.append('\n').append(header).append('\n');
   }
 
-  private void put(String key, Object value) {
+  private void put(String key, @Nullable Object value) {
     if (value != null) {
       text.append(key).append(" = ").append(literal(value)).append('\n');
     }

@@ -1,5 +1,7 @@
 package io.tidemark.server.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.host.DiskUnavailableException;
 import java.io.EOFException;
 import java.io.IOException;
@@ -27,7 +29,7 @@ record DiskCalls(Consumer<IOException> onError) {
     } catch (IOException e) {
       throw unavailable(e);
     } catch (UncheckedIOException e) {
-      throw unavailable(e.getCause());
+      throw unavailable(requireNonNull(e.getCause()));
     }
   }
 
@@ -35,7 +37,7 @@ record DiskCalls(Consumer<IOException> onError) {
     get(
         () -> {
           action.make();
-          return null;
+          return true;
         });
   }
 

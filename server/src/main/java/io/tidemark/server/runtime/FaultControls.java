@@ -2,6 +2,7 @@ package io.tidemark.server.runtime;
 
 import java.util.Set;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** Ways to hurt one node of a simulated cluster. Any thread may call them. */
 public interface FaultControls {
@@ -26,5 +27,5 @@ public interface FaultControls {
   void slow(long micros);
 
   /** For passing a fault on to another node: trusts the cluster's authority. Null without TLS. */
-  SSLContext peerTrust();
+  @Nullable SSLContext peerTrust();
 }

@@ -1,5 +1,7 @@
 package io.tidemark.server.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.host.Disk;
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's data folder on a real disk. Only {@link #lock} keeps other processes out. What it
@@ -54,7 +57,7 @@ public final class FolderDisk implements Disk {
   }
 
   /** Claims the folder until the result is closed or the process ends. Null if another has it. */
-  public Closeable lock() throws IOException {
+  public @Nullable Closeable lock() throws IOException {
     createFolder(root);
     FileChannel channel = createFile(root.resolve("lock"));
     if (channel.tryLock() == null) {
@@ -78,8 +81,8 @@ public final class FolderDisk implements Disk {
 
   private File openToWrite(Path file) throws IOException {
     if (!Files.exists(file)) {
-      createFolder(file.getParent());
-      change(file.getParent(), () -> createFile(file).close());
+      createFolder(folderOf(file));
+      change(folderOf(file), () -> createFile(file).close());
     }
     // An auditor's copy may be read-only.
     return new OpenFile(
@@ -128,15 +131,19 @@ public final class FolderDisk implements Disk {
   public void delete(String path) throws IOException {
     Path file = root.resolve(path);
     if (!Files.notExists(file)) {
-      calls.run(() -> change(file.getParent(), () -> Files.deleteIfExists(file)));
-      pruneEmpty(file.getParent());
+      calls.run(() -> change(folderOf(file), () -> Files.deleteIfExists(file)));
+      pruneEmpty(folderOf(file));
     }
+  }
+
+  private static Path folderOf(Path path) {
+    return requireNonNull(path.getParent());
   }
 
   /** An empty folder means nothing, so its removal need not be synced, or even succeed. */
   private void pruneEmpty(Path folder) {
     for (Path empty = folder; !empty.equals(root) && empty.toFile().delete(); ) {
-      empty = empty.getParent();
+      empty = folderOf(empty);
     }
   }
 
@@ -145,9 +152,9 @@ public final class FolderDisk implements Disk {
     Path target = root.resolve(to);
     calls.run(
         () -> {
-          createFolder(target.getParent());
+          createFolder(folderOf(target));
           change(
-              target.getParent(),
+              folderOf(target),
               () -> Files.move(root.resolve(from), target, StandardCopyOption.ATOMIC_MOVE));
         });
   }
@@ -187,8 +194,8 @@ public final class FolderDisk implements Disk {
 
   private static void createFolder(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
-      createFolder(folder.getParent());
-      change(folder.getParent(), () -> Files.createDirectories(folder, PRIVATE_FOLDER));
+      createFolder(folderOf(folder));
+      change(folderOf(folder), () -> Files.createDirectories(folder, PRIVATE_FOLDER));
     }
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.server.runtime;
 import io.tidemark.host.Host;
 import io.tidemark.node.NodeService;
 import io.tidemark.server.limits.ClientLimits;
+import org.jspecify.annotations.Nullable;
 
 /** A running node, as its HTTP and binary endpoints see it. */
 public interface NodeContext {
@@ -15,13 +16,13 @@ public interface NodeContext {
   String clientAddress(int node);
 
   /** Whom the token, which may be null, stands for. */
-  Caller caller(String token);
+  Caller caller(@Nullable String token);
 
   /** Shared by the nodes of a process. */
   ClientLimits limits();
 
   /** Null unless this is a simulated cluster. */
-  FaultControls faults();
+  @Nullable FaultControls faults();
 
   /** Open connections to other nodes. */
   int peerConnections();

@@ -1,6 +1,7 @@
 package io.tidemark.server.runtime;
 
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the cluster file says of one node, besides its name and region.
@@ -11,7 +12,11 @@ import java.nio.file.Path;
  * @param simulatedClock null for the real clock
  */
 public record NodeEntry(
-    HostPort peer, HostPort client, String listen, Path data, ClockSpec simulatedClock) {
+    HostPort peer,
+    HostPort client,
+    @Nullable String listen,
+    Path data,
+    @Nullable ClockSpec simulatedClock) {
   public NodeAddresses addresses() {
     return new NodeAddresses(peer, client);
   }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import org.jspecify.annotations.Nullable;
 
 /** A file of a {@link FolderDisk}. */
 final class OpenFile implements Disk.File {
@@ -36,7 +37,7 @@ final class OpenFile implements Disk.File {
   private final Path path;
   private final FileChannel channel;
   private final DiskCalls calls;
-  private FileChannel direct;
+  private @Nullable FileChannel direct;
 
   OpenFile(Path path, FileChannel channel, DiskCalls calls) {
     this.calls = calls;

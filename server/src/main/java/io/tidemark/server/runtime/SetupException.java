@@ -1,5 +1,7 @@
 package io.tidemark.server.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 /** Something that the operator must put right. The message says what, and needs no stack trace. */
 public class SetupException extends RuntimeException {
   public SetupException(String message) {
@@ -8,5 +10,10 @@ public class SetupException extends RuntimeException {
 
   public SetupException(String message, Throwable cause) {
     super(message, cause);
+  }
+
+  @Override
+  public String getMessage() {
+    return requireNonNull(super.getMessage());
   }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** One table of a TOML file, read strictly: a wrong type or an unknown key is an error. */
@@ -35,8 +36,8 @@ final class TomlTable {
     return value(key, JsonNode::isTextual, "text in quotes").asText();
   }
 
-  String text(String key, String otherwise) {
-    return has(key) ? text(key) : otherwise;
+  Optional<String> optionalText(String key) {
+    return has(key) ? Optional.of(text(key)) : Optional.empty();
   }
 
   long number(String key) {

@@ -22,6 +22,7 @@ import org.bouncycastle.asn1.ASN1String;
 import org.bouncycastle.asn1.x500.AttributeTypeAndValue;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.X509ObjectIdentifiers;
+import org.jspecify.annotations.Nullable;
 
 /** One node's TLS: mutual with its peers, and one-way with clients, who show tokens instead. */
 public final class Tls {
@@ -32,17 +33,18 @@ public final class Tls {
   private static final Executor CLIENT_HANDSHAKES = threads("tls-clients");
   private static final Executor PEER_HANDSHAKES = threads("tls-peers");
 
-  private final SslContext dialing;
-  private final SslContext accepting;
-  private final SslContext serving;
+  private final @Nullable SslContext dialing;
+  private final @Nullable SslContext accepting;
+  private final @Nullable SslContext serving;
 
-  private Tls(SslContext dialing, SslContext accepting, SslContext serving) {
+  private Tls(
+      @Nullable SslContext dialing, @Nullable SslContext accepting, @Nullable SslContext serving) {
     this.dialing = dialing;
     this.accepting = accepting;
     this.serving = serving;
   }
 
-  public static Tls of(SecurityConfig security, String node) {
+  public static Tls of(@Nullable SecurityConfig security, String node) {
     if (security == null) {
       return NONE;
     }
@@ -126,7 +128,7 @@ public final class Tls {
         && text.getString().equals(node);
   }
 
-  private static void accept(SslContext context, Channel channel, Executor handshakes) {
+  private static void accept(@Nullable SslContext context, Channel channel, Executor handshakes) {
     if (context != null) {
       channel
           .pipeline()

@@ -8,6 +8,7 @@ import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Says whom a bearer token stands for. */
 public final class Tokens {
@@ -37,7 +38,7 @@ public final class Tokens {
         Caller.ANONYMOUS);
   }
 
-  public Caller caller(String token) {
+  public Caller caller(@Nullable String token) {
     Caller caller = unknown;
     if (token != null) {
       byte[] hash = hash(token);

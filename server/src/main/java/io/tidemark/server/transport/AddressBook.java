@@ -107,7 +107,7 @@ public final class AddressBook {
   }
 
   private void recall(String line) {
-    String[] words = line.split(" ");
+    String[] words = line.split(" ", -1);
     if (words.length == 4 && !words[0].equals(name(self))) {
       var move =
           new Move(

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** Frames for one peer that wait: for the end of the turn, a simulated delay, or a connection. */
 final class Outbox {
@@ -66,7 +67,7 @@ final class Outbox {
   }
 
   /** The next bytes that are due, which the caller must release, or null. */
-  ByteBuf take(long nowMicros) {
+  @Nullable ByteBuf take(long nowMicros) {
     if (sealed.isEmpty() || sealed.peek().dueMicros > nowMicros) {
       return null;
     }

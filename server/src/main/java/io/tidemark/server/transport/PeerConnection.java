@@ -1,5 +1,7 @@
 package io.tidemark.server.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -11,6 +13,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.tidemark.host.Network;
 import io.tidemark.server.limits.ClientConnection;
 import io.tidemark.server.runtime.Sockets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One TCP connection to a peer: the dialer's hello, the other's hello, the history of changes from
@@ -29,11 +32,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private final boolean dialed;
   private final PeerFrameCodec frames = new PeerFrameCodec(PeerHello.MAX_BYTES);
   private int peer;
-  private PeerLink link;
-  private PeerHello ours;
+  private @Nullable PeerLink link;
+  private @Nullable PeerHello ours;
 
   /** Set while the peer's newer history is awaited. */
-  private PeerHello theirs;
+  private @Nullable PeerHello theirs;
 
   private boolean hangingUp;
 
@@ -147,6 +150,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       // Even a node that differs gets an answer, so that it can say what is wrong with it.
       say(handshake.replyTo(hello));
     }
+    PeerHello ours = requireNonNull(this.ours);
     if (!handshake.sharesTerms(hello)) {
       hangUp();
     } else if (dialed && hello.duplicateRuns()) {

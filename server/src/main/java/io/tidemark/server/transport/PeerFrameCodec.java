@@ -1,8 +1,11 @@
 package io.tidemark.server.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.tidemark.wire.MalformedException;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Messages on a stream: a length, a CRC32C, then the bytes. An instance reads one stream. */
 public final class PeerFrameCodec {
@@ -12,7 +15,7 @@ public final class PeerFrameCodec {
   private int limitBytes;
   private long header;
   private int headerBytes;
-  private byte[] message;
+  private byte @Nullable [] message;
   private int filled;
 
   /** {@code limitBytes} is the largest message that is believed. */
@@ -31,11 +34,11 @@ public final class PeerFrameCodec {
   }
 
   /** The next whole message, or null if {@code in} ran out first. It keeps what it has taken. */
-  public byte[] read(ByteBuf in) {
+  public byte @Nullable [] read(ByteBuf in) {
     if (message == null && !readHeader(in)) {
       return null;
     }
-    int count = Math.min(in.readableBytes(), message.length - filled);
+    int count = Math.min(in.readableBytes(), requireNonNull(message).length - filled);
     in.readBytes(message, filled, count);
     filled += count;
     if (filled < message.length) {

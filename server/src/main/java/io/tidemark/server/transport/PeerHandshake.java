@@ -97,7 +97,7 @@ final class PeerHandshake {
     } else if (!setup.tls().proves(channel, hello.from())) {
       return turnAway(hello, "its certificate is in another name");
     } else if (!hello.to().equals(setup.name())
-        || expected != PeerConnection.UNKNOWN && sender != expected) {
+        || (expected != PeerConnection.UNKNOWN && sender != expected)) {
       return turnAway(hello, "an address in a cluster file leads to the wrong node");
     }
     return true;

@@ -1,5 +1,7 @@
 package io.tidemark.server.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Layout;
@@ -11,6 +13,7 @@ import io.tidemark.wire.WireWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What each end of a connection says first.
@@ -107,9 +110,9 @@ public record PeerHello(
   }
 
   /** The first term on which the sender differs from {@code ours}, in words, or null. */
-  String differenceFrom(Map<String, String> ours) {
+  @Nullable String differenceFrom(Map<String, String> ours) {
     return ours.keySet().stream()
-        .filter(name -> !ours.get(name).equals(terms.get(name)))
+        .filter(name -> !requireNonNull(ours.get(name)).equals(terms.get(name)))
         .map(
             name ->
                 "%s is %s here, but %s on %s"
@@ -134,7 +137,7 @@ public record PeerHello(
     try {
       return HostPort.parse(in.string());
     } catch (IllegalArgumentException e) {
-      throw new MalformedException(e.getMessage());
+      throw new MalformedException(requireNonNull(e.getMessage()));
     }
   }
 }

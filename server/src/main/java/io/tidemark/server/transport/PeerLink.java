@@ -3,6 +3,7 @@ package io.tidemark.server.transport;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
+import org.jspecify.annotations.Nullable;
 
 /** The way to one peer. It dials when there is something to send, and uses the peer's call too. */
 final class PeerLink {
@@ -13,7 +14,7 @@ final class PeerLink {
   private final Loop loop;
   private final int peer;
   private final Outbox outbox = new Outbox();
-  private PeerConnection current;
+  private @Nullable PeerConnection current;
   private boolean dialing;
   private boolean unreachable;
   private boolean everReached;
@@ -47,7 +48,7 @@ final class PeerLink {
 
   /** Returns false if the message was dropped, because the peer is far behind. */
   boolean send(byte[] message) {
-    if (outbox.full() || current != null && !current.channel().isWritable()) {
+    if (outbox.full() || (current != null && !current.channel().isWritable())) {
       return false;
     }
     if (outbox.add(message)) {
@@ -108,7 +109,7 @@ final class PeerLink {
 
   /** If both dialed at once, the higher number follows the lower, and the spare one goes idle. */
   void heardOn(PeerConnection connection) {
-    if (current == null || current != connection && peer < network.self()) {
+    if (current == null || (current != connection && peer < network.self())) {
       current = connection;
       release(loop.nowMicros());
     }

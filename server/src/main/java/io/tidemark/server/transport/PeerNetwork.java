@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +47,7 @@ public final class PeerNetwork implements Network {
   private Receiver receiver = (from, message) -> {};
   private IntConsumer onConnectionLost = peer -> {};
   private Consumer<Layout> learner;
-  private Channel listener;
+  private @Nullable Channel listener;
   private IntFunction<List<byte[]>> duplicateNotices = node -> List.of();
   private long nextWarningAtMicros = Long.MIN_VALUE;
 

@@ -1,5 +1,7 @@
 package io.tidemark.simulator.check;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Layout;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
@@ -45,6 +47,7 @@ public final class AnswerChecker {
     this.world = world;
     this.layout = world.layout();
     this.replication = replication;
+    this.oracle = new Oracle(layout.settings(), List.of());
   }
 
   public void heard(int owner, Query query, long askedAtMicros, Answer answer) {
@@ -209,9 +212,10 @@ public final class AnswerChecker {
     List<Event> counted = oracle.counted(Oracle.Identity.of(event));
     require(counted.contains(event), found, counted);
     if (event.kind() == Kind.AUTHORIZATION) {
-      requireClosed(event.stamp().latest() + layout.settings().withinMicros() + 1);
-      PairCounts counts = Oracle.tally(oracle.pairsOf(event), found.pairs().digest());
-      require(found.pairs().equals(counts), found, counts);
+      requireClosed(event.savedStamp().latest() + layout.settings().withinMicros() + 1);
+      PairCounts given = requireNonNull(found.pairs());
+      PairCounts counts = Oracle.tally(oracle.pairsOf(event), given.digest());
+      require(given.equals(counts), found, counts);
     }
   }
 
@@ -221,7 +225,7 @@ public final class AnswerChecker {
     // The lane's clock may be ahead, and the owner's behind.
     long error = 2 * replication.clockErrorMicros();
     for (Event copy : oracle.counted(new Oracle.Identity(query.key(), query.kind(), query.id()))) {
-      long earliest = copy.stamp().earliest();
+      long earliest = copy.savedStamp().earliest();
       boolean inScope =
           query.sent() == null
               ? earliest >= heardAtMicros - 2 * horizon + error

@@ -1,5 +1,7 @@
 package io.tidemark.simulator.check;
 
+import org.jspecify.annotations.Nullable;
+
 /** What the simulation holds the cluster to. */
 public enum Promise {
   /** When a receipt says saved, or an entry is called committed, a majority has synced it. */
@@ -47,7 +49,8 @@ public enum Promise {
   RECOVERY;
 
   /** The arguments are formatted only if the promise is broken. */
-  public void require(boolean kept, String format, Object... arguments) {
+  @SuppressWarnings("AnnotateFormatMethod") // Its annotation would be one more dependency.
+  public void require(boolean kept, String format, @Nullable Object... arguments) {
     if (!kept) {
       throw new Violation(this, format.formatted(arguments), null);
     }

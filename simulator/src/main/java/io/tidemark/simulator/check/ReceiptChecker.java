@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Every copy that reached a node, and what the node said of it. */
 public final class ReceiptChecker {
@@ -119,7 +120,7 @@ public final class ReceiptChecker {
   }
 
   /** However many clocks lie, a stamp stays inside its node's own interval. */
-  private static void requireTrue(int node, Stamp stamp, Long arrivalMicros, Stamp own) {
+  private static void requireTrue(int node, Stamp stamp, @Nullable Long arrivalMicros, Stamp own) {
     Promise.TRUE_STAMPS.require(
         stamp.earliest() >= own.earliest() && stamp.latest() <= own.latest(),
         "node %d stamped with %s while its clock read %s",
@@ -128,7 +129,7 @@ public final class ReceiptChecker {
         own);
     Promise.TRUE_STAMPS.require(
         arrivalMicros == null
-            || stamp.earliest() <= arrivalMicros && arrivalMicros <= stamp.latest(),
+            || (stamp.earliest() <= arrivalMicros && arrivalMicros <= stamp.latest()),
         "node %d stamped an arrival at %d with %s",
         node,
         arrivalMicros,
@@ -187,7 +188,7 @@ public final class ReceiptChecker {
     return !text.isEmpty() && text.length() <= 64 && text.chars().allMatch(c -> c >= 32 && c < 127);
   }
 
-  private static Event asSaved(Event event, Stamp stamp) {
+  private static Event asSaved(Event event, @Nullable Stamp stamp) {
     return new Event(
         event.id(), event.key(), event.kind(), event.amount(), event.device(), null, stamp);
   }

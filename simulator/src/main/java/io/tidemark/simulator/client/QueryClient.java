@@ -1,5 +1,7 @@
 package io.tidemark.simulator.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.event.Event;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Interest;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Puts every kind of query to any owner, through any node, about windows open and closed. */
 public final class QueryClient {
@@ -38,7 +41,7 @@ public final class QueryClient {
     Event event = generator.earlier();
     String key = event.key();
     int partition = nodes.world().layout().partitionOf(key);
-    long window = nodes.world().layout().settings().windowOf(event.sent());
+    long window = nodes.world().layout().settings().windowOf(requireNonNull(event.sent()));
     Query query =
         switch (draws.below(9)) {
           case 0 -> new Query.Finals(partition, window, interest().stage(), generator.filter());
@@ -59,7 +62,7 @@ public final class QueryClient {
 
   /** Looks for a saved event whose neighbourhood is final on every owner. It must be found. */
   public void findSettled(Event event, Runnable done) {
-    Query.FindEvent query = find(event, event.stamp().earliest());
+    Query.FindEvent query = find(event, event.savedStamp().earliest());
     search(nodes.world().layout().owners(query.partition()), query, done);
   }
 
@@ -92,7 +95,7 @@ public final class QueryClient {
         });
   }
 
-  private Query.FindEvent find(Event event, Long sent) {
+  private Query.FindEvent find(Event event, @Nullable Long sent) {
     return new Query.FindEvent(
         nodes.world().layout().partitionOf(event.key()),
         event.key(),
@@ -113,7 +116,7 @@ public final class QueryClient {
   }
 
   /** Each page may come from another owner. A listing that is not yet final is given up. */
-  private void turnPage(Query.Pairs first, String cursor, List<Pair> pairs) {
+  private void turnPage(Query.Pairs first, @Nullable String cursor, List<Pair> pairs) {
     ask(
         new Query.Pairs(
             first.partition(),

@@ -138,7 +138,7 @@ public final class SimulatedProducer {
 
   private static boolean isWorthResending(Receipt receipt) {
     return receipt instanceof Receipt.Unknown
-        || receipt instanceof Receipt.Refused refused && refused.refusal().tryAnotherNode();
+        || (receipt instanceof Receipt.Refused refused && refused.refusal().tryAnotherNode());
   }
 
   private Cancellable later(long delayMicros, Runnable task) {

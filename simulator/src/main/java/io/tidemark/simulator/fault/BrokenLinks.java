@@ -60,7 +60,7 @@ public final class BrokenLinks {
     Cancellable cut =
         world
             .network()
-            .drop((a, b, message) -> a == from && b == to || bothWays && a == to && b == from);
+            .drop((a, b, message) -> (a == from && b == to) || (bothWays && a == to && b == from));
     broken.add(new Link(from, to, cut));
     repairExcess(world.layout());
   }

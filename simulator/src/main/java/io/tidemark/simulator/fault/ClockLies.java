@@ -130,7 +130,7 @@ final class ClockLies {
    */
   Runnable slew(SimulatedMachine machine) {
     boolean gently = !draws.oneIn(3);
-    long rate = draws.pick(-1, 1) * (gently ? 399 : 83_333);
+    long rate = draws.pick(-1, 1) * (gently ? 399L : 83_333L);
     LOG.info("Its monotonic clock is slewed by {} ppm", rate);
     if (!gently) {
       machine.monotonic().allowAnySlew();

@@ -200,7 +200,7 @@ public final class Nemesis {
             .network()
             .drop(
                 (from, to, message) ->
-                    out && from == node && to == peer || back && from == peer && to == node)
+                    (out && from == node && to == peer) || (back && from == peer && to == node))
         ::cancel;
   }
 

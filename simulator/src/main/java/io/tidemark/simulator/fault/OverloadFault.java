@@ -1,5 +1,7 @@
 package io.tidemark.simulator.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.host.SizeLimit;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.simulator.client.EventGenerator;
@@ -104,6 +106,6 @@ public final class OverloadFault {
   }
 
   private int scaled(SizeLimit size) {
-    return world.costs().tuning().get(size);
+    return requireNonNull(world.costs()).tuning().get(size);
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.testkit.log;
 
 import io.tidemark.testkit.world.World;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Marker;
 import org.slf4j.event.Level;
 import org.slf4j.helpers.LegacyAbstractLogger;
@@ -39,7 +40,7 @@ public final class SimulatedLog extends LegacyAbstractLogger {
   }
 
   @Override
-  protected String getFullyQualifiedCallerName() {
+  protected @Nullable String getFullyQualifiedCallerName() {
     return null;
   }
 

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The contract's results by brute force, as in {@code reference/results.py}. It shares no code with
@@ -25,8 +26,8 @@ import java.util.TreeSet;
  */
 public final class Oracle {
   private static final Comparator<Event> BY_STAMP =
-      Comparator.<Event>comparingLong(event -> event.stamp().earliest())
-          .thenComparingLong(event -> event.stamp().latest());
+      Comparator.<Event>comparingLong(event -> event.savedStamp().earliest())
+          .thenComparingLong(event -> event.savedStamp().latest());
   private static final Comparator<Event> COPY_ORDER =
       BY_STAMP
           .thenComparingLong(Event::amount)
@@ -52,8 +53,8 @@ public final class Oracle {
     Map<Identity, Long> lastSeen = new HashMap<>();
     for (Event copy : saved.stream().sorted(COPY_ORDER).toList()) {
       copiesFiled.merge(new Cell(copy.key(), filedIn(copy)), 1, Integer::sum);
-      Long before = lastSeen.put(Identity.of(copy), copy.stamp().earliest());
-      if (before == null || copy.stamp().earliest() - before > 2 * settings.horizonMicros()) {
+      Long before = lastSeen.put(Identity.of(copy), copy.savedStamp().earliest());
+      if (before == null || copy.savedStamp().earliest() - before > 2 * settings.horizonMicros()) {
         count(copy);
       }
     }
@@ -62,8 +63,8 @@ public final class Oracle {
 
   private void count(Event event) {
     counted.computeIfAbsent(event.key(), key -> new ArrayList<>()).add(event);
-    long window = settings.windowOf(event.stamp().earliest());
-    for (; window <= event.stamp().latest(); window += settings.windowMicros()) {
+    long window = settings.windowOf(event.savedStamp().earliest());
+    for (; window <= event.savedStamp().latest(); window += settings.windowMicros()) {
       keysByWindow.computeIfAbsent(window, unused -> new TreeSet<>()).add(event.key());
     }
   }
@@ -101,7 +102,7 @@ public final class Oracle {
     long high = 0;
     long signals = 0;
     for (Event event : counted(key)) {
-      Stamp stamp = event.stamp();
+      Stamp stamp = event.savedStamp();
       boolean filed = filedIn(event) == window;
       if (event.kind() == Kind.SIGNAL) {
         signals += filed ? 1 : 0;
@@ -144,9 +145,9 @@ public final class Oracle {
     return new PairCounts(byGrade[0], byGrade[0] + byGrade[1], pairs.size(), digest);
   }
 
-  private Grade grade(Event authorization, Event signal) {
-    Stamp a = authorization.stamp();
-    Stamp s = signal.stamp();
+  private @Nullable Grade grade(Event authorization, Event signal) {
+    Stamp a = authorization.savedStamp();
+    Stamp s = signal.savedStamp();
     if (settings.matchDevice() && !Objects.equals(authorization.device(), signal.device())) {
       return null;
     }
@@ -164,6 +165,6 @@ public final class Oracle {
   }
 
   private static long midpointMicros(Event event) {
-    return Math.floorDiv(event.stamp().earliest() + event.stamp().latest(), 2);
+    return Math.floorDiv(event.savedStamp().earliest() + event.savedStamp().latest(), 2);
   }
 }

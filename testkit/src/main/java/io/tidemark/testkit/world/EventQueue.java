@@ -3,6 +3,7 @@ package io.tidemark.testkit.world;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that is yet to happen, in order of time and then of arrival. It is a wheel of wheels,
@@ -12,7 +13,7 @@ final class EventQueue {
   /** Something that happens once. It is its own list node, to keep a message at one object. */
   abstract static class Task {
     private long timeMicros;
-    private Task next;
+    private @Nullable Task next;
 
     abstract void happen();
   }
@@ -76,7 +77,7 @@ final class EventQueue {
         continue;
       }
       int slot = Long.numberOfTrailingZeros(occupied[level]);
-      long start = (cursor >>> (level * BITS) & -SLOTS | slot) << (level * BITS);
+      long start = ((cursor >>> (level * BITS) & -SLOTS) | slot) << (level * BITS);
       if (start > limitMicros) {
         break;
       }
@@ -94,7 +95,7 @@ final class EventQueue {
   }
 
   private void place(Task task) {
-    int level = (63 - Long.numberOfLeadingZeros(task.timeMicros ^ cursor | 1)) / BITS;
+    int level = (63 - Long.numberOfLeadingZeros((task.timeMicros ^ cursor) | 1)) / BITS;
     int slot = (int) (task.timeMicros >>> (level * BITS)) & (SLOTS - 1);
     int index = level * SLOTS + slot;
     task.next = null;

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One process's threads, and the cores that they share. A task still runs at one instant, but it
@@ -19,14 +20,14 @@ final class SimulatedCpu {
   private final SimulatedProcess process;
   private final SimulatedMachine machine;
   private final World world;
-  private final CostModel costs;
+  private final @Nullable CostModel costs;
 
   /** The threads that were still working when the latest task began. */
   private final List<SimulatedThread> busy = new ArrayList<>();
 
   private final Map<String, Code> workerCode = new HashMap<>();
 
-  private SimulatedThread current;
+  private @Nullable SimulatedThread current;
   private long compilingUntilMicros;
   private double coldness;
   private double workedNanos;
@@ -55,10 +56,10 @@ final class SimulatedCpu {
 
   /** How long the running task has taken so far. */
   long elapsedMicros() {
-    if (current == null) {
+    if (costs == null || current == null) {
       return 0;
     }
-    billCountedWork();
+    billCountedWork(costs);
     return (long) (elapsedNanos / NANOS_PER_MICRO);
   }
 
@@ -78,7 +79,7 @@ final class SimulatedCpu {
   }
 
   void billDisk(MachineUsage usage, byte[] bytes, int offset, int length) {
-    if (current != null) {
+    if (costs != null && current != null) {
       long realBytes = costs.realBytes(bytes, offset, length);
       machine.use(usage, realBytes);
       bill(CostModel.DISK_CALL_NANOS + realBytes * CostModel.DISK_BYTE_NANOS);
@@ -86,7 +87,7 @@ final class SimulatedCpu {
   }
 
   /** Work in memory passes no call of the host, so it is known only from the node's counters. */
-  private void billCountedWork() {
+  private void billCountedWork(CostModel costs) {
     long laneBytes = process.counters().get(Counter.LANE_BYTES_READ) - laneBytesBilled;
     long ownerBytes = process.counters().get(Counter.EVENT_BYTES_COMPUTED) - ownerBytesBilled;
     laneBytesBilled += laneBytes;
@@ -154,7 +155,7 @@ final class SimulatedCpu {
     private void run(Runnable task, double wakeUpNanos) {
       long now = world.nowMicros();
       busy.removeIf(
-          thread -> thread.busyUntilMicros <= now && thread.queue.isEmpty() || thread == this);
+          thread -> (thread.busyUntilMicros <= now && thread.queue.isEmpty()) || thread == this);
       busy.add(this);
       int working =
           busy.size() + (now < compilingUntilMicros ? 1 : 0) + (machine.card.isBusy(now) ? 1 : 0);

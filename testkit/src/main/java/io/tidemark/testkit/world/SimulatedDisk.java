@@ -1,5 +1,7 @@
 package io.tidemark.testkit.world;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.time.Micros;
@@ -16,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A data folder in memory, with the ways in which a disk goes wrong. */
 public final class SimulatedDisk implements Disk {
@@ -62,9 +65,9 @@ public final class SimulatedDisk implements Disk {
   private double readErrorRate;
   private long calls;
   private long namesListed;
-  private Hang hang;
+  private @Nullable Hang hang;
   private long hangs;
-  private SimulatedCpu user;
+  private @Nullable SimulatedCpu user;
   private final List<Runnable> hungJobs = new ArrayList<>();
 
   /** An empty disk that belongs to no machine. */
@@ -95,7 +98,7 @@ public final class SimulatedDisk implements Disk {
     String prefix = folder.isEmpty() || folder.equals(".") ? "" : folder + "/";
     List<String> names =
         files.subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream()
-            .map(path -> path.substring(prefix.length()).split("/")[0])
+            .map(path -> path.substring(prefix.length()).split("/", 2)[0])
             .distinct()
             .sorted()
             .toList();
@@ -171,7 +174,7 @@ public final class SimulatedDisk implements Disk {
   }
 
   public long size(String path) {
-    return files.get(path).sizeBytes();
+    return requireNonNull(files.get(path), path).sizeBytes();
   }
 
   public long usedBytes() {
@@ -291,7 +294,7 @@ public final class SimulatedDisk implements Disk {
 
   /** Flips some bits of one byte. */
   public void corrupt(String path, long position) {
-    files.get(path).flip(Math.toIntExact(position), random.nextInt(1, 256));
+    requireNonNull(files.get(path), path).flip(Math.toIntExact(position), random.nextInt(1, 256));
   }
 
   /** The calls that follow are that process's work. */

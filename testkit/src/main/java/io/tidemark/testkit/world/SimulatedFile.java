@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A file as the process sees it, as the durable copy has it, and the changes that lie between. */
 final class SimulatedFile implements Disk.File {
@@ -17,7 +18,7 @@ final class SimulatedFile implements Disk.File {
   private static final int SECTOR = 512;
 
   /** A write, or with no bytes a truncation. */
-  private record Change(int position, byte[] bytes) {}
+  private record Change(int position, byte @Nullable [] bytes) {}
 
   private final SimulatedDisk disk;
   private final FileImage durable;
@@ -107,7 +108,7 @@ final class SimulatedFile implements Disk.File {
       if (outcome == 1) {
         apply(change);
       } else if (outcome == 2 && change.bytes != null) {
-        tear(change, random);
+        tear(change.position, change.bytes, random);
       }
     }
     unsynced.clear();
@@ -122,18 +123,18 @@ final class SimulatedFile implements Disk.File {
   }
 
   /** Keeps a write's first bytes, or some of its sectors. */
-  private void tear(Change write, RandomGenerator random) {
-    int length = write.bytes.length;
+  private void tear(int position, byte[] bytes, RandomGenerator random) {
+    int length = bytes.length;
     if (random.nextBoolean()) {
-      durable.write(write.position, write.bytes, 0, random.nextInt(length + 1));
+      durable.write(position, bytes, 0, random.nextInt(length + 1));
       return;
     }
-    durable.resize(Math.max(durable.size(), write.position + length));
+    durable.resize(Math.max(durable.size(), position + length));
     int done = 0;
     while (done < length) {
-      int part = Math.min(length - done, SECTOR - (write.position + done) % SECTOR);
+      int part = Math.min(length - done, SECTOR - (position + done) % SECTOR);
       if (random.nextBoolean()) {
-        durable.write(write.position + done, write.bytes, done, part);
+        durable.write(position + done, bytes, done, part);
       }
       done += part;
     }

@@ -13,7 +13,6 @@ final class SimulatedLoop implements Loop {
   private final SimulatedMachine machine;
   private final SimulatedThread thread;
   private final Deque<Runnable> tasks = new ArrayDeque<>();
-  private final Runnable runNext = () -> tasks.remove().run();
 
   SimulatedLoop(SimulatedProcess process, SimulatedMachine machine, SimulatedThread thread) {
     this.thread = thread;
@@ -30,7 +29,7 @@ final class SimulatedLoop implements Loop {
   public void execute(Runnable task) {
     // Turns come in any order, but each takes the oldest task.
     tasks.add(task);
-    process.after(thread, machine.drawLateness(), runNext);
+    process.after(thread, machine.drawLateness(), () -> tasks.remove().run());
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.tidemark.testkit.world;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
 import io.tidemark.host.SimulatedClock;
@@ -7,6 +9,7 @@ import io.tidemark.host.Tuning;
 import io.tidemark.time.Micros;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** One node's hardware. Its disk and clock outlive the processes that run on it. */
 public final class SimulatedMachine {
@@ -27,11 +30,11 @@ public final class SimulatedMachine {
   private SimulatedDisk disk;
   private final MonotonicClock monotonic;
   private SimulatedClock clock;
-  private NodeProgram program;
-  private SimulatedProcess process;
+  private @Nullable NodeProgram program;
+  private @Nullable SimulatedProcess process;
 
   /** The process of a machine that this one has replaced, and the nodes that reach that instead. */
-  private SimulatedProcess replaced;
+  private @Nullable SimulatedProcess replaced;
 
   private IntPredicate besideReplaced = other -> false;
   private long memoryBudget = 64L << 20;
@@ -118,7 +121,7 @@ public final class SimulatedMachine {
       world.record(node);
       world.network().closeConnections(node);
       process = new SimulatedProcess(this, warm);
-      process.open(program);
+      process.open(requireNonNull(program, "No program is installed."));
     }
   }
 
@@ -137,7 +140,7 @@ public final class SimulatedMachine {
     if (isUp()) {
       world.record(~node);
       monotonic.setStopped(false);
-      process.die();
+      process().die();
     }
   }
 
@@ -150,7 +153,7 @@ public final class SimulatedMachine {
   /** Freezes the process. Its timers, jobs and messages wait, while time goes on. */
   public void pause() {
     if (isUp()) {
-      process.pause();
+      process().pause();
     }
   }
 
@@ -163,7 +166,7 @@ public final class SimulatedMachine {
   public void resume() {
     monotonic.setStopped(false);
     if (isUp()) {
-      process.resume();
+      process().resume();
     }
   }
 
@@ -199,7 +202,7 @@ public final class SimulatedMachine {
   }
 
   /** The process with which another node exchanges messages under this name. It may be dead. */
-  SimulatedProcess processFor(int other) {
+  @Nullable SimulatedProcess processFor(int other) {
     return besideReplaced.test(other) ? replaced : process;
   }
 
@@ -209,12 +212,12 @@ public final class SimulatedMachine {
   }
 
   public boolean isPaused() {
-    return isUp() && process.isPaused();
+    return isUp() && process().isPaused();
   }
 
   /** The latest process's host. Work given to its loops dies with that process. */
   public Host host() {
-    return process == null ? replaced : process;
+    return replaced != null && process == null ? replaced : process();
   }
 
   /** Always 0 in a world without {@link CostModel}. */
@@ -238,7 +241,7 @@ public final class SimulatedMachine {
   }
 
   SimulatedProcess process() {
-    return process;
+    return requireNonNull(process, "The machine has not been started.");
   }
 
   Tuning tuning() {
@@ -251,6 +254,6 @@ public final class SimulatedMachine {
 
   /** Mostly next to nothing, as on a real loop, and now and then all that is allowed. */
   long drawLateness() {
-    return random.nextLong(1 + (latenessMicros >> 2 * random.nextInt(4)));
+    return random.nextLong(1 + (latenessMicros >> (2 * random.nextInt(4))));
   }
 }

@@ -55,7 +55,7 @@ final class SimulatedProcess implements Host {
         }
       };
   private final Deque<Runnable> waiting = new ArrayDeque<>();
-  private NodeProgram.Receiver receiver;
+  private NodeProgram.Receiver receiver = (from, message) -> {};
   private Layout layout;
   private boolean alive = true;
   private boolean paused;

@@ -3,20 +3,25 @@ package io.tidemark.testkit.world;
 import io.tidemark.testkit.world.SimulatedCpu.SimulatedThread;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
+import org.jspecify.annotations.Nullable;
 
 /** A task that can be called off. It belongs to an incarnation, or to none if it is a client's. */
 final class SimulatedTimer extends EventQueue.Task implements Cancellable, Runnable {
-  private final SimulatedProcess owner;
-  private final SimulatedThread thread;
+  private final @Nullable SimulatedProcess owner;
+  private final @Nullable SimulatedThread thread;
   private final long monotonicDueMicros;
-  private Runnable task;
+  private @Nullable Runnable task;
 
-  SimulatedTimer(SimulatedProcess owner, SimulatedThread thread, Runnable task) {
+  SimulatedTimer(
+      @Nullable SimulatedProcess owner, @Nullable SimulatedThread thread, Runnable task) {
     this(owner, thread, task, Micros.BEGINNING);
   }
 
   SimulatedTimer(
-      SimulatedProcess owner, SimulatedThread thread, Runnable task, long monotonicDueMicros) {
+      @Nullable SimulatedProcess owner,
+      @Nullable SimulatedThread thread,
+      Runnable task,
+      long monotonicDueMicros) {
     this.thread = thread;
     this.monotonicDueMicros = monotonicDueMicros;
     this.owner = owner;
@@ -25,7 +30,7 @@ final class SimulatedTimer extends EventQueue.Task implements Cancellable, Runna
 
   @Override
   void happen() {
-    if (owner == null) {
+    if (thread == null) {
       run();
     } else if (task != null) {
       thread.submit(this);
@@ -38,10 +43,10 @@ final class SimulatedTimer extends EventQueue.Task implements Cancellable, Runna
       return;
     }
     long early =
-        monotonicDueMicros == Micros.BEGINNING
+        owner == null || monotonicDueMicros == Micros.BEGINNING
             ? 0
             : monotonicDueMicros - owner.monotonicTimeMicros();
-    if (early > 0) {
+    if (owner != null && early > 0) {
       owner.wake(this, early);
     } else {
       task.run();

@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster's machines, the network between them and true time, all on the caller's thread. The
@@ -51,7 +52,7 @@ public final class World {
   private String clusterId = "simulated";
   private BiConsumer<Integer, Layout> adoptionListener = (node, adopted) -> {};
   private MilestoneListener milestoneListener = (node, milestone, windowEnd) -> {};
-  private CostModel costs;
+  private @Nullable CostModel costs;
   private boolean warmingUp;
   private long trace;
   private int running = -1;
@@ -66,7 +67,7 @@ public final class World {
   }
 
   /** Makes work take time. Call it before any machine starts. */
-  public void charge(CostModel prices) {
+  public void charge(@Nullable CostModel prices) {
     costs = prices;
   }
 
@@ -80,7 +81,7 @@ public final class World {
   }
 
   /** Null while work is free. */
-  public CostModel costs() {
+  public @Nullable CostModel costs() {
     return costs;
   }
 

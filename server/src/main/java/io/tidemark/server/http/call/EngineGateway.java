@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The way from any thread onto the node's loop, with the answers as futures. */
 public final class EngineGateway {
@@ -172,7 +173,7 @@ public final class EngineGateway {
   }
 
   /** Null for an answer that is no failure. */
-  public static Problem problemOf(Answer answer) {
+  public static @Nullable Problem problemOf(Answer answer) {
     if (answer instanceof Answer.Unavailable unavailable) {
       return Problem.refused(Refusal.UNAVAILABLE, unavailable.detail());
     } else if (answer instanceof Answer.Missing missing) {

@@ -1,5 +1,7 @@
 package io.tidemark.server.http.call;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.tidemark.cluster.Settings;
@@ -72,11 +74,11 @@ public final class HttpCall {
 
   /** A path segment that is a key, an id or a name. */
   public String name(String segment) {
-    return NameValidator.require(segment, path.get(segment));
+    return NameValidator.require(segment, requireNonNull(path.get(segment)));
   }
 
   public long window(Settings settings) {
-    long window = timeMicros("window", path.get("window"));
+    long window = timeMicros("window", requireNonNull(path.get("window")));
     if (settings.windowOf(window) != window) {
       throw Problem.malformed(
           "window",
@@ -125,7 +127,7 @@ public final class HttpCall {
     try {
       wait = Micros.parse(text("wait").orElse("0"));
     } catch (IllegalArgumentException e) {
-      throw Problem.malformed("wait", e.getMessage());
+      throw Problem.malformed("wait", requireNonNull(e.getMessage()));
     }
     if (wait > MAX_WAIT_MICROS) {
       throw Problem.malformed("wait", "'wait' is " + Micros.format(wait) + "; the limit is 1h.");

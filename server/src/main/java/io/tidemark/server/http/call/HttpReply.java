@@ -3,10 +3,15 @@ package io.tidemark.server.http.call;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** An answer: a whole {@code body}, or else {@code chunks}. */
+/** An answer: a whole {@code body}, or else an empty one and {@code chunks}. */
 public record HttpReply(
-    int status, String type, Map<String, String> headers, byte[] body, Chunks chunks) {
+    int status,
+    @Nullable String type,
+    Map<String, String> headers,
+    byte[] body,
+    @Nullable Chunks chunks) {
   public static final String JSON = "application/json";
   public static final String EVENT_STREAM = "text/event-stream";
   public static final HttpReply NO_CONTENT = of(204, null, new byte[0]);
@@ -17,7 +22,7 @@ public record HttpReply(
     CompletableFuture<byte[]> next();
   }
 
-  public static HttpReply of(int status, String type, byte[] body) {
+  public static HttpReply of(int status, @Nullable String type, byte[] body) {
     return new HttpReply(status, type, Map.of(), body, null);
   }
 
@@ -26,7 +31,7 @@ public record HttpReply(
   }
 
   public static HttpReply stream(String type, Chunks chunks) {
-    return new HttpReply(200, type, Map.of(), null, chunks);
+    return new HttpReply(200, type, Map.of(), new byte[0], chunks);
   }
 
   public CompletableFuture<HttpReply> now() {

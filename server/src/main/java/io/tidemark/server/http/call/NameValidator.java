@@ -1,13 +1,14 @@
 package io.tidemark.server.http.call;
 
 import io.tidemark.event.Event;
+import org.jspecify.annotations.Nullable;
 
 /** The rule for ids, keys, devices and the names of holds. */
 public final class NameValidator {
   private NameValidator() {}
 
   /** What is wrong with the name, or null. */
-  public static String fault(String field, String name) {
+  public static @Nullable String fault(String field, String name) {
     if (name.isEmpty() || name.length() > Event.MAX_NAME_LENGTH) {
       return "'%s' has %d characters; it must have 1 to %d."
           .formatted(field, name.length(), Event.MAX_NAME_LENGTH);

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,7 +19,7 @@ public final class Problem extends RuntimeException {
   private final int status;
   private final String code;
   private final Map<String, String> headers = new LinkedHashMap<>();
-  private String field;
+  private @Nullable String field;
 
   public Problem(int status, String code, String detail) {
     super(detail, null, false, false);
@@ -26,7 +27,7 @@ public final class Problem extends RuntimeException {
     this.code = code;
   }
 
-  public static Problem malformed(String field, String detail) {
+  public static Problem malformed(@Nullable String field, String detail) {
     Problem problem = new Problem(400, Refusal.MALFORMED.code(), detail);
     problem.field = field;
     return problem;

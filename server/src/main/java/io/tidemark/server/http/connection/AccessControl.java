@@ -53,10 +53,10 @@ public final class AccessControl {
     String site = headers.get("Sec-Fetch-Site", "none");
     boolean linkToPage = request.method().equals(HttpMethod.GET) && request.uri().equals("/");
     boolean foreign =
-        origin != null
+        (origin != null
                 && !origin.equalsIgnoreCase("http://" + host)
-                && !origin.equalsIgnoreCase("https://" + host)
-            || !site.equals("none") && !site.equals("same-origin");
+                && !origin.equalsIgnoreCase("https://" + host))
+            || (!site.equals("none") && !site.equals("same-origin"));
     if (foreign && !linkToPage) {
       throw new Problem(403, "cross-site", "Pages of other sites may not call this node.");
     }

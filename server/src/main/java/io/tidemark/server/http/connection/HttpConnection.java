@@ -1,5 +1,7 @@
 package io.tidemark.server.http.connection;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelFutureListener;
@@ -33,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,16 +67,16 @@ public final class HttpConnection extends ChannelDuplexHandler {
   private ClientConnection client;
 
   /** What the parts in {@link #waiting} hold; null while none has had to wait. */
-  private Lease backlog;
+  private @Nullable Lease backlog;
 
   private State state = State.IDLE;
-  private HttpRequest request;
-  private HttpRouter.Admitted admitted;
-  private Problem rejection;
+  private @Nullable HttpRequest request;
+  private HttpRouter.@Nullable Admitted admitted;
+  private @Nullable Problem rejection;
   private boolean inputEnded;
   private boolean shuttingDown;
-  private ReplyWriter writer;
-  private CompletableFuture<HttpReply> reply;
+  private @Nullable ReplyWriter writer;
+  private CompletableFuture<HttpReply> reply = new CompletableFuture<>();
 
   public HttpConnection(HttpRouter router) {
     this.router = router;
@@ -156,8 +159,8 @@ public final class HttpConnection extends ChannelDuplexHandler {
   private void sayWhyItCloses(Problem why) {
     if (state == State.IDLE || state == State.RECEIVING) {
       hangUp(why);
-    } else if (state == State.REPLYING && request.method().equals(HttpMethod.GET)) {
-      writer.breakOff(why);
+    } else if (state == State.REPLYING && isRead()) {
+      requireNonNull(writer).breakOff(why);
     }
   }
 
@@ -227,7 +230,7 @@ public final class HttpConnection extends ChannelDuplexHandler {
   private void receive(HttpContent content) {
     if (rejection == null) {
       try {
-        admitted.call().body().append(content.content());
+        requireNonNull(admitted).call().body().append(content.content());
       } catch (Problem | LimitException refusal) {
         hangUp(Problem.of(refusal));
         take(content);
@@ -237,7 +240,7 @@ public final class HttpConnection extends ChannelDuplexHandler {
     if (content instanceof LastHttpContent) {
       state = State.REPLYING;
       client.await(ClientDeadline.NOTHING);
-      writer = new ReplyWriter(context, request, this::replied);
+      writer = new ReplyWriter(context, requireNonNull(request), this::replied);
       reply = new CompletableFuture<>();
       reply.thenAcceptAsync(writer::write, context.executor());
       if (shuttingDown) {
@@ -250,25 +253,31 @@ public final class HttpConnection extends ChannelDuplexHandler {
   /** A read is told to go to another node. Anything else is answered: it may have been done. */
   private void sendAway() {
     Problem why = Problem.refused(Refusal.UNAVAILABLE, "This node is shutting down. Ask another.");
-    writer.makeLast(why);
-    if (request.method().equals(HttpMethod.GET)) {
+    requireNonNull(writer).makeLast(why);
+    if (isRead()) {
       reply.complete(why.toReply());
     }
   }
 
   private CompletableFuture<HttpReply> serve() {
-    return rejection != null
-        ? CompletableFuture.failedFuture(rejection)
-        : CompletableFuture.completedFuture(admitted.call())
-            .thenCompose(admitted.endpoint()::serve)
-            .thenApply(chargeForBody(admitted.call()));
+    if (rejection != null) {
+      return CompletableFuture.failedFuture(rejection);
+    }
+    HttpCall call = requireNonNull(admitted).call();
+    return CompletableFuture.completedFuture(call)
+        .thenCompose(admitted.endpoint()::serve)
+        .thenApply(chargeForBody(call));
+  }
+
+  private boolean isRead() {
+    return request != null && request.method().equals(HttpMethod.GET);
   }
 
   /** Only a read may be refused once it is done. Receipts are paid for as their events are read. */
   private UnaryOperator<HttpReply> chargeForBody(HttpCall call) {
-    boolean isRead = request.method().equals(HttpMethod.GET);
+    boolean isRead = isRead();
     return made -> {
-      if (isRead && made.body() != null && made.body().length > FREE_REPLY_BYTES) {
+      if (isRead && made.body().length > FREE_REPLY_BYTES) {
         call.lease().take(Resource.REPLY_BYTES, made.body().length);
       }
       return made;

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A method and a path, and what serves them.
@@ -75,7 +76,7 @@ public record HttpRoute(
   }
 
   /** The path's named segments, or null if it is another path. */
-  Map<String, String> match(List<String> segments) {
+  @Nullable Map<String, String> match(List<String> segments) {
     if (segments.size() != pattern.size()) {
       return null;
     }

@@ -105,7 +105,7 @@ final class ReplyWriter {
       finishWith(LastHttpContent.EMPTY_LAST_CONTENT);
       return;
     }
-    if (reply.type().equals(HttpReply.EVENT_STREAM)) {
+    if (HttpReply.EVENT_STREAM.equals(reply.type())) {
       streamsEvents = true;
       comments =
           context

@@ -1,5 +1,7 @@
 package io.tidemark.server.http.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.tidemark.cluster.Settings;
@@ -9,6 +11,7 @@ import io.tidemark.server.http.call.NameValidator;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One element of a batch, as it was written. A member that is unknown, or comes twice, is a fault.
@@ -17,15 +20,15 @@ public final class EventFields {
   private static final int MAX_NUMBER_LENGTH = String.valueOf(Long.MIN_VALUE).length();
 
   private final Settings settings;
-  private String id;
-  private String key;
-  private String kind;
-  private String device;
-  private Long amount;
-  private Long sent;
-  private Long earliest;
-  private Long latest;
-  private String fault;
+  private @Nullable String id;
+  private @Nullable String key;
+  private @Nullable String kind;
+  private @Nullable String device;
+  private @Nullable Long amount;
+  private @Nullable Long sent;
+  private @Nullable Long earliest;
+  private @Nullable Long latest;
+  private @Nullable String fault;
 
   /** A bit for each of {@link Event#MEMBERS} that has been read. */
   private int seen;
@@ -58,12 +61,12 @@ public final class EventFields {
   }
 
   /** Null if it has none that is a string. */
-  public String id() {
+  public @Nullable String id() {
     return id;
   }
 
   /** Why this is no event, or null. The engine judges amounts and times. */
-  public String fault() {
+  public @Nullable String fault() {
     if (fault != null) {
       return fault;
     } else if (id == null || key == null || kind == null) {
@@ -77,25 +80,26 @@ public final class EventFields {
       return "'amount' is missing. Give it in whole cents.";
     } else if ((earliest == null) != (latest == null)) {
       return "Give both 'earliest' and 'latest', or neither.";
-    } else if (earliest != null && latest < earliest) {
+    } else if (earliest != null && latest != null && latest < earliest) {
       return "'latest' (%d) is before 'earliest' (%d).".formatted(latest, earliest);
     }
     return null;
   }
 
+  /** Only for fields without a {@link #fault}. */
   public Event toEvent() {
     return new Event(
-        id,
-        key,
+        requireNonNull(id),
+        requireNonNull(key),
         isSignal() ? Kind.SIGNAL : Kind.AUTHORIZATION,
-        isSignal() ? 0 : amount,
+        isSignal() ? 0 : requireNonNull(amount),
         device,
         sent,
-        earliest == null ? null : new Stamp(earliest, latest));
+        earliest == null ? null : new Stamp(earliest, requireNonNull(latest)));
   }
 
   private boolean isSignal() {
-    return kind.equals(settings.signalKind());
+    return settings.signalKind().equals(kind);
   }
 
   private void readField(JsonParser in, String field) throws IOException {
@@ -123,7 +127,7 @@ public final class EventFields {
   }
 
   /** Checked before encoding, which would turn half a surrogate pair into a lawful '?'. */
-  private String name(JsonParser in, String field) throws IOException {
+  private @Nullable String name(JsonParser in, String field) throws IOException {
     String name = string(in, field);
     if (name != null) {
       note(NameValidator.fault(field, name));
@@ -131,7 +135,7 @@ public final class EventFields {
     return name;
   }
 
-  private String string(JsonParser in, String field) throws IOException {
+  private @Nullable String string(JsonParser in, String field) throws IOException {
     if (in.currentToken() == JsonToken.VALUE_STRING) {
       return in.getText();
     }
@@ -139,7 +143,7 @@ public final class EventFields {
     return null;
   }
 
-  private Long number(JsonParser in, String field, String unit) throws IOException {
+  private @Nullable Long number(JsonParser in, String field, String unit) throws IOException {
     if (in.currentToken() != JsonToken.VALUE_NUMBER_INT) {
       note("'" + field + "' must be whole " + unit + ", with no quotes, point or exponent.");
     } else if (in.getTextLength() > MAX_NUMBER_LENGTH
@@ -151,7 +155,7 @@ public final class EventFields {
     return null;
   }
 
-  private void note(String found) {
+  private void note(@Nullable String found) {
     if (fault == null) {
       fault = found;
     }

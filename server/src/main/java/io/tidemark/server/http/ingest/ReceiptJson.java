@@ -8,6 +8,7 @@ import io.tidemark.server.http.call.Json;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Receipts in the contract's JSON. */
 public final class ReceiptJson {
@@ -59,7 +60,8 @@ public final class ReceiptJson {
   }
 
   /** {@code id} is null for an event that had none. */
-  public static void write(JsonGenerator out, String id, Receipt receipt, Settings settings)
+  public static void write(
+      JsonGenerator out, @Nullable String id, Receipt receipt, Settings settings)
       throws IOException {
     out.writeStartObject();
     out.writeStringField("id", id);

@@ -1,5 +1,7 @@
 package io.tidemark.server.http.operate;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.tidemark.event.Refusal;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What operators call: a peer's new address, and the faults of a simulated cluster. */
 public final class AdminCalls {
@@ -31,7 +34,7 @@ public final class AdminCalls {
   private final NodeContext node;
 
   /** Made on first use: most nodes never pass a fault on. */
-  private HttpClient peers;
+  private @Nullable HttpClient peers;
 
   public AdminCalls(NodeContext node) {
     this.node = node;
@@ -47,7 +50,7 @@ public final class AdminCalls {
           try {
             node.moved(moved, peer, client);
           } catch (IllegalArgumentException e) {
-            throw Problem.malformed(null, e.getMessage());
+            throw Problem.malformed(null, requireNonNull(e.getMessage()));
           }
           return HttpReply.NO_CONTENT;
         },

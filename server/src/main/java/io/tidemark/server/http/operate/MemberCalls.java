@@ -1,5 +1,7 @@
 package io.tidemark.server.http.operate;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -230,7 +232,7 @@ public final class MemberCalls {
               HostPort.parse(text(json, "peer")), HostPort.parse(text(json, "client")));
       return new MemberChange.Joiner(text(json, "name"), region, addresses.toDetails());
     } catch (IllegalArgumentException e) {
-      throw Problem.malformed(null, e.getMessage());
+      throw Problem.malformed(null, requireNonNull(e.getMessage()));
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A survey of the nodes as JSON, for {@code members list} and the web page. */
 final class MembersReport {
@@ -99,7 +100,7 @@ final class MembersReport {
   }
 
   /** What is under way on a node, or what it waits for. */
-  private List<String> work(int number, PeerStatus peerStatus) {
+  private List<String> work(int number, @Nullable PeerStatus peerStatus) {
     List<String> work = new ArrayList<>();
     if (layout.state(number) == MemberState.LEAVING) {
       work.add("Its work and history are moving to other nodes.");

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** {@code /metrics}. Each node has its own registry, because many may share a process. */
 public final class Metrics {
@@ -37,8 +38,9 @@ public final class Metrics {
   private final long startedNanos = System.nanoTime();
 
   /** Null until the first scrape. Like {@link #status}, it is guarded by this object. */
-  private PrometheusRegistry registry;
+  private @Nullable PrometheusRegistry registry;
 
+  @SuppressWarnings("NullAway.Init") // Each scrape sets it before any gauge is read.
   private NodeStatus status;
 
   /** Read in one pass before the slow rendering, so that the counts of one scrape fit together. */

@@ -17,6 +17,7 @@ import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.runtime.NodeContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** How this node and the cluster are. */
 public final class StatusCalls {
@@ -119,7 +120,7 @@ public final class StatusCalls {
     return cluster.regions().names().get(cluster.region(number));
   }
 
-  private static Long knownMicros(long timeMicros) {
+  private static @Nullable Long knownMicros(long timeMicros) {
     return EngineGateway.isKnown(timeMicros) ? timeMicros : null;
   }
 }

@@ -243,9 +243,9 @@ public final class ReadCalls {
     if (event.device() != null) {
       json.put("device", event.device());
     }
-    return json.put("earliest", event.stamp().earliest())
-        .put("latest", event.stamp().latest())
-        .put("window", event.stamp().window(settings.windowMicros()));
+    return json.put("earliest", event.savedStamp().earliest())
+        .put("latest", event.savedStamp().latest())
+        .put("window", event.savedStamp().window(settings.windowMicros()));
   }
 
   private static String nameOf(Grade grade) {

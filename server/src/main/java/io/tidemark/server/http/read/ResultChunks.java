@@ -26,7 +26,7 @@ final class ResultChunks implements HttpReply.Chunks {
   private final Iterator<ComputedBlock> blocks;
   private final Format format;
   private Iterator<Result> results = Collections.emptyIterator();
-  private String computedBy;
+  private String computedBy = "";
 
   ResultChunks(List<ComputedBlock> blocks, Format format) {
     this.blocks = blocks.iterator();

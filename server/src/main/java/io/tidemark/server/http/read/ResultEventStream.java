@@ -18,16 +18,18 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/results}: the text of the server-sent events. {@link ResultQueue} orders them. */
 public final class ResultEventStream implements HttpReply.Chunks {
   private final EngineGateway engine;
   private final ResultQueue queue;
-  private final ResultEventId lastSeen;
+  private final @Nullable ResultEventId lastSeen;
   private ResultChunks current = new ResultChunks(List.of(), ResultJson::writeLine);
   private boolean ended;
 
-  private ResultEventStream(EngineGateway engine, ResultQueue queue, ResultEventId lastSeen) {
+  private ResultEventStream(
+      EngineGateway engine, ResultQueue queue, @Nullable ResultEventId lastSeen) {
     this.engine = engine;
     this.queue = queue;
     this.lastSeen = lastSeen;

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The blocks that one subscriber is yet to be sent. Finals join it in the order of window and
@@ -55,8 +56,8 @@ final class ResultQueue implements Cancellable {
   private long takenBytes;
 
   private long completeBeforeMicros;
-  private CompletableFuture<List<ComputedBlock>> taker;
-  private Problem failure;
+  private @Nullable CompletableFuture<List<ComputedBlock>> taker;
+  private @Nullable Problem failure;
   private final Cancellable watchdog;
 
   /** When finals last came, or the subscriber was last the one to hold them up. */
