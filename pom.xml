@@ -174,6 +174,111 @@
   </build>
 
   <profiles>
+    <!-- Error Prone, NullAway and warnings as errors. journal/static-analysis.md has the reasons. -->
+    <profile>
+      <id>analysis</id>
+      <properties>
+        <errorprone.options>
+          <!-- Ordinals are this project's wire codes and array indexes. -->
+          -Xep:EnumOrdinal:OFF
+          <!-- Records carry bytes so that they are not copied, and those records are not compared. -->
+          -Xep:ArrayRecordComponent:OFF
+          <!-- Each write and close in Netty returns a future, which is meant to be dropped. -->
+          -Xep:FutureReturnValueIgnored:OFF
+          <!-- Counts and times become doubles only to be shown. -->
+          -Xep:LongDoubleConversion:OFF
+          -XepOpt:NullAway:AnnotatedPackages=io.tidemark
+          <!-- Frameworks set these fields, and call these methods, before anything else. -->
+          -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Spec,picocli.CommandLine.Mixin,picocli.CommandLine.ParentCommand,picocli.CommandLine.Parameters,picocli.CommandLine.Option
+          -XepOpt:NullAway:KnownInitializers=org.apache.kafka.connect.sink.SinkTask.start,org.apache.kafka.connect.source.SourceTask.start,io.netty.channel.ChannelHandlerAdapter.handlerAdded
+        </errorprone.options>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <failOnWarning>true</failOnWarning>
+              <compilerArgs combine.children="append">
+                <arg>-XDcompilePolicy=simple</arg>
+                <arg>--should-stop=ifError=FLOW</arg>
+              </compilerArgs>
+              <annotationProcessorPaths>
+                <path>
+                  <groupId>com.google.errorprone</groupId>
+                  <artifactId>error_prone_core</artifactId>
+                  <!-- The last version that runs on JDK 17. -->
+                  <version>2.42.0</version>
+                </path>
+                <path>
+                  <groupId>com.uber.nullaway</groupId>
+                  <artifactId>nullaway</artifactId>
+                  <version>0.14.4</version>
+                </path>
+              </annotationProcessorPaths>
+            </configuration>
+            <executions>
+              <execution>
+                <id>default-compile</id>
+                <configuration>
+                  <compilerArgs combine.children="append">
+                    <arg>-Xplugin:ErrorProne ${errorprone.options}</arg>
+                  </compilerArgs>
+                </configuration>
+              </execution>
+              <execution>
+                <id>default-testCompile</id>
+                <configuration>
+                  <!-- Tests get only the checks that Error Prone calls errors. A null fails a test anyway. -->
+                  <compilerArgs combine.children="append">
+                    <arg>-Xplugin:ErrorProne -XepDisableAllWarnings -Xep:NullAway:OFF</arg>
+                  </compilerArgs>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <!-- One report on all modules, in coverage/target/site/jacoco-aggregate. -->
+    <profile>
+      <id>coverage</id>
+      <modules>
+        <module>coverage</module>
+      </modules>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.jacoco</groupId>
+            <artifactId>jacoco-maven-plugin</artifactId>
+            <version>0.8.16</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>prepare-agent</goal>
+                </goals>
+                <configuration>
+                  <includes>
+                    <include>io.tidemark.*</include>
+                  </includes>
+                  <propertyName>coverage.agent</propertyName>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <argLine>${coverage.agent} ${argLine}</argLine>
+              <!-- The nodes that tests start are counted too, unless they are killed. -->
+              <environmentVariables>
+                <TIDEMARK_JAVA_OPTS>${coverage.agent} -XX:TieredStopAtLevel=1</TIDEMARK_JAVA_OPTS>
+              </environmentVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <profile>
       <id>slow</id>
       <properties>

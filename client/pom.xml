@@ -31,4 +31,36 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-javadoc-plugin</artifactId>
+        <version>3.12.0</version>
+        <configuration>
+          <!-- The client's methods take and return the protocol's types, so those are included. -->
+          <sourcepath>src/main/java:../protocol/src/main/java</sourcepath>
+          <doctitle>The Java client of Tidemark</doctitle>
+          <groups>
+            <group>
+              <title>The client</title>
+              <packages>io.tidemark.client</packages>
+            </group>
+          </groups>
+          <doclint>all,-missing</doclint>
+          <failOnWarnings>true</failOnWarnings>
+          <detectOfflineLinks>false</detectOfflineLinks>
+          <quiet>true</quiet>
+        </configuration>
+        <executions>
+          <execution>
+            <phase>verify</phase>
+            <goals>
+              <goal>jar</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>
