@@ -119,8 +119,8 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   /**
-   * Like {@link #send}, for a run that an {@link EventWriter} has written, with {@code sent} set.
-   * The caller must not change it afterwards.
+   * Like {@link #send}, for a run that an {@link io.tidemark.event.EventWriter} has written, with
+   * {@code sent} set. The caller must not change it afterwards.
    *
    * @return false, with nothing sent, if too much is in flight
    */
