@@ -136,7 +136,7 @@ final class CatchUp implements ShardGroup.State {
 
   private Outcome conclude(ShardHandle shard) {
     int partition = shard.partition();
-    if (fetches.get(partition).state() == SnapshotFetch.State.LEVEL) {
+    if (fetch(partition).orElseThrow().state() == SnapshotFetch.State.LEVEL) {
       host.counters().add(Counter.SNAPSHOTS_INSTALLED, 1);
       LOG.info(
           "Partition {} has started from a snapshot, in {} ms.",

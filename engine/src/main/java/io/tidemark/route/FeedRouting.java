@@ -132,10 +132,10 @@ public final class FeedRouting implements Feeds.Opener {
           .map(lane -> lane.open(request, sender));
     }
     if (request.lanes().stream().anyMatch(lane -> lane >= host.layout().cluster().size())) {
-      // This node has not yet heard that the lane exists. The follower asks again.
+      // This node has not yet heard that the lane exists. The consumer asks again.
       return Optional.empty();
     }
-    int column = columnOf(request.partitions(), sender.follower());
+    int column = columnOf(request.partitions(), sender.consumerNode());
     if (request.partitions().end() > host.layout().column(column).end()) {
       throw new MalformedException("A feed's partitions must lie in one column.");
     }

@@ -214,7 +214,7 @@ final class LaneFeed implements StreamSender.Producer {
         .findFirst();
   }
 
-  /** The follower is told which events it misses, so that it computes no window without them. */
+  /** The consumer is told which events it misses, so that it computes no window without them. */
   private void skip(MissingEntries lost) {
     position = Math.max(position, lost.upTo());
     reachMicros = Math.max(reachMicros, lost.untilMicros());

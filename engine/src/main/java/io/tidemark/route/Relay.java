@@ -146,7 +146,7 @@ final class Relay implements RowMerge.Sink {
         if (credit.overloaded()) {
           overloadedOwners
               .computeIfAbsent(partitions.get(i), unused -> new HashSet<>())
-              .add(feed.sender().follower());
+              .add(feed.sender().consumerNode());
         }
       }
     }

@@ -18,7 +18,7 @@ public final class StreamSender {
   }
 
   private final Host host;
-  private final int follower;
+  private final int consumerNode;
   private final long stream;
 
   /** A repeated request may reopen a stream with other contents; this tells the two apart. */
@@ -33,9 +33,10 @@ public final class StreamSender {
   private long number;
   private boolean ended;
 
-  StreamSender(Host host, int follower, long stream, StreamCredit credit, long allowedMessages) {
+  StreamSender(
+      Host host, int consumerNode, long stream, StreamCredit credit, long allowedMessages) {
     this.host = host;
-    this.follower = follower;
+    this.consumerNode = consumerNode;
     this.stream = stream;
     this.credit = credit;
     this.allowedMessages = allowedMessages;
@@ -59,7 +60,7 @@ public final class StreamSender {
     if (sections.size() > 0 && creditBytes() <= 0) {
       host.counters().add(Counter.FEED_CREDIT_WAITS, 1);
     }
-    host.network().send(follower, message, sections.size());
+    host.network().send(consumerNode, message, sections.size());
   }
 
   /** Sends a mark without events, if a message is allowed. The next mark says all that it would. */
@@ -81,7 +82,7 @@ public final class StreamSender {
   /** Tells the consumer that this node lacks what comes next, so that it asks another. */
   public void end() {
     ended = true;
-    host.network().send(follower, StreamMultiplexer.message(StreamMultiplexer.GONE, stream));
+    host.network().send(consumerNode, StreamMultiplexer.message(StreamMultiplexer.GONE, stream));
   }
 
   /** Whether the consumer allows another message with events. */
@@ -98,8 +99,8 @@ public final class StreamSender {
     return credit;
   }
 
-  public int follower() {
-    return follower;
+  public int consumerNode() {
+    return consumerNode;
   }
 
   public long sentAtMicros() {
@@ -107,7 +108,7 @@ public final class StreamSender {
   }
 
   void announceClosing() {
-    host.network().send(follower, StreamMultiplexer.message(StreamMultiplexer.CLOSING, stream));
+    host.network().send(consumerNode, StreamMultiplexer.message(StreamMultiplexer.CLOSING, stream));
   }
 
   void take(StreamCredit newer, long allowedMessages) {
