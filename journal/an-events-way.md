@@ -17,11 +17,11 @@ A stream's consumer kept three parallel arrays with nulls, and a frontier was a 
 | Three arrays in `StreamConsumer` | A list of servers, and a list of the streams that are open |
 | `RowMerge` passed flow control on, and `FeedRouting` passed messages on | The streams call a `FlowControl` directly, and get their messages directly |
 | A bare `long` | `lane.Frontier`, with its laws, from `LaneFeed` to `ShardGroup`. Files, gossip and the loops over events keep the `long` |
-| The setters `fillBy`, `storeBy` and `onProposal` | Arguments |
+| The setters `fillBy`, `storeBy`, `onProposal` and `Owner.takeLostEntries` | Arguments |
 
 We count the classes of `ingest`, `route` and `owner` whose code runs for an event, or for its batch, until it reaches the `Deduplicator`.
 A class and its subclass count as one. That gives 22 before, and 19 now: 5 in `ingest` as before, 11 in place of 13 in `route`, and 3 in place of 4 in `owner`.
-The engine lost only 65 lines by this. Named states and their comments cost most of what the merges saved: `Frontier` and `Ownership` alone have 139.
+The engine lost only about 80 lines by this. Named states and their comments cost most of what the merges saved: `Frontier` and `Ownership` alone have 139.
 
 ## What we did not merge
 

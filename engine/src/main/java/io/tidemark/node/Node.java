@@ -139,8 +139,15 @@ public final class Node implements NodeService {
     ingest = new Ingest(host, clock, lanes, activity, routing::ownersOverloaded);
     retention = new Retention(host, clock, progress, this::removeBefore);
     history.restoreRemoved(retention.mayHaveAgedBeforeMicros());
-    owner = Owner.open(host, clock, routing, gossip.failureDetector(), progress, history);
-    owner.takeLostEntries(lostHistory::entries);
+    owner =
+        new Owner(
+            host,
+            clock,
+            routing,
+            gossip.failureDetector(),
+            progress,
+            history,
+            lostHistory::entries);
     QueryTransport.Local lookUps = new LinearizableLookUps(host, clock, owner::ask, owner::feeds);
     queries =
         new QueryTransport(

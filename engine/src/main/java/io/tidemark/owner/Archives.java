@@ -42,10 +42,11 @@ final class Archives implements SeriesRules {
   private final InfluenceBounds influence;
   private final FailureDetector failureDetector;
   private final History history;
+  private final Supplier<List<MissingEntries>> lostEntries;
   private final IntFunction<List<Integer>> computingNodes;
   private final GapFiller gapFiller;
   private final Map<Integer, ShardContext> contexts = new HashMap<>();
-  private Supplier<List<MissingEntries>> lostEntries = List::of;
+
   private Set<Integer> computed = Set.of();
   private int loopsTaken;
 
@@ -56,12 +57,14 @@ final class Archives implements SeriesRules {
       Feeds.Opener opener,
       FailureDetector failureDetector,
       History history,
+      Supplier<List<MissingEntries>> lostEntries,
       IntFunction<List<Integer>> computingNodes) {
     this.host = host;
     this.settings = host.layout().settings();
     this.influence = new InfluenceBounds(settings);
     this.failureDetector = failureDetector;
     this.history = history;
+    this.lostEntries = lostEntries;
     this.computingNodes = computingNodes;
     this.gapFiller = new GapFiller(host, clock, opener, history, this::newContext);
     history.register(SeriesKind.ARCHIVE, this);
@@ -123,10 +126,6 @@ final class Archives implements SeriesRules {
   void removeBefore(long timeMicros) {
     history.removeBefore(
         SeriesKind.ARCHIVE, settings.windowOf(timeMicros) - influence.marginMicros());
-  }
-
-  void takeLostEntries(Supplier<List<MissingEntries>> lost) {
-    lostEntries = lost;
   }
 
   private boolean owns(int partition) {

@@ -74,19 +74,27 @@ public final class Owner {
 
   private int detectorVersion = -1;
 
-  private Owner(
+  /**
+   * Returns at once. The feeds are opened in a later turn, when the archives have been read.
+   *
+   * @param lostEntries the entries whose loss an operator has accepted. Windows that depend on them
+   *     are copied if another node has them, but are neither computed again nor waited for
+   */
+  public Owner(
       Host host,
       Clock clock,
       Feeds.Opener opener,
       FailureDetector failureDetector,
       ClusterProgress progress,
-      History history) {
+      History history,
+      Supplier<List<MissingEntries>> lostEntries) {
     this.host = host;
     this.settings = host.layout().settings();
     this.clock = clock;
     this.failureDetector = failureDetector;
     this.others = new OtherOwners(host, failureDetector);
-    this.archives = new Archives(host, clock, opener, failureDetector, history, this::computing);
+    this.archives =
+        new Archives(host, clock, opener, failureDetector, history, lostEntries, this::computing);
     this.snapshotSource = new SnapshotSource(host, failureDetector, this::groupOf);
     this.frontierFeed = new FrontierFeed(opener);
     this.ownerships =
@@ -94,24 +102,11 @@ public final class Owner {
             .mapToObj(partition -> new Ownership(host, others, partition))
             .toList();
     this.context = new PartitionGroup.Context(host, clock, opener, progress, others, this::usage);
-  }
-
-  /** Returns at once. The feeds are opened in a later turn, when the archives have been read. */
-  public static Owner open(
-      Host host,
-      Clock clock,
-      Feeds.Opener opener,
-      FailureDetector failureDetector,
-      ClusterProgress progress,
-      History history) {
-    Owner owner = new Owner(host, clock, opener, failureDetector, progress, history);
-    owner.startPlacedPartitions(true);
-    owner.followFrontier();
-    host.loop().every(owner.settings.paced(Timing.REFRESH_MICROS / 4), owner::tick);
-    host.loop()
-        .every(Timing.REFRESH_MICROS, () -> owner.groups.forEach(PartitionGroup::everySecond));
-    host.loop().every(owner.settings.paced(Timing.REFRESH_MICROS), owner::announce);
-    return owner;
+    startPlacedPartitions(true);
+    followFrontier();
+    host.loop().every(settings.paced(Timing.REFRESH_MICROS / 4), this::tick);
+    host.loop().every(Timing.REFRESH_MICROS, () -> groups.forEach(PartitionGroup::everySecond));
+    host.loop().every(settings.paced(Timing.REFRESH_MICROS), this::announce);
   }
 
   /** Calls {@code reply} once, in a later turn of the node's loop, unless it is cancelled first. */
@@ -230,15 +225,6 @@ public final class Owner {
     return group.isPresent()
         ? archives.missing(group.get().shard(partition))
         : Optional.of("Partition " + partition + " is catching up.");
-  }
-
-  /**
-   * Tells the owner how to find the entries whose loss an operator has accepted. Windows that
-   * depend on them are copied if another node has them, but are neither computed again nor waited
-   * for.
-   */
-  public void takeLostEntries(Supplier<List<MissingEntries>> lost) {
-    archives.takeLostEntries(lost);
   }
 
   /** Stops serving earlier windows, and frees the disk of those that nothing needs any more. */

@@ -83,7 +83,9 @@ final class OwnerFixture implements Clock {
           History history = History.open(spied);
           history.restoreRemoved(Micros.NEVER);
           onceHistoryIsOpen.run();
-          owner = Owner.open(spied, this, Feed::new, new FailureDetector(host), progress, history);
+          owner =
+              new Owner(
+                  spied, this, Feed::new, new FailureDetector(host), progress, history, List::of);
           history.start(new NodeConditions(node -> false, node -> false, () -> false));
           return (from, message) -> {};
         });
