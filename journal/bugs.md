@@ -67,7 +67,7 @@
 | A hung machine that had been replaced woke beside one holder, and the two confirmed other entries, so two nodes gave different finals | a test from outside, on real processes | [incarnations](changing-holders.md#a-process-that-was-replaced) |
 | One lost disk stranded a lane: a holder admitted on a pledge had never heard that the third was still blank, and began the lane without it | the simulation, seed 2974946572 | the first leader needs every holder's report that it is not blank |
 | A leader added a node back at once after dropping it, on the strength of its last report, twenty times a second | reading the log of a simulation with very short absences | a node that is silent is not added |
-| A node that gossip reached only by hearsay never got its lanes back | the simulation, 1 of 500 seeds, with a broken link and `away_after = 1s` | the leader also asks for itself |
+| A node that gossip reached only by hearsay never got its lanes back | the simulation, 1 of 500 seeds, with a broken link and `away_after = 1s` | the leader also asked for itself, until [gossip went round broken links](forwarding.md) |
 | A stand-in's archive that a power cut had torn kept its torn end when it later went on after a gap | the simulation's check that damage is real | the end is verified first |
 | A copy that had skipped ahead, and then had to replace its very next entry, dropped the whole gap and stored that entry as number 1 | the simulation, with nodes that join | the entry that was skipped to stays; and an append checks its own number |
 | A damaged entry was never repaired if the links to both other holders were broken | the simulation, seed 2974964009 with 8 nodes | [one way of fetching entries](copying-history.md), which takes detours |

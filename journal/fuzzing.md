@@ -11,6 +11,7 @@ lies behind good checksums may halt a node by an error that names the trouble. A
 | `binary-requests` | the binary protocol, into a live node | 887,896 |
 | `client-replies` | a node's frames, into the Java client's connection over a socket | 82,165 |
 | `peer-port` | peer frames and the handshake | 1,349,953 |
+| `link-messages` | pings and forwarded messages, into a node that is looking for a detour | 200,001 |
 | `peer-messages` | edits to every topic's messages among three live nodes, through a crash and a repair | 60,136 |
 | `journal` | edits to segments, summaries and the saved cluster, read by the audit's reader | 287,793 |
 | `archive` | edits to stored finals and their index, likewise | 857,547 |

@@ -29,8 +29,8 @@ import java.util.stream.IntStream;
  * on the {@link LostHistory}.
  *
  * <p>To save messages, only the first active node that is up asks the others how far they are, and
- * a few more join in if that takes long, since a broken link may hide an answer from it. It is not
- * in charge: if two do so at once, the change log rejects the second proposal.
+ * a few more join in if that takes long, since it may not get every answer. It is not in charge: if
+ * two do so at once, the change log rejects the second proposal.
  */
 final class MemberChangeDriver {
 

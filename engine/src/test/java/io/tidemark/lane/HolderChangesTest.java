@@ -82,13 +82,6 @@ class HolderChangesTest {
   }
 
   @Test
-  void aNodeThatAnswersSteadilyIsTakenBackEvenIfGossipDoesNotReachIt() {
-    fail(usual[1]);
-    world.machine(usual[1]).start();
-    fixture.assertRecovers();
-  }
-
-  @Test
   void emptiedUsualHoldersDoNotFoundALaneThatLivesElsewhere() {
     moveLaneZeroToTheSpares();
     for (int node : usual) {

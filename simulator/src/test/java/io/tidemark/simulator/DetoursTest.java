@@ -7,12 +7,15 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Kind;
 import io.tidemark.host.Counter;
+import io.tidemark.host.MessageTopic;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -72,6 +75,25 @@ class DetoursTest {
   }
 
   @Test
+  void aNodeThatReturnsBehindBrokenLinksGetsItsSeatsBack() {
+    boot(6, Settings.of(Map.of("away_after", "1s")));
+    awaitReady();
+    BooleanSupplier seated =
+        () -> IntStream.of(nodes[1].lanes().get(1).holders()).anyMatch(n -> n == 0);
+    assertThat(seated.getAsBoolean()).isTrue();
+    world.machine(0).crash();
+    assertThat(world.runUntil(() -> !seated.getAsBoolean(), 10 * SECOND)).isTrue();
+    world.network().drop((from, to, message) -> from * to == 0 && from + to < 5);
+    // The one node that it reaches forwards its messages, but has no news of it to pass on.
+    world
+        .network()
+        .drop((from, to, message) -> from * to == 0 && message[0] == MessageTopic.GOSSIP.ordinal());
+    world.machine(0).start();
+    assertThat(world.runUntil(seated, 30 * SECOND)).isTrue();
+    assertThat(world.runUntil(() -> !seated.getAsBoolean(), 10 * SECOND)).isFalse();
+  }
+
+  @Test
   void nothingIsForwardedInCalm() {
     boot(12);
     awaitReady();
@@ -91,7 +113,11 @@ class DetoursTest {
   }
 
   private void boot(int size) {
-    world = new World(1, Cluster.standard(size, Settings.DEFAULTS));
+    boot(size, Settings.DEFAULTS);
+  }
+
+  private void boot(int size, Settings settings) {
+    world = new World(1, Cluster.standard(size, settings));
     nodes = new Node[size];
     world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
   }

@@ -140,8 +140,8 @@ class StandInOwnersTest {
             machine ->
                 machine.setTuning(size -> size == SizeLimit.LANE_READ_BYTES ? 200 : size.usual()));
     world.runFor(40 * SECOND);
-    breakLink(owners[0], owners[1]);
-    breakLink(owners[2], owners[0]);
+    world.network().cutOneWay(owners[0], owners[1]);
+    world.network().cutOneWay(owners[2], owners[0]);
     microsToCatchUpWithoutArchives(owners[0]);
     assertThat(simulatedCluster.archiveFaults(owners[0]))
         .anyMatch(one -> one.contains("lacks the windows"));
@@ -297,11 +297,6 @@ class StandInOwnersTest {
     return IntStream.of(simulatedCluster.computing(partition))
         .filter(node -> IntStream.of(own).noneMatch(owner -> owner == node))
         .toArray();
-  }
-
-  private void breakLink(int from, int to) {
-    simulatedCluster.allowances().broke(from, to);
-    world.network().cutOneWay(from, to);
   }
 
   private long microsToCatchUpWithoutArchives(int... nodes) {

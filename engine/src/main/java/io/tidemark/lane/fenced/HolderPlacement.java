@@ -25,9 +25,6 @@ import org.slf4j.LoggerFactory;
 final class HolderPlacement {
   private static final Logger LOG = LoggerFactory.getLogger(HolderPlacement.class);
 
-  /** A node that answers for so many times {@code away_after} is back, whatever gossip says. */
-  private static final int STEADY_ABSENCES = 4;
-
   private final Host host;
   private final LaneHolders holders;
   private final ElectionTimeouts timeouts;
@@ -53,9 +50,7 @@ final class HolderPlacement {
       leader.setLearners(List.of());
       return;
     }
-    probe(usual);
-    IntPredicate trusted =
-        node -> available.isAvailable(node) || usual.contains(node) && isSteady(node);
+    IntPredicate trusted = available::isAvailable;
     // The failure detector distrusts a node that flaps, but such a holder is better than none.
     IntPredicate eligible = place(trusted).size() < usual.size() ? node -> true : trusted;
     List<Integer> wanted = place(node -> eligible.test(node) && !ignoresInvitations(node));
@@ -132,16 +127,6 @@ final class HolderPlacement {
             node -> holders.configuration().hasVoter(node) || available.hasRoomToStandIn(node)));
   }
 
-  /** The leader finds out for itself whether a node is back, since gossip may long distrust it. */
-  private void probe(List<Integer> usual) {
-    for (int node : usual) {
-      if (!holders.configuration().hasVoter(node)
-          && holders.peer(node).sinceOwnHelloMicros() > Timing.RETRY_MICROS) {
-        holders.peer(node).sendHello(LaneMessageHeader.Kind.HELLO);
-      }
-    }
-  }
-
   /**
    * A node that is shutting down is replaced while it still votes, so that no commit waits longer.
    */
@@ -152,11 +137,6 @@ final class HolderPlacement {
     LanePeer peer = holders.peer(node);
     return peer.current().is(HolderReport.STOPPING)
         && peer.sinceHeardMicros() < host.layout().settings().awayAfterMicros();
-  }
-
-  private boolean isSteady(int node) {
-    return holders.peer(node).steadyForMicros()
-        > STEADY_ABSENCES * host.layout().settings().awayAfterMicros();
   }
 
   private boolean isAbsent(int holder) {

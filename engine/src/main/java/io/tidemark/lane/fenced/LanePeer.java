@@ -21,7 +21,6 @@ final class LanePeer {
   private long theirStamp;
   private long echoedMicros = Micros.BEGINNING;
   private long answeredAtMicros;
-  private long steadySinceMicros;
   private long unansweredSinceMicros = Micros.NEVER;
   private long heardAtMicros = Micros.BEGINNING;
   private long delayMicros;
@@ -39,7 +38,6 @@ final class LanePeer {
     this.clock = clock;
     this.node = node;
     answeredAtMicros = clock.nowMicros();
-    steadySinceMicros = answeredAtMicros;
   }
 
   void sendHello(LaneMessageHeader.Kind kind) {
@@ -181,11 +179,6 @@ final class LanePeer {
     return isSilenceExpired() ? 0 : Math.max(0, clock.nowMicros() - unansweredSinceMicros);
   }
 
-  /** For how long it has been answering without a break. */
-  long steadyForMicros() {
-    return silenceMicros() > Timing.SILENCE_MICROS ? 0 : answeredAtMicros - steadySinceMicros;
-  }
-
   long sinceHeardMicros() {
     return clock.nowMicros() - heardAtMicros;
   }
@@ -208,8 +201,6 @@ final class LanePeer {
   }
 
   private void noteAnswer() {
-    steadySinceMicros =
-        silenceMicros() > Timing.SILENCE_MICROS ? clock.nowMicros() : steadySinceMicros;
     answeredAtMicros = clock.nowMicros();
     unansweredSinceMicros = Micros.NEVER;
   }

@@ -3,12 +3,9 @@ package io.tidemark.simulator.check;
 import io.tidemark.host.Counter;
 import io.tidemark.query.Answer;
 import io.tidemark.time.Micros;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** What the faults have done that a promise's own wording makes allowance for. */
 public final class FaultAllowances {
@@ -24,7 +21,6 @@ public final class FaultAllowances {
   private final BitSet corrupted = new BitSet();
   private final BitSet failedSyncs = new BitSet();
   private final Map<Integer, Long> liedUntil = new HashMap<>();
-  private final List<Set<Integer>> brokenLinks = new ArrayList<>();
   private final Map<Integer, Long> falsifiedDigests = new HashMap<>();
   private boolean lossAccepted;
   private final Map<Integer, ShortKeep> shortKeeps = new HashMap<>();
@@ -150,19 +146,6 @@ public final class FaultAllowances {
 
   public void clockRepaired(int node, long nowMicros) {
     liedUntil.computeIfPresent(node, (unused, until) -> Math.min(until, nowMicros));
-  }
-
-  /** Whether a question from one of these to the other, or its answer, is lost for good. */
-  public boolean isBroken(int one, int other) {
-    return one != other && brokenLinks.contains(Set.of(one, other));
-  }
-
-  public void broke(int one, int other) {
-    brokenLinks.add(Set.of(one, other));
-  }
-
-  public void repaired(int one, int other) {
-    brokenLinks.remove(Set.of(one, other));
   }
 
   /** Whether most regions have a wrong clock now, or had one so lately that peers remember it. */

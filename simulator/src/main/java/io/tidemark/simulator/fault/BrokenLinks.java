@@ -22,12 +22,10 @@ public final class BrokenLinks {
 
   private static final Logger LOG = LoggerFactory.getLogger(BrokenLinks.class);
 
-  private final SimulatedCluster simulatedCluster;
   private final World world;
   private final List<Link> broken = new ArrayList<>();
 
   private BrokenLinks(SimulatedCluster nodes) {
-    this.simulatedCluster = nodes;
     this.world = nodes.world();
     world.onNewLayout(this::repairExcess);
   }
@@ -56,7 +54,6 @@ public final class BrokenLinks {
 
   private void cut(int from, int to, boolean bothWays) {
     LOG.info("The link from {} to {} breaks, {}", from, to, bothWays ? "both ways" : "one way");
-    simulatedCluster.allowances().broke(from, to);
     Cancellable cut =
         world
             .network()
@@ -73,7 +70,6 @@ public final class BrokenLinks {
       Link link = broken.remove(broken.size() - 1);
       LOG.info("The link from {} to {} is mended, as {} nodes are left", link.from, link.to, nodes);
       link.cut.cancel();
-      simulatedCluster.allowances().repaired(link.from, link.to);
     }
   }
 }

@@ -91,7 +91,7 @@ class FaultLimitsTest {
   }
 
   private boolean isBroken(int one, int other) {
-    return simulatedCluster.allowances().isBroken(one, other);
+    return !world.network().isUndisturbed(one, other);
   }
 
   private IntStream members() {
