@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -36,9 +37,11 @@ public final class CheckedClock implements Clock {
       long takenAtMicros, OffsetBounds reading, OffsetBounds believed, OffsetBounds steady) {}
 
   private final Host host;
-  private final ClockVoters voters;
+
   private final ClockJumpGuard guard;
   private final Map<Integer, Sample> samples = new TreeMap<>();
+  private ClockVoters voters;
+  private Set<Integer> gone = Set.of();
   private long firstMajorityAtMicros = Micros.NEVER;
   private long checkedAtMicros = Micros.BEGINNING;
 
@@ -47,11 +50,22 @@ public final class CheckedClock implements Clock {
 
   private boolean distrustLogged;
 
-  public CheckedClock(Host host, ClockVoters voters) {
+  public CheckedClock(Host host) {
     this.host = host;
-    this.voters = voters;
+    voters = new ClockVoters(host.layout(), gone);
     guard = new ClockJumpGuard(host.layout().settings().horizonMicros());
     reconsider();
+  }
+
+  /** Who has a say about the time now. It is the same object for as long as that stays the same. */
+  public ClockVoters voters() {
+    voters = voters.with(host.layout(), gone);
+    return voters;
+  }
+
+  /** From now on majorities are taken without these nodes. */
+  public void leaveOut(Set<Integer> declaredGone) {
+    gone = declaredGone;
   }
 
   /** What to answer a peer that asks for the time. */
@@ -67,16 +81,12 @@ public final class CheckedClock implements Clock {
   public void sample(int peer, ClockReport report, long askedAtMicros) {
     long now = host.loop().nowMicros();
     if (peer != host.self() && now - askedAtMicros <= SLOWEST_ANSWER_MICROS) {
-      boolean runs = report.believed() != null;
+      Function<Stamp, OffsetBounds> bounds =
+          time -> time == null ? null : OffsetBounds.of(time, askedAtMicros, now);
+      OffsetBounds reading = isUsable(report.reading()) ? bounds.apply(report.reading()) : null;
       samples.put(
           peer,
-          new Sample(
-              now,
-              isUsable(report.reading())
-                  ? OffsetBounds.of(report.reading(), askedAtMicros, now)
-                  : null,
-              runs ? OffsetBounds.of(report.believed(), askedAtMicros, now) : null,
-              runs ? OffsetBounds.of(report.steady(), askedAtMicros, now) : null));
+          new Sample(now, reading, bounds.apply(report.believed()), bounds.apply(report.steady())));
     } else if (!isUsable(report.reading())) {
       samples.remove(peer);
     }
@@ -124,7 +134,7 @@ public final class CheckedClock implements Clock {
     if (agreed == null || guard.jumpMicros() != 0) {
       return false;
     }
-    return voters.count() == 1 && voters.of(host.self()) != ClockVoters.NONE
+    return voters().count() == 1 && voters().of(host.self()) != ClockVoters.NONE
         ? guard.isNear(own)
         : agreed.carriedTo(own.takenAtMicros()).meets(own);
   }
@@ -168,8 +178,8 @@ public final class CheckedClock implements Clock {
       }
     }
     List<Integer> silent =
-        IntStream.range(0, voters.count())
-            .mapToObj(group -> IntStream.of(voters.nodes(group)).boxed().toList())
+        IntStream.range(0, voters().count())
+            .mapToObj(group -> IntStream.of(voters().nodes(group)).boxed().toList())
             .filter(nodes -> nodes.stream().noneMatch(this::isHeard))
             .flatMap(List::stream)
             .toList();
@@ -268,11 +278,11 @@ public final class CheckedClock implements Clock {
   private boolean hasHeardEnough(long nowMicros) {
     long heard =
         Stream.concat(Stream.of(host.self()), samples.keySet().stream())
-            .map(voters::of)
+            .map(voters()::of)
             .filter(group -> group != ClockVoters.NONE)
             .distinct()
             .count();
-    return heard == voters.count() || nowMicros - firstMajorityAtMicros >= STARTING_WAIT_MICROS;
+    return heard == voters().count() || nowMicros - firstMajorityAtMicros >= STARTING_WAIT_MICROS;
   }
 
   /**
@@ -318,7 +328,7 @@ public final class CheckedClock implements Clock {
     Map<Integer, List<OffsetBounds>> byGroup = new TreeMap<>();
     byNode.forEach(
         (node, bounds) ->
-            byGroup.computeIfAbsent(voters.of(node), group -> new ArrayList<>()).add(bounds));
+            byGroup.computeIfAbsent(voters().of(node), group -> new ArrayList<>()).add(bounds));
     byGroup.remove(ClockVoters.NONE);
     List<OffsetBounds> votes = new ArrayList<>();
     List<List<OffsetBounds>> withTies = new ArrayList<>();
@@ -329,7 +339,7 @@ public final class CheckedClock implements Clock {
       }
       withTies.add(vote == null ? allBounds : List.of(vote));
     }
-    int quorum = voters.count() / 2 + 1;
+    int quorum = voters().count() / 2 + 1;
     OffsetBounds agreement = OffsetBounds.agreed(votes, quorum, nowMicros);
     return agreement != null ? agreement : bestBacked(withTies, quorum, nowMicros);
   }

@@ -5,14 +5,12 @@ import io.tidemark.cluster.MemberState;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Who has a say about the time: the active and the leaving members of the newest layout, but for
- * those that an operator has declared gone. Each region has one voting group, because a whole
- * region can be wrong together. With fewer than three regions, nodes are dealt to voting groups
- * instead.
+ * Who has a say about the time: the active and the leaving members of a layout, but for those that
+ * an operator has declared gone. Each region has one voting group, because a whole region can be
+ * wrong together. With fewer than three regions, nodes are dealt to voting groups instead.
  */
 public final class ClockVoters {
   /** The voting group of a node that has no say. */
@@ -20,62 +18,15 @@ public final class ClockVoters {
 
   private static final int MAX_ASSIGNED_GROUPS = 5;
 
-  private final Supplier<Layout> newest;
-  private Layout layout;
-  private Set<Integer> gone = Set.of();
-  private int version;
-  private int[][] nodesByGroup;
-  private int[] groupByNode;
+  private final Layout layout;
+  private final Set<Integer> gone;
+  private final int[][] nodesByGroup;
+  private final int[] groupByNode;
 
-  public ClockVoters(Supplier<Layout> newest) {
-    this.newest = newest;
-  }
-
-  /** The nodes that have a say, in order. */
-  static int[] voters(Layout layout) {
-    return IntStream.of(layout.members())
-        .filter(node -> layout.state(node) != MemberState.JOINING)
-        .toArray();
-  }
-
-  /** From now on the voting groups are dealt as if these nodes had been removed. */
-  public void leaveOut(Set<Integer> declaredGone) {
-    if (!gone.equals(declaredGone)) {
-      gone = declaredGone;
-      assignGroups();
-    }
-  }
-
-  /** Grows whenever the voting groups are dealt anew. */
-  public int version() {
-    followLayout();
-    return version;
-  }
-
-  public int count() {
-    followLayout();
-    return nodesByGroup.length;
-  }
-
-  public int[] nodes(int group) {
-    followLayout();
-    return nodesByGroup[group];
-  }
-
-  int of(int node) {
-    followLayout();
-    return node < groupByNode.length ? groupByNode[node] : NONE;
-  }
-
-  private void followLayout() {
-    if (layout != newest.get()) {
-      assignGroups();
-    }
-  }
-
-  private void assignGroups() {
-    layout = newest.get();
-    version++;
+  /** Deals the voting groups as if the nodes that are {@code gone} had been removed. */
+  public ClockVoters(Layout layout, Set<Integer> gone) {
+    this.layout = layout;
+    this.gone = gone;
     int[] left = IntStream.of(voters(layout)).filter(node -> !gone.contains(node)).toArray();
     // If only joining nodes are left, the time is not known until a voter comes back empty.
     int[] voters = left.length > 0 ? left : voters(layout);
@@ -94,5 +45,31 @@ public final class ClockVoters {
     Arrays.setAll(
         nodesByGroup,
         group -> IntStream.of(voters).filter(node -> groupByNode[node] == group).toArray());
+  }
+
+  /** The nodes that have a say, in order. */
+  static int[] voters(Layout layout) {
+    return IntStream.of(layout.members())
+        .filter(node -> layout.state(node) != MemberState.JOINING)
+        .toArray();
+  }
+
+  /** The voting groups for another layout and other gone nodes: these, if neither has changed. */
+  ClockVoters with(Layout newest, Set<Integer> goneNow) {
+    return newest == layout && goneNow.equals(gone) ? this : new ClockVoters(newest, goneNow);
+  }
+
+  public int count() {
+    return nodesByGroup.length;
+  }
+
+  public int[] nodes(int group) {
+
+    return nodesByGroup[group];
+  }
+
+  int of(int node) {
+
+    return node < groupByNode.length ? groupByNode[node] : NONE;
   }
 }

@@ -6,7 +6,6 @@ import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
-import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
@@ -116,8 +115,7 @@ public final class NarrowedClock implements Clock {
   public void receive(int from, WireReader in) {
     boolean question = in.bool();
     long askersRun = in.int64();
-    ClockInstant askedAt =
-        new ClockInstant(readTimeMicros(in), readTimeMicros(in), readTimeMicros(in));
+    ClockInstant askedAt = new ClockInstant(Micros.read(in), Micros.read(in), Micros.read(in));
     if (question) {
       // Never the narrowed reading: passing that on would turn one wrong clock into many.
       Stamp reading = checked.trusted();
@@ -238,13 +236,5 @@ public final class NarrowedClock implements Clock {
         .int64(askedAt.beforeMicros())
         .int64(askedAt.wallMicros())
         .int64(askedAt.afterMicros());
-  }
-
-  private static long readTimeMicros(WireReader in) {
-    long time = in.int64();
-    if (!Micros.isTime(time)) {
-      throw new MalformedException("The time of a question is out of range.");
-    }
-    return time;
   }
 }

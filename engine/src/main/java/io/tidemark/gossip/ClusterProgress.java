@@ -1,10 +1,17 @@
 package io.tidemark.gossip;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.host.Host;
+import io.tidemark.host.StateFile;
+import io.tidemark.host.StateSaver;
+import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * How far the cluster has come, as far as this node has heard: one time for each row and each
@@ -12,6 +19,12 @@ import java.util.Arrays;
  * times. They are hints, and never stand in for data.
  */
 public final class ClusterProgress {
+  private static final StateFile<List<Long>> FILE =
+      new StateFile<>(
+          "progress/stored",
+          in -> in.list(Micros::read),
+          (times, out) -> out.list(times, WireWriter::int64));
+
   private long[] rowFrontiers = {};
   private final long[] columnsStored;
 
@@ -20,6 +33,24 @@ public final class ClusterProgress {
     columnsStored = new long[layout.columns()];
 
     Arrays.fill(columnsStored, Micros.BEGINNING);
+  }
+
+  /**
+   * Blocks while it reads from the disk how far each column's windows are stored, and saves that
+   * from then on. Gossip forgets it when all nodes stop at once, and a partition whose owners have
+   * no archive yet would then be computed from the start of history. A file that is old, missing or
+   * damaged only makes such a replay longer.
+   */
+  public static ClusterProgress open(Host host) throws IOException {
+    ClusterProgress progress = new ClusterProgress(host.layout());
+    long[] stored = progress.columnsStored;
+    FILE.read(host.disk())
+        .filter(times -> times.size() == stored.length)
+        .ifPresent(
+            times -> Arrays.setAll(stored, column -> Math.max(stored[column], times.get(column))));
+    StateSaver<List<Long>> saver = new StateSaver<>(host, FILE);
+    host.loop().every(10 * Timing.REFRESH_MICROS, () -> saver.save(LongList.of(stored)));
+    return progress;
   }
 
   /** Every lane of the row has promised this. */

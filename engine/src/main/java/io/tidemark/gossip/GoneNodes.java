@@ -61,7 +61,9 @@ final class GoneNodes {
     var declaration = new Declaration(now - RUNNING_MICROS, now);
     for (int node : new TreeSet<>(nodes)) {
       if (holds(node, declaration) && declarations.put(node, declaration) == null) {
-        LOG.warn("An operator has declared {} gone. Clocks are checked without it.", name(node));
+        LOG.warn(
+            "An operator has declared {} gone. Clocks are checked without it.",
+            host.layout().cluster().name(node));
         saver.save(List.copyOf(declarations.keySet()));
       }
     }
@@ -86,9 +88,5 @@ final class GoneNodes {
     return node != host.self()
         && host.layout().isMember(node)
         && !failureDetector.hasWorkedSince(node, declaration.voidIfHeardAfterMicros());
-  }
-
-  private String name(int node) {
-    return host.layout().cluster().name(node);
   }
 }

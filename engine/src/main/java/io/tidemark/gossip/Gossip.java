@@ -2,7 +2,6 @@ package io.tidemark.gossip;
 
 import io.tidemark.clock.CheckedClock;
 import io.tidemark.clock.ClockReadingCodec;
-import io.tidemark.clock.ClockVoters;
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
@@ -34,7 +33,7 @@ public final class Gossip {
   private static final int PONG = 1;
 
   private final Host host;
-  private final ClockVoters voters;
+
   private final CheckedClock clock;
   private final ClusterProgress progress;
 
@@ -51,19 +50,14 @@ public final class Gossip {
   private final long run;
 
   /** Blocks while it reads the disk. */
-  public Gossip(
-      Host host,
-      ClockVoters voters,
-      CheckedClock clock,
-      ClusterProgress progress,
-      ChangeLog changes)
+  public Gossip(Host host, CheckedClock clock, ClusterProgress progress, ChangeLog changes)
       throws IOException {
     this.changes = changes;
     this.host = host;
-    this.voters = voters;
+
     this.clock = clock;
     this.progress = progress;
-    this.peers = new GossipPeers(host, voters);
+    this.peers = new GossipPeers(host, clock.voters());
     this.failureDetector = new FailureDetector(host);
     this.activity = new EventActivity(host);
     this.gone = new GoneNodes(host, failureDetector);
@@ -89,7 +83,7 @@ public final class Gossip {
    */
   public void announceShutdown() {
     failureDetector.announceShutdown();
-    for (int pings = voters.count(); pings > 0; pings--) {
+    for (int pings = clock.voters().count(); pings > 0; pings--) {
       host.network().send(peers.next(), message(PING, run, host.loop().nowMicros()));
     }
     Layout layout = host.layout();
@@ -136,11 +130,11 @@ public final class Gossip {
 
   private void round() {
     Set<Integer> goneNow = gone.review();
-    voters.leaveOut(goneNow);
+    clock.leaveOut(goneNow);
     failureDetector.leaveOut(goneNow);
     failureDetector.review();
-    if (peers.votersVersion() != voters.version()) {
-      peers = new GossipPeers(host, voters);
+    if (!peers.areFrom(clock.voters())) {
+      peers = new GossipPeers(host, clock.voters());
     }
     start.review();
     uncheckedRounds = clock.isChecked() ? 0 : uncheckedRounds + 1;
@@ -150,7 +144,7 @@ public final class Gossip {
       // The old peers' samples last a while, so the new ones can break the ties.
       peers.redraw();
     }
-    for (int pings = clock.isChecked() ? 1 : voters.count(); pings > 0; pings--) {
+    for (int pings = clock.isChecked() ? 1 : clock.voters().count(); pings > 0; pings--) {
       int peer = peers.next();
       offerChangesIfSilent(peer);
       host.network().send(peer, message(PING, run, host.loop().nowMicros()));

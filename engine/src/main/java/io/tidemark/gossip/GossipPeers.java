@@ -17,13 +17,13 @@ final class GossipPeers {
   private final ClockVoters voters;
   private final int[] peers;
   private final int[] misses;
-  private final int votersVersion;
+
   private int turn;
 
   GossipPeers(Host host, ClockVoters voters) {
     this.host = host;
     this.voters = voters;
-    votersVersion = voters.version();
+
     peers = new int[voters.count() * PEERS_PER_VOTING_GROUP];
     misses = new int[peers.length];
     Arrays.fill(peers, host.self());
@@ -37,9 +37,8 @@ final class GossipPeers {
     }
   }
 
-  /** The version of the voting groups that the peers were drawn from. */
-  int votersVersion() {
-    return votersVersion;
+  boolean areFrom(ClockVoters groups) {
+    return voters == groups;
   }
 
   /**

@@ -12,7 +12,7 @@ final class OwnDelay {
   /** Peers are asked voting group by voting group, so these are seldom all in one slow region. */
   private static final int PEERS = 3;
 
-  private record Answer(int peer, long atMicros, long delayMicros) {}
+  private record Answer(int peer, long delayMicros) {}
 
   private final Host host;
 
@@ -32,7 +32,7 @@ final class OwnDelay {
     long now = host.loop().nowMicros();
     long usualMicros = host.layout().cluster().roundTripMicros(host.self(), peer);
     answers.removeIf(answer -> answer.peer() == peer);
-    answers.add(new Answer(peer, now, Math.max(0, now - askedAtMicros - usualMicros)));
+    answers.add(new Answer(peer, Math.max(0, now - askedAtMicros - usualMicros)));
     if (answers.size() > PEERS) {
       answers.poll();
     }

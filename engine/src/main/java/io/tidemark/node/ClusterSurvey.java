@@ -66,19 +66,21 @@ final class ClusterSurvey {
             contacts,
             layout.members().length,
             CLUSTER_WAIT_MICROS,
-            seen -> {
-              long[] midpoints =
-                  seen.stream()
-                      .map(one -> one.clockTrusted() ? one.narrowed() : one.clock())
-                      .filter(Objects::nonNull)
-                      .mapToLong(Stamp::midpoint)
-                      .sorted()
-                      .toArray();
-              long median = midpoints.length == 0 ? 0 : midpoints[midpoints.length / 2];
-              done.accept(seen.stream().map(one -> shifted(one, -median)).toList());
-            });
+            seen -> done.accept(relativeToMedian(seen)));
     askDirectly(id, layout.nodes(MemberState.JOINING));
     host.loop().schedule(ASK_DIRECTLY_AFTER_MICROS, () -> askDirectly(id, layout.members()));
+  }
+
+  private static List<PeerStatus> relativeToMedian(Collection<PeerStatus> seen) {
+    long[] midpoints =
+        seen.stream()
+            .map(one -> one.clockTrusted() ? one.narrowed() : one.clock())
+            .filter(Objects::nonNull)
+            .mapToLong(Stamp::midpoint)
+            .sorted()
+            .toArray();
+    long median = midpoints.length == 0 ? 0 : midpoints[midpoints.length / 2];
+    return seen.stream().map(one -> shifted(one, -median)).toList();
   }
 
   /** A poll of its own, so that the answers' journeys are timed from this question. */

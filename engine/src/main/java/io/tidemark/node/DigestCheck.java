@@ -46,7 +46,8 @@ public final class DigestCheck {
   /** In the order in which they get their next step through history. */
   private final Map<OtherOwner, Comparison> comparisons = new LinkedHashMap<>();
 
-  private DigestCheck(
+  /** Starts to compare, and goes on for as long as the node runs. */
+  public DigestCheck(
       Host host,
       Clock clock,
       QuerySender querySender,
@@ -57,18 +58,9 @@ public final class DigestCheck {
     this.host = host;
     this.clock = clock;
     this.querySender = querySender;
-  }
-
-  public static void start(
-      Host host,
-      Clock clock,
-      QuerySender querySender,
-      Supplier<PartitionSet> partitions,
-      IntFunction<List<Integer>> owners) {
-    DigestCheck check = new DigestCheck(host, clock, querySender, partitions, owners);
     host.loop()
-        .every(host.layout().settings().paced(2 * Timing.REFRESH_MICROS), check::compareRecent);
-    host.loop().every(host.layout().settings().paced(HISTORY_STEP_MICROS), check::compareHistory);
+        .every(host.layout().settings().paced(2 * Timing.REFRESH_MICROS), this::compareRecent);
+    host.loop().every(host.layout().settings().paced(HISTORY_STEP_MICROS), this::compareHistory);
   }
 
   private void compareRecent() {

@@ -1,5 +1,6 @@
 package io.tidemark.node;
 
+import io.tidemark.gossip.Gossip;
 import io.tidemark.host.Timing;
 import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.fenced.FencedLanes;
@@ -42,8 +43,9 @@ public final class GracefulShutdown {
   private final Runnable done;
   private boolean lingering;
 
-  private GracefulShutdown(
+  GracefulShutdown(
       Loop loop, Ingest ingest, FencedLanes lanes, QueryTransport queries, Runnable done) {
+
     this.loop = loop;
     this.ingest = ingest;
     this.lanes = lanes;
@@ -51,17 +53,12 @@ public final class GracefulShutdown {
     this.done = done;
   }
 
-  static void run(
-      Loop loop,
-      Ingest ingest,
-      FencedLanes lanes,
-      FeedRouting routing,
-      QueryTransport queries,
-      Runnable done) {
+  void begin(Gossip gossip, FeedRouting routing) {
+    gossip.announceShutdown();
+
     ingest.shutDown();
     routing.streams().announceShutdown();
-    new GracefulShutdown(loop, ingest, lanes, queries, done)
-        .awaitReceipts(loop.nowMicros() + RECEIPTS_LIMIT_MICROS);
+    awaitReceipts(loop.nowMicros() + RECEIPTS_LIMIT_MICROS);
   }
 
   private void awaitReceipts(long deadlineMicros) {

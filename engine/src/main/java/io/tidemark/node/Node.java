@@ -2,7 +2,6 @@ package io.tidemark.node;
 
 import io.tidemark.clock.CheckedClock;
 import io.tidemark.clock.Clock;
-import io.tidemark.clock.ClockVoters;
 import io.tidemark.clock.NarrowedClock;
 import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Layout;
@@ -16,7 +15,6 @@ import io.tidemark.event.Refusal;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.gossip.Gossip;
-import io.tidemark.gossip.SavedClusterProgress;
 import io.tidemark.gossip.SlowStart;
 import io.tidemark.history.History;
 import io.tidemark.history.NodeConditions;
@@ -73,6 +71,7 @@ public final class Node implements NodeService {
   private final ChangeLog changes;
   private final LostHistory lostHistory;
   private final Gossip gossip;
+  private final FailureDetector failureDetector;
   private final ClusterProgress progress;
   private final History history;
   private final LaneStore store;
@@ -102,65 +101,42 @@ public final class Node implements NodeService {
     this.store = store;
     changes = new ChangeLog(host);
     lostHistory = changes.lostHistory();
-    ClockVoters voters = new ClockVoters(host::layout);
-    progress = new ClusterProgress(host.layout());
-    SavedClusterProgress.keep(host, progress);
-    checkedClock = new CheckedClock(host, voters);
+
+    progress = ClusterProgress.open(host);
+    checkedClock = new CheckedClock(host);
     clock = new NarrowedClock(host, checkedClock);
-    gossip = new Gossip(host, voters, checkedClock, progress, changes);
-    gossip.failureDetector().countAsAwayWhile(store::isStalled);
-    SlowStart slowStart = new SlowStart(host, gossip.failureDetector(), this::leadsAndGivesFinals);
+    gossip = new Gossip(host, checkedClock, progress, changes);
+    failureDetector = gossip.failureDetector();
+    failureDetector.countAsAwayWhile(store::isStalled);
+    SlowStart slowStart = new SlowStart(host, failureDetector, this::leadsAndGivesFinals);
     lanes =
         new FencedLanes(
-            PacedHost.of(host),
-            store,
-            clock::passedMicros,
-            gossip.failureDetector(),
-            slowStart::defers);
+            PacedHost.of(host), store, clock::passedMicros, failureDetector, slowStart::defers);
     InfluenceBounds influence = new InfluenceBounds(host.layout().settings());
     var conditions =
-        new NodeConditions(
-            gossip.failureDetector()::isAway, gossip.failureDetector()::isGone, store::diskFull);
+        new NodeConditions(failureDetector::isAway, failureDetector::isGone, store::diskFull);
     store.takeHints(
         () -> influence.oldestReplayedMicros(progress.storedBeforeMicros()), conditions);
     store.takeLostEntries(this::lostEntries);
     EventActivity activity = gossip.activity();
     routing =
         new FeedRouting(
-            PacedHost.of(host),
-            clock,
-            lanes,
-            progress,
-            gossip.failureDetector(),
-            activity,
-            changes);
+            PacedHost.of(host), clock, lanes, progress, failureDetector, activity, changes);
 
-    gossip.failureDetector().regions().reportSilentNodes(activity::isIdle, this::connectionLost);
+    failureDetector.regions().reportSilentNodes(activity::isIdle, this::connectionLost);
     ingest = new Ingest(host, clock, lanes, activity, routing::ownersOverloaded);
     retention = new Retention(host, clock, progress, this::removeBefore);
     history.restoreRemoved(retention.mayHaveAgedBeforeMicros());
     owner =
-        new Owner(
-            host,
-            clock,
-            routing,
-            gossip.failureDetector(),
-            progress,
-            history,
-            lostHistory::entries);
+        new Owner(host, clock, routing, failureDetector, progress, history, lostHistory::entries);
     QueryTransport.Local lookUps = new LinearizableLookUps(host, clock, owner::ask, owner::feeds);
     queries =
         new QueryTransport(
             host, new WindowsBeforeStart(host.layout().settings(), gossip.clusterStart(), lookUps));
-    DigestCheck.start(host, clock, queries, owner::partitions, owner::computing);
+    new DigestCheck(host, clock, queries, owner::partitions, owner::computing);
     memberSteps =
         new MemberChangeDriver(
-            host,
-            gossip.failureDetector(),
-            lanes,
-            lostHistory,
-            () -> notWhole().isEmpty(),
-            this::propose);
+            host, failureDetector, lanes, lostHistory, () -> notWhole().isEmpty(), this::propose);
     survey = new ClusterSurvey(host, this::peerStatus);
     history.start(conditions);
   }
@@ -177,7 +153,7 @@ public final class Node implements NodeService {
         }
         return;
       }
-      gossip.failureDetector().regions().heardFrom(from);
+      failureDetector.regions().heardFrom(from);
       switch (topic) {
         case CHANGES -> changes.receive(in);
         case MEMBER_STEPS -> memberSteps.receive(from, in);
@@ -247,8 +223,7 @@ public final class Node implements NodeService {
   @Override
   public String whyBehind(long window, long waitedMicros) {
     Settings settings = host.layout().settings();
-    if (waitedMicros > settings.paced(CUT_OFF_MICROS)
-        && gossip.failureDetector().inTouchMicros() == 0) {
+    if (waitedMicros > settings.paced(CUT_OFF_MICROS) && failureDetector.inTouchMicros() == 0) {
       return "This node does not hear from most of the cluster, so it may have fallen behind.";
     }
     long overdue = progress.frontier() - window - settings.windowMicros();
@@ -297,17 +272,16 @@ public final class Node implements NodeService {
   @Override
   public void propose(MemberChange change, Consumer<ChangeOutcome> done) {
     Optional<String> objection = host.layout().objection(change);
-    Optional<Proposal> saved =
-        objection.isPresent() ? Optional.empty() : ingest.propose(avoidingAbsentNodes(change));
+    if (objection.isPresent()) {
+      done.accept(new ChangeOutcome.Rejected(objection.get()));
+      return;
+    }
+    Optional<Proposal> saved = ingest.propose(avoidingAbsentNodes(change));
     if (saved.isPresent()) {
       changes.await(saved.get(), done);
     } else {
       done.accept(
-          objection
-              .<ChangeOutcome>map(ChangeOutcome.Rejected::new)
-              .orElse(
-                  new ChangeOutcome.Unknown(
-                      "This node's lane takes nothing now. Ask another node.")));
+          new ChangeOutcome.Unknown("This node's lane takes nothing now. Ask another node."));
     }
   }
 
@@ -338,14 +312,11 @@ public final class Node implements NodeService {
   }
 
   private MemberChange avoidingAbsentNodes(MemberChange change) {
-    return change instanceof MemberChange.Join join
-        ? new MemberChange.Join(
-            join.nodes(),
-            Arrays.stream(host.layout().members())
-                .filter(gossip.failureDetector()::isAway)
-                .boxed()
-                .toList())
-        : change;
+    if (change instanceof MemberChange.Join join) {
+      IntStream absent = IntStream.of(host.layout().members()).filter(failureDetector::isAway);
+      return new MemberChange.Join(join.nodes(), absent.boxed().toList());
+    }
+    return change;
   }
 
   /** Takes a layout that a peer has shown, if it is newer than this node's. */
@@ -355,8 +326,7 @@ public final class Node implements NodeService {
 
   /** Passes this node's work on, and calls back when the process may end. */
   public void shutDown(Runnable done) {
-    gossip.announceShutdown();
-    GracefulShutdown.run(host.loop(), ingest, lanes, routing, queries, done);
+    new GracefulShutdown(host.loop(), ingest, lanes, queries, done).begin(gossip, routing);
   }
 
   public Owner owner() {
@@ -364,7 +334,7 @@ public final class Node implements NodeService {
   }
 
   public FailureDetector failureDetector() {
-    return gossip.failureDetector();
+    return failureDetector;
   }
 
   public FencedLanes lanes() {
@@ -450,7 +420,7 @@ public final class Node implements NodeService {
         counters.get(Counter.EVENTS_SAVED),
         Arrays.stream(Refusal.values()).mapToLong(counters::get).sum(),
         copies(),
-        gossip.failureDetector().gone());
+        failureDetector.gone());
   }
 
   private ReplicaStatus copies() {
@@ -491,13 +461,14 @@ public final class Node implements NodeService {
     return lanes.all().stream()
             .noneMatch(lane -> lane.stranded() || store.hasSetAsideData() && !lane.caughtUp())
         && IntStream.of(layout.lanesHeldBy(host.self()))
-            .filter(lane -> layout.countedFrom(lane) != Micros.NEVER)
-            .allMatch(
-                lane ->
-                    store.log(lane).committed() > 0
-                        && MissingEntries.ranges(store.missingEntries(lane))
-                            .without(MissingEntries.ranges(lostEntries(lane)))
-                            .isEmpty());
+            .allMatch(lane -> layout.countedFrom(lane) == Micros.NEVER || hasThePast(lane));
+  }
+
+  private boolean hasThePast(int lane) {
+    return store.log(lane).committed() > 0
+        && MissingEntries.ranges(store.missingEntries(lane))
+            .without(MissingEntries.ranges(lostEntries(lane)))
+            .isEmpty();
   }
 
   /**

@@ -5,12 +5,14 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -34,28 +36,23 @@ public final class Redundancy {
     for (PeerStatus one : peerStatuses) {
       if (layout.isMember(one.node())) {
         seen.put(one.node(), one);
-        one.copies()
-            .lanes()
-            .forEach(
-                copy ->
-                    copiesByLane
-                        .computeIfAbsent(copy.lane(), lane -> new TreeMap<>())
-                        .put(one.node(), copy));
+        for (ReplicaStatus.HeldLane copy : one.copies().lanes()) {
+          copiesByLane.computeIfAbsent(copy.lane(), lane -> new TreeMap<>()).put(one.node(), copy);
+        }
       }
     }
     IntStream.of(layout.nodes(MemberState.ACTIVE)).forEach(this::judgeLane);
     judgePartitions();
     judgeClocks();
-    seen.forEach(
-        (node, one) ->
-            one.copies().missing().forEach(what -> missingCopies.add(name(node) + ": " + what)));
-    IntStream.of(layout.nodes(MemberState.ACTIVE))
-        .filter(node -> !seen.containsKey(node))
-        .forEach(
-            node ->
-                missingCopies.add(
-                    name(node)
-                        + " does not answer, so the history that it holds is a copy short."));
+    for (PeerStatus one : seen.values()) {
+      one.copies().missing().forEach(what -> missingCopies.add(name(one.node()) + ": " + what));
+    }
+    for (int node : layout.nodes(MemberState.ACTIVE)) {
+      if (!seen.containsKey(node)) {
+        missingCopies.add(
+            name(node) + " does not answer, so the history that it holds is a copy short.");
+      }
+    }
   }
 
   /** In words. Empty if every lane and partition has all its copies, and they are complete. */
@@ -95,13 +92,11 @@ public final class Redundancy {
 
   private void judgePartitions() {
     Map<Integer, List<Integer>> owners = new TreeMap<>();
-    seen.forEach(
-        (node, one) ->
-            one.copies()
-                .partitions()
-                .forEach(
-                    partition ->
-                        owners.computeIfAbsent(partition, key -> new ArrayList<>()).add(node)));
+    for (PeerStatus one : seen.values()) {
+      for (int partition : one.copies().partitions()) {
+        owners.computeIfAbsent(partition, key -> new ArrayList<>()).add(one.node());
+      }
+    }
     for (int partition = 0; partition < layout.partitions(); partition++) {
       List<Integer> computing = owners.getOrDefault(partition, List.of());
       if (computing.size() < layout.cluster().replicas()) {
@@ -118,8 +113,7 @@ public final class Redundancy {
   }
 
   private void judgeClocks() {
-    ClockVoters voters = new ClockVoters(() -> layout);
-    voters.leaveOut(goneForAll());
+    ClockVoters voters = new ClockVoters(layout, goneForAll());
     List<List<Integer>> heard =
         IntStream.range(0, voters.count())
             .mapToObj(
@@ -131,12 +125,11 @@ public final class Redundancy {
           "Only %d of %d regions are there to agree on the time."
               .formatted(heard.size(), voters.count()));
     } else if (heard.size() == majorityOf(voters.count())) {
-      heard.stream()
-          .filter(nodes -> nodes.size() == 1)
-          .forEach(
-              nodes ->
-                  addSinglePoint(
-                      nodes.get(0), "Too few regions would be left to agree on the time."));
+      for (List<Integer> nodes : heard) {
+        if (nodes.size() == 1) {
+          addSinglePoint(nodes.get(0), "Too few regions would be left to agree on the time.");
+        }
+      }
     }
   }
 
@@ -166,21 +159,16 @@ public final class Redundancy {
    * counts.
    */
   private List<Integer> holders(int lane) {
-    return copiesByLane.getOrDefault(lane, Map.of()).values().stream()
+    Map<Integer, ReplicaStatus.HeldLane> copies = copiesByLane.getOrDefault(lane, Map.of());
+    ToLongFunction<List<Integer>> support =
+        holders ->
+            holders.stream()
+                .filter(node -> votes(node, lane) && copies.get(node).holders().equals(holders))
+                .count();
+    return copies.values().stream()
         .map(ReplicaStatus.HeldLane::holders)
-        .filter(
-            holders ->
-                !holders.isEmpty()
-                    && holders.stream().allMatch(node -> node < layout.cluster().size()))
-        .max(
-            Comparator.comparingLong(
-                holders ->
-                    holders.stream()
-                        .filter(
-                            node ->
-                                votes(node, lane)
-                                    && copiesByLane.get(lane).get(node).holders().equals(holders))
-                        .count()))
+        .filter(holders -> !holders.isEmpty() && Collections.max(holders) < layout.cluster().size())
+        .max(Comparator.comparingLong(support))
         .orElseGet(() -> IntStream.of(layout.holders(lane)).boxed().toList());
   }
 

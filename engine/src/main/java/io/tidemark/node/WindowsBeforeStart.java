@@ -35,23 +35,12 @@ final class WindowsBeforeStart implements QueryTransport.Local {
 
   private Answer checked(Query query, Answer answer) {
     long time = start.timeMicros();
-    if (windowOf(query) >= time - settings.horizonMicros() - settings.windowMicros()
+    if (!(query instanceof Query.OfWindow one)
+        || one.window() >= time - settings.horizonMicros() - settings.windowMicros()
         || !isEmpty(answer)) {
       return answer;
     }
     return time == Micros.NEVER ? START_UNKNOWN : new Answer.BeforeStart(time);
-  }
-
-  /** {@code Micros.NEVER} for a query that is not about one window. */
-  private static long windowOf(Query query) {
-    if (query instanceof Query.Window window) {
-      return window.window();
-    } else if (query instanceof Query.KeyResult result) {
-      return result.window();
-    } else if (query instanceof Query.Pairs pairs) {
-      return pairs.window();
-    }
-    return query instanceof Query.Events events ? events.window() : Micros.NEVER;
   }
 
   private static boolean isEmpty(Answer answer) {

@@ -29,40 +29,22 @@ public final class WindowTotals {
   private static final int WIDTH = 4;
 
   private final TableHash hash;
-  private final KeyDictionary keys;
+  private KeyDictionary keys = new KeyDictionary();
 
   /** What every event changes. It is kept narrow, since each cache line is waited for. */
-  private long[] cells;
+  private long[] cells = new long[4 * WIDTH];
 
   /** What only new keys change, and events that straddle an edge. */
-  private long[] edges;
+  private long[] edges = new long[4 * WIDTH];
 
   private long startMicros;
   private long endMicros;
 
   public WindowTotals(long startMicros, long endMicros, TableHash hash) {
-    this(
-        startMicros,
-        endMicros,
-        hash,
-        new KeyDictionary(),
-        new long[4 * WIDTH],
-        new long[4 * WIDTH]);
-  }
 
-  private WindowTotals(
-      long startMicros,
-      long endMicros,
-      TableHash hash,
-      KeyDictionary keys,
-      long[] cells,
-      long[] edges) {
     this.hash = hash;
     this.startMicros = startMicros;
     this.endMicros = endMicros;
-    this.keys = keys;
-    this.cells = cells;
-    this.edges = edges;
   }
 
   /** The key's row, made if need be. {@code keyHash} is the lower half of its {@link TableHash}. */
@@ -220,13 +202,10 @@ public final class WindowTotals {
   }
 
   public WindowTotals copy() {
-    int used = keys.size() * WIDTH;
-    return new WindowTotals(
-        startMicros,
-        endMicros,
-        hash,
-        keys.copy(),
-        Arrays.copyOf(cells, used),
-        Arrays.copyOf(edges, used));
+    WindowTotals copy = new WindowTotals(startMicros, endMicros, hash);
+    copy.keys = keys.copy();
+    copy.cells = Arrays.copyOf(cells, keys.size() * WIDTH);
+    copy.edges = Arrays.copyOf(edges, keys.size() * WIDTH);
+    return copy;
   }
 }

@@ -35,12 +35,10 @@ class CheckedClockTest {
   private void boot() {
     world.boot(
         host -> {
-          ClockVoters voters = new ClockVoters(host::layout);
-          clocks[host.self()] = new CheckedClock(host, voters);
+          clocks[host.self()] = new CheckedClock(host);
           Gossip gossip =
               new Gossip(
                   host,
-                  voters,
                   clocks[host.self()],
                   new ClusterProgress(host.layout()),
                   new ChangeLog(host));

@@ -45,13 +45,11 @@ class NarrowedClockTest {
   private void boot() {
     world.boot(
         host -> {
-          ClockVoters voters = new ClockVoters(host::layout);
-          CheckedClock checked = new CheckedClock(host, voters);
+          CheckedClock checked = new CheckedClock(host);
           NarrowedClock clock = new NarrowedClock(host, checked);
           clocks[host.self()] = clock;
           Gossip gossip =
-              new Gossip(
-                  host, voters, checked, new ClusterProgress(host.layout()), new ChangeLog(host));
+              new Gossip(host, checked, new ClusterProgress(host.layout()), new ChangeLog(host));
           return (from, message) -> {
             WireReader in = new WireReader(message);
             if (in.int8() == MessageTopic.CLOCK.ordinal()) {

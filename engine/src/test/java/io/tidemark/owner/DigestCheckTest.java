@@ -174,7 +174,7 @@ class DigestCheckTest {
         .machine(0)
         .install(
             host -> {
-              DigestCheck.start(
+              new DigestCheck(
                   host,
                   clock,
                   querySender,

@@ -1,7 +1,6 @@
 package io.tidemark.route;
 
 import io.tidemark.clock.CheckedClock;
-import io.tidemark.clock.ClockVoters;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
@@ -53,11 +52,10 @@ final class RouteFixture {
     ingests = new Ingest[nodes];
     world.boot(
         host -> {
-          ClockVoters voters = new ClockVoters(host::layout);
           ClusterProgress progress = new ClusterProgress(host.layout());
-          CheckedClock clock = new CheckedClock(host, voters);
+          CheckedClock clock = new CheckedClock(host);
           ChangeLog changes = new ChangeLog(host);
-          Gossip gossip = new Gossip(host, voters, clock, progress, changes);
+          Gossip gossip = new Gossip(host, clock, progress, changes);
           SlowStart slowStart =
               new SlowStart(
                   host, gossip.failureDetector(), () -> sinks[host.self()].stuckAt == Micros.NEVER);

@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Query {
   int partition();
 
+  /** A question about one window, which is named by its start. */
+  sealed interface OfWindow extends Query {
+    long window();
+  }
+
   /**
    * Results from window {@code fromMicros} on that have reached {@code stage}. Answered by {@link
    * Answer.Blocks} as soon as one window has, even if that window is empty.
@@ -30,10 +35,10 @@ public sealed interface Query {
   record Changes(int partition, long token, KeyFilter keys, boolean withPairs) implements Query {}
 
   /** One window as it stands, with pairs. Answered by {@link Answer.Blocks} with exactly one. */
-  record Window(int partition, long window) implements Query {}
+  record Window(int partition, long window) implements OfWindow {}
 
   /** Answered by {@link Answer.OneResult}. */
-  record KeyResult(int partition, String key, long window) implements Query {}
+  record KeyResult(int partition, String key, long window) implements OfWindow {}
 
   /** Answered by {@link Answer.PairPage}. {@code authorization} and {@code cursor} may be null. */
   record Pairs(
@@ -44,7 +49,7 @@ public sealed interface Query {
       @Nullable String authorization,
       @Nullable String cursor,
       int limit)
-      implements Query {}
+      implements OfWindow {}
 
   /** Answered by {@link Answer.Found} or {@link Answer.NotFound}. {@code sent} may be null. */
   record FindEvent(int partition, String key, Kind kind, String id, @Nullable Long sent)
@@ -54,7 +59,7 @@ public sealed interface Query {
   }
 
   /** A key's first counted events that are filed in a window. Answered by {@link Answer.Events}. */
-  record Events(int partition, String key, long window, int limit) implements Query {}
+  record Events(int partition, String key, long window, int limit) implements OfWindow {}
 
   /** The keys with the most events in the newest final window, as {@link Answer.Blocks}. */
   record Busiest(int partition, int limit) implements Query {}

@@ -71,31 +71,25 @@ final class ChangeAnswers {
     List<ResultBlock> blocks = new ArrayList<>();
     List<WindowState> changed = changed(since);
     for (WindowState window : changed) {
-      add(
-          blocks,
-          window.startMicros,
-          false,
-          window.totals().encodeChanges(since, keys, WindowTotals.PairWriter.NONE));
+      add(blocks, window.startMicros, false, changedTotals(window, since, keys));
     }
     finish(pending, blocks, token(), state.version(), rowsRead(changed, keys));
+  }
+
+  private static byte[] changedTotals(WindowState window, long since, KeyFilter keys) {
+    return window.totals().encodeChanges(since, keys, WindowTotals.PairWriter.NONE);
   }
 
   private void withPairs(PendingQuery pending, KeyFilter keys, long since) {
     record Snapshot(WindowTotals totals, PageScope scope) {}
     List<WindowState> changed = changed(since);
     long rows = rowsRead(changed, keys);
-    List<Snapshot> snapshots =
-        changed.stream()
-            .filter(
-                window ->
-                    keys.isAll()
-                        || window
-                                .totals()
-                                .encodeChanges(since, keys, WindowTotals.PairWriter.NONE)
-                                .length
-                            > 0)
-            .map(window -> new Snapshot(window.totals().copy(), state.scopeOf(window.startMicros)))
-            .toList();
+    List<Snapshot> snapshots = new ArrayList<>();
+    for (WindowState window : changed) {
+      if (keys.isAll() || changedTotals(window, since, keys).length > 0) {
+        snapshots.add(new Snapshot(window.totals().copy(), state.scopeOf(window.startMicros)));
+      }
+    }
     long token = token();
     long version = state.version();
     if (snapshots.isEmpty()) {
@@ -110,11 +104,8 @@ final class ChangeAnswers {
           List<ResultBlock> blocks = new ArrayList<>();
           for (Snapshot window : snapshots) {
             WindowTotals totals = window.totals();
-            add(
-                blocks,
-                totals.startMicros(),
-                true,
-                totals.encodeChanges(since, keys, join.count(totals, window.scope(), archive)));
+            WindowTotals.PairWriter pairs = join.count(totals, window.scope(), archive);
+            add(blocks, totals.startMicros(), true, totals.encodeChanges(since, keys, pairs));
           }
           return blocks;
         },

@@ -23,6 +23,7 @@ import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Answers the queries that are about single events. */
 final class EventAnswers {
@@ -62,14 +63,11 @@ final class EventAnswers {
     long identity = EventPage.identity(SavedCopy.cursorAt(wanted));
     long tableIdentity = EventPage.tableIdentity(SavedCopy.cursorAt(wanted), state.hash);
     if (state.withholdsCopyOf(tableIdentity)) {
-      Runnable untilSettled =
-          () ->
-              pendingQueries.sleepIdleUntil(
-                  pending,
-                  pendingQueries.version,
-                  state.version(),
-                  () -> !state.withholdsCopyOf(tableIdentity));
-      if (!pendingQueries.putOff(pending, untilSettled)) {
+      if (!pendingQueries.putOffIdle(
+          pending,
+          pendingQueries.version,
+          state.version(),
+          () -> !state.withholdsCopyOf(tableIdentity))) {
         pending.answer(PendingQueries.CHECKING_FOR_REPEAT);
       }
       return;
@@ -81,6 +79,7 @@ final class EventAnswers {
     long oldest = state.oldestMicros();
     long exactFrom = state.exactFromMicros();
     boolean searches = searches(query);
+    BooleanSupplier hasNewCopy = () -> candidates(state, tableIdentity).size() > candidates.size();
     pendingQueries.compute(
         pending,
         searches ? ShardJobs.Line.SEARCH : ShardJobs.Line.QUERY,
@@ -101,14 +100,8 @@ final class EventAnswers {
           } else if (sent != null && sent - settings.horizonMicros() < oldest) {
             pending.answer(new Answer.Removed(oldest));
           } else if (searches && sent + settings.horizonMicros() < frontier
-              || !pendingQueries.putOff(
-                  pending,
-                  () ->
-                      pendingQueries.sleepIdleUntil(
-                          pending,
-                          pendingQueries.frontier,
-                          frontier,
-                          () -> candidates(state, tableIdentity).size() > candidates.size()))) {
+              || !pendingQueries.putOffIdle(
+                  pending, pendingQueries.frontier, frontier, hasNewCopy)) {
             pending.answer(new Answer.NotFound());
           }
         });
@@ -216,22 +209,18 @@ final class EventAnswers {
             stamp.earliest() - settings.withinMicros(), stamp.latest() + settings.withinMicros());
     pendingQueries.answerBy(
         pending,
-        archive ->
-            new Answer.Found(
-                event,
-                isFinal,
-                new KeyJoin(settings, archive, event.key())
-                    .of(event, scope.pages(archive))
-                    .pairs()
-                    .counts()));
+        archive -> {
+          KeyJoin.Joined joined =
+              new KeyJoin(settings, archive, event.key()).of(event, scope.pages(archive));
+          return new Answer.Found(event, isFinal, joined.pairs().counts());
+        });
   }
 
   void list(PendingQuery pending, Query.Events query) {
     long start = query.window();
     long end = start + settings.windowMicros();
-    if (pendingQueries.rejects(pending, start)
-        || state.frontier() < end
-            && pendingQueries.putOffUntil(pending, pendingQueries.frontier, end)) {
+    if (state.frontier() < end
+        && pendingQueries.putOffUntil(pending, pendingQueries.frontier, end)) {
       return;
     }
     PageScope scope = state.scope(start, end - 1);

@@ -49,9 +49,7 @@ final class KeyAnswers {
   void result(PendingQuery pending, Query.KeyResult query) {
     long start = query.window();
     long end = start + settings.windowMicros();
-    if (pendingQueries.rejects(pending, start)) {
-      return;
-    }
+
     if (start < state.finalBeforeMicros()) {
       ShardJobs.Reading<ResultBlock> finals = WindowAnswers.finalsOf(state, start);
       pendingQueries.answerBy(pending, archive -> pick(finals.from(archive), query));
@@ -73,12 +71,8 @@ final class KeyAnswers {
     Totals totals = window == null ? Totals.ZERO : window.totals().of(query.key());
     long frontier = state.frontier();
     if (totals.count() == 0) {
-      pending.answer(
-          result(
-              query,
-              frontier >= endMicros ? Stage.FINAL : Stage.PROVISIONAL,
-              totals,
-              PairCounts.ZERO));
+      Stage stage = frontier >= endMicros ? Stage.FINAL : Stage.PROVISIONAL;
+      pending.answer(result(query, stage, totals, PairCounts.ZERO));
       return;
     }
     PageScope scope = state.scopeOf(query.window());
@@ -107,16 +101,13 @@ final class KeyAnswers {
   }
 
   void pairs(PendingQuery pending, Query.Pairs query) {
-    if (pendingQueries.rejects(pending, query.window())) {
-      return;
-    }
+
     try {
+      String cursor = query.cursor();
       list(
           pending,
           query,
-          query.cursor() == null
-              ? null
-              : PairCursor.decode(query.key(), query.window(), query.cursor()));
+          cursor == null ? null : PairCursor.decode(query.key(), query.window(), cursor));
     } catch (MalformedException e) {
       pending.answer(
           new Answer.Invalid(

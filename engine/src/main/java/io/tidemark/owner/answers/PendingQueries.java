@@ -203,6 +203,9 @@ public final class PendingQueries {
 
   private void attempt(PendingQuery pending) {
     Query query = pending.query;
+    if (query instanceof Query.OfWindow one && rejects(pending, one.window())) {
+      return;
+    }
     if (query instanceof Query.Finals finals) {
       windows.finals(pending, finals);
     } else if (query instanceof Query.Changes since) {
@@ -274,7 +277,7 @@ public final class PendingQueries {
    * For a question whose answer is not final. Returns true if {@code sleep} has put it to sleep, or
    * it was turned away; false if it is to be answered with what there is.
    */
-  boolean putOff(PendingQuery pending, Runnable sleep) {
+  private boolean putOff(PendingQuery pending, Runnable sleep) {
     if (!pending.ownerIsCurrent) {
       pending.answer(CATCHING_UP);
     } else if (pending.waitIsOver) {
@@ -287,6 +290,11 @@ public final class PendingQueries {
 
   boolean putOffUntil(PendingQuery pending, ThresholdWaiters mark, long threshold) {
     return putOff(pending, () -> sleepUntil(pending, mark, threshold));
+  }
+
+  boolean putOffIdle(
+      PendingQuery pending, ThresholdWaiters mark, long seen, BooleanSupplier hasNews) {
+    return putOff(pending, () -> sleepIdleUntil(pending, mark, seen, hasNews));
   }
 
   private void sleepUntil(PendingQuery pending, ThresholdWaiters mark, long threshold) {
@@ -317,7 +325,7 @@ public final class PendingQueries {
   }
 
   /** Like {@link #sleepIdle}, but with a cheap test of whether a full attempt is worthwhile. */
-  void sleepIdleUntil(
+  private void sleepIdleUntil(
       PendingQuery pending, ThresholdWaiters mark, long seen, BooleanSupplier hasNews) {
     pending.recheck =
         () -> {

@@ -19,10 +19,13 @@ import io.tidemark.result.ResultCursor;
 import io.tidemark.result.Stage;
 import io.tidemark.time.Micros;
 import io.tidemark.window.WindowTotals;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 
 /** Answers the queries that are about whole windows. */
 final class WindowAnswers {
@@ -41,9 +44,7 @@ final class WindowAnswers {
   }
 
   void finals(PendingQuery pending, Query.Finals query) {
-    long from =
-        state.influence.roundUp(
-            Math.max(Micros.BEGINNING, Math.min(query.fromMicros(), Micros.NEVER)));
+    long from = firstWindowFrom(query.fromMicros());
     ThresholdWaiters until =
         query.stage() == Stage.FINAL
             ? pendingQueries.finalBefore
@@ -61,6 +62,10 @@ final class WindowAnswers {
     }
   }
 
+  private long firstWindowFrom(long timeMicros) {
+    return state.influence.roundUp(Math.max(Micros.BEGINNING, Math.min(timeMicros, Micros.NEVER)));
+  }
+
   private long storedWithoutGapMicros(long fromMicros) {
     return Math.min(state.storedBeforeMicros(), state.gaps().firstFrom(fromMicros));
   }
@@ -70,8 +75,7 @@ final class WindowAnswers {
     long bytes = 0;
     int visited = 0;
     for (WindowState window : state.windows.subMap(fromMicros, untilMicros).values()) {
-      if (bytes >= pendingQueries.size(SizeLimit.ANSWER_BYTES)
-          || visited++ == pendingQueries.size(SizeLimit.ANSWER_WINDOWS)) {
+      if (!hasRoom(bytes, visited++)) {
         return new Answer.Blocks(self, blocks, window.startMicros);
       }
       ResultBlock block =
@@ -92,18 +96,32 @@ final class WindowAnswers {
   private Answer fromArchive(Archive archive, long fromMicros, long untilMicros, KeyFilter keys)
       throws DamagedException {
     List<ResultBlock> blocks = new ArrayList<>();
+    long next =
+        readStored(
+            archive,
+            fromMicros,
+            untilMicros,
+            stored -> addUnlessEmpty(blocks, stored.finals().filter(keys)));
+    return new Answer.Blocks(self, blocks, next);
+  }
+
+  /** Visits as many stored windows as one answer may take, and returns where the last one ends. */
+  private long readStored(
+      Archive archive, long fromMicros, long untilMicros, Consumer<StoredWindow> visitor)
+      throws DamagedException {
     long next = fromMicros;
-    for (long bytes = 0, visited = 0;
-        next < untilMicros
-            && bytes < pendingQueries.size(SizeLimit.ANSWER_BYTES)
-            && visited < pendingQueries.size(SizeLimit.ANSWER_WINDOWS);
-        visited++) {
+    for (long bytes = 0, visited = 0; next < untilMicros && hasRoom(bytes, visited); visited++) {
       StoredWindow stored = archive.firstFrom(next);
-      addUnlessEmpty(blocks, stored.finals().filter(keys));
+      visitor.accept(stored);
       bytes += stored.finals().bytes().length;
       next = stored.endMicros();
     }
-    return new Answer.Blocks(self, blocks, next);
+    return next;
+  }
+
+  private boolean hasRoom(long bytes, long windows) {
+    return bytes < pendingQueries.size(SizeLimit.ANSWER_BYTES)
+        && windows < pendingQueries.size(SizeLimit.ANSWER_WINDOWS);
   }
 
   private static void addUnlessEmpty(List<ResultBlock> blocks, ResultBlock block) {
@@ -113,9 +131,7 @@ final class WindowAnswers {
   }
 
   void digest(PendingQuery pending, Query.Digest query) {
-    long from =
-        state.influence.roundUp(
-            Math.max(Micros.BEGINNING, Math.min(query.fromMicros(), Micros.NEVER)));
+    long from = firstWindowFrom(query.fromMicros());
     long until = Math.max(from, Math.min(query.untilMicros(), state.finalBeforeMicros()));
     if (pendingQueries.lacks(pending, from)) {
       return;
@@ -141,28 +157,16 @@ final class WindowAnswers {
 
   private Answer digestOfStored(Archive archive, long fromMicros, long untilMicros)
       throws DamagedException {
-    long sum = 0;
-    long next = fromMicros;
-    for (long bytes = 0, visited = 0;
-        next < untilMicros
-            && bytes < pendingQueries.size(SizeLimit.ANSWER_BYTES)
-            && visited < pendingQueries.size(SizeLimit.ANSWER_WINDOWS);
-        visited++) {
-      StoredWindow stored = archive.firstFrom(next);
-      if (stored.startMicros() < untilMicros) {
-        sum += Digests.of(stored.finals());
-        bytes += stored.finals().bytes().length;
-      }
-      next = stored.endMicros();
-    }
-    return new Answer.Digest(Math.min(next, untilMicros), sum);
+    LongList digests = new LongArrayList();
+    Consumer<StoredWindow> add =
+        stored -> digests.add(stored.startMicros() < untilMicros ? Digests.of(stored.finals()) : 0);
+    long next = readStored(archive, fromMicros, untilMicros, add);
+    return new Answer.Digest(Math.min(next, untilMicros), digests.longStream().sum());
   }
 
   void window(PendingQuery pending, Query.Window query) {
     long start = query.window();
-    if (pendingQueries.rejects(pending, start)) {
-      return;
-    }
+
     if (start < state.finalBeforeMicros()) {
       ShardJobs.Reading<ResultBlock> finals = finalsOf(state, start);
       pendingQueries.answerBy(pending, archive -> only(finals.from(archive)));

@@ -98,10 +98,6 @@ public final class PartitionState {
         : Math.max(keptFromMicros, influence.roundUp(removedBefore) + influence.marginMicros());
   }
 
-  public long releasedBeforeMicros() {
-    return releasedBeforeMicros;
-  }
-
   public long storedBeforeMicros() {
     return storedBeforeMicros;
   }

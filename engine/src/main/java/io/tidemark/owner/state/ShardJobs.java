@@ -126,10 +126,6 @@ public final class ShardJobs {
     }
   }
 
-  public int running() {
-    return running.size();
-  }
-
   /** From now on no job reports back. */
   public void close() {
     closed = true;

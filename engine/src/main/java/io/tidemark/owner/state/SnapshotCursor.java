@@ -1,7 +1,6 @@
 package io.tidemark.owner.state;
 
 import io.tidemark.time.Micros;
-import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.Map;
@@ -36,10 +35,7 @@ public record SnapshotCursor(long completeBeforeMicros, Map<Long, Copied> window
   }
 
   public static SnapshotCursor read(WireReader in) {
-    long completeBeforeMicros = in.int64();
-    if (!Micros.isTime(completeBeforeMicros)) {
-      throw new MalformedException("A snapshot's cursor is out of range.");
-    }
+    long completeBeforeMicros = Micros.read(in);
     Map<Long, Copied> windows = new TreeMap<>();
     for (int left = in.count(); left > 0; left--) {
       windows.put(in.int64(), new Copied(in.int64(), in.varint()));
