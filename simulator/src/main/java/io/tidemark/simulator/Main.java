@@ -167,7 +167,7 @@ public final class Main implements Callable<Integer> {
     try {
       Settings.of(settings);
     } catch (IllegalArgumentException e) {
-      require(false, requireNonNull(e.getMessage()));
+      require(false, String.valueOf(e.getMessage()));
     }
     SimulatedLog.show(verbose);
     ExecutorService pool = Executors.newFixedThreadPool(verbose ? 1 : threads);

@@ -79,7 +79,7 @@ public final class SendCommand implements Callable<Integer> {
       }
       return allSaved ? ExitCodes.OK : ExitCodes.NO;
     } catch (TidemarkException e) {
-      throw new SetupException(requireNonNull(e.getMessage()), e);
+      throw new SetupException(String.valueOf(e.getMessage()), e);
     } catch (JsonProcessingException e) {
       throw new SetupException(
           "The CSV is broken, and the rest was not sent: " + e.getMessage(), e);
@@ -111,7 +111,7 @@ public final class SendCommand implements Callable<Integer> {
     try {
       return TidemarkClient.connect(options.access().toClientConfig());
     } catch (IOException e) {
-      throw new SetupException(requireNonNull(e.getMessage()), e);
+      throw new SetupException(String.valueOf(e.getMessage()), e);
     }
   }
 

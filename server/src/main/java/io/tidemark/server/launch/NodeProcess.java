@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -93,7 +94,7 @@ public final class NodeProcess {
                     name,
                     "It could not start.",
                     failure instanceof CompletionException
-                        ? requireNonNull(failure.getCause())
+                        ? Objects.requireNonNullElse(failure.getCause(), failure)
                         : failure);
                 return null;
               });

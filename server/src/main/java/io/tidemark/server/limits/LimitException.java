@@ -1,7 +1,5 @@
 package io.tidemark.server.limits;
 
-import static java.util.Objects.requireNonNull;
-
 /** Why a client was refused something, or lost its connection. The message is for that client. */
 public final class LimitException extends RuntimeException {
   public enum Kind {
@@ -31,6 +29,6 @@ public final class LimitException extends RuntimeException {
 
   @Override
   public String getMessage() {
-    return requireNonNull(super.getMessage());
+    return String.valueOf(super.getMessage());
   }
 }

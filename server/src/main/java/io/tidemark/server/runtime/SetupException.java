@@ -1,7 +1,5 @@
 package io.tidemark.server.runtime;
 
-import static java.util.Objects.requireNonNull;
-
 /** Something that the operator must put right. The message says what, and needs no stack trace. */
 public class SetupException extends RuntimeException {
   public SetupException(String message) {
@@ -14,6 +12,6 @@ public class SetupException extends RuntimeException {
 
   @Override
   public String getMessage() {
-    return requireNonNull(super.getMessage());
+    return String.valueOf(super.getMessage());
   }
 }

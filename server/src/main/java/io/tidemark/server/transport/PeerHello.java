@@ -137,7 +137,7 @@ public record PeerHello(
     try {
       return HostPort.parse(in.string());
     } catch (IllegalArgumentException e) {
-      throw new MalformedException(requireNonNull(e.getMessage()));
+      throw new MalformedException(String.valueOf(e.getMessage()));
     }
   }
 }

@@ -35,6 +35,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -217,16 +218,14 @@ public final class SimulatedCluster {
               });
       long askedAt = world.nowMicros();
       Consumer<Answer> record = answer -> answers.heard(owner, query, askedAt, answer);
-      Host host = world.machine(via).host();
+      Optional<Host> host = world.machine(via).findHost();
       call(
           via,
           service ->
               asked[0] = service.querySender().ask(owner, query, wait, record.andThen(relay)));
       return () -> {
         withdrawn[0] = true;
-        if (host != null) {
-          host.loop().execute(() -> asked[0].cancel());
-        }
+        host.ifPresent(process -> process.loop().execute(() -> asked[0].cancel()));
       };
     };
   }

@@ -7,6 +7,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.SimulatedClock;
 import io.tidemark.host.Tuning;
 import io.tidemark.time.Micros;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -217,7 +218,16 @@ public final class SimulatedMachine {
 
   /** The latest process's host. Work given to its loops dies with that process. */
   public Host host() {
-    return replaced != null && process == null ? replaced : process();
+    return findHost().orElseThrow(() -> new IllegalStateException("It has never been started."));
+  }
+
+  /** The same, but empty if the machine has never been started. */
+  public Optional<Host> findHost() {
+    return Optional.ofNullable(process == null ? replaced : process);
+  }
+
+  boolean runs(SimulatedProcess some) {
+    return process == some;
   }
 
   /** Always 0 in a world without {@link CostModel}. */
@@ -240,7 +250,7 @@ public final class SimulatedMachine {
     longestWaitMicros = Math.max(longestWaitMicros, micros);
   }
 
-  SimulatedProcess process() {
+  private SimulatedProcess process() {
     return requireNonNull(process, "The machine has not been started.");
   }
 

@@ -273,7 +273,7 @@ final class SimulatedProcess implements Host {
   @Override
   public void halt(String reason, Throwable cause) {
     if (alive) {
-      boolean rightly = this != machine.process() && cause instanceof ReplacedException;
+      boolean rightly = !machine.runs(this) && cause instanceof ReplacedException;
       end();
       if (!rightly) {
         world.halted(self(), reason, cause);
@@ -282,7 +282,7 @@ final class SimulatedProcess implements Host {
   }
 
   private void end() {
-    if (this == machine.process()) {
+    if (machine.runs(this)) {
       machine.kill();
     } else {
       die();

@@ -127,7 +127,7 @@ public final class HttpCall {
     try {
       wait = Micros.parse(text("wait").orElse("0"));
     } catch (IllegalArgumentException e) {
-      throw Problem.malformed("wait", requireNonNull(e.getMessage()));
+      throw Problem.malformed("wait", String.valueOf(e.getMessage()));
     }
     if (wait > MAX_WAIT_MICROS) {
       throw Problem.malformed("wait", "'wait' is " + Micros.format(wait) + "; the limit is 1h.");

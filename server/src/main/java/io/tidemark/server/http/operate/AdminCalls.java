@@ -1,7 +1,5 @@
 package io.tidemark.server.http.operate;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.tidemark.event.Refusal;
@@ -50,7 +48,7 @@ public final class AdminCalls {
           try {
             node.moved(moved, peer, client);
           } catch (IllegalArgumentException e) {
-            throw Problem.malformed(null, requireNonNull(e.getMessage()));
+            throw Problem.malformed(null, String.valueOf(e.getMessage()));
           }
           return HttpReply.NO_CONTENT;
         },

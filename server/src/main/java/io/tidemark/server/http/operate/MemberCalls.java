@@ -1,7 +1,5 @@
 package io.tidemark.server.http.operate;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -232,7 +230,7 @@ public final class MemberCalls {
               HostPort.parse(text(json, "peer")), HostPort.parse(text(json, "client")));
       return new MemberChange.Joiner(text(json, "name"), region, addresses.toDetails());
     } catch (IllegalArgumentException e) {
-      throw Problem.malformed(null, requireNonNull(e.getMessage()));
+      throw Problem.malformed(null, String.valueOf(e.getMessage()));
     }
   }
 
