@@ -25,7 +25,7 @@ import java.util.concurrent.atomic.AtomicReference;
  * <p>The files are the truth. The {@link Coverage} is saved only so that a start need not list them
  * all, and may lag behind: a start looks for files wherever the saved coverage has none.
  */
-public final class Catalog {
+public final class Catalog implements Appender {
   /** Appends wait while files are deleted, so each call deletes no more than these. */
   private static final int FILES_PER_DELETION = 64;
 
@@ -135,19 +135,19 @@ public final class Catalog {
 
   // Appending.
 
-  /** Appends to the open file, as {@link HistoryWriter#append(List, long)} does. */
+  @Override
   public synchronized void append(List<HistoryRecord> records, long until) throws IOException {
     active.writer(coverage.end()).append(records, until);
     coverage = coverage.with(active.publish());
   }
 
-  /** Appends to the open file, as {@link HistoryWriter#attach} does. */
+  @Override
   public synchronized boolean attach(long position, int firstIndex, List<ByteBuffer> contents)
       throws IOException {
     return active.writer(coverage.end()).attach(position, firstIndex, contents);
   }
 
-  /** Appends to the open file, as {@link HistoryWriter#append(HistoryRecord, int, long)} does. */
+  @Override
   public synchronized boolean append(HistoryRecord record, int attachmentCount, long until)
       throws IOException {
     boolean appended = active.writer(coverage.end()).append(record, attachmentCount, until);
@@ -155,7 +155,7 @@ public final class Catalog {
     return appended;
   }
 
-  /** As {@link HistoryWriter#writeBack}. It costs half of a {@link #sync}, and promises nothing. */
+  @Override
   public synchronized void writeBack() throws IOException {
     active.writer(coverage.end()).writeBack();
   }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Writes one history file: a series' open file, or a draft that will fill a gap. Its calls block,
  * and one thread makes them at a time. A call that fails may be repeated.
  */
-public final class HistoryWriter {
+public final class HistoryWriter implements Appender {
   /** A block ends once it has this much. A reader of one record must read all of its block. */
   private static final int BLOCK_BYTES = 256 << 10;
 
@@ -79,10 +79,7 @@ public final class HistoryWriter {
         : attachments.get(attachments.size() - 1).endOffset();
   }
 
-  /**
-   * Covers the positions from the file's end up to {@code until} with these records. It skips those
-   * that lie before the end, so they may be given twice. Without records, it writes nothing.
-   */
+  @Override
   public void append(List<HistoryRecord> records, long until) throws IOException {
     List<HistoryRecord> fresh =
         records.stream().filter(one -> one.position() >= emptyUntil).toList();
@@ -111,12 +108,7 @@ public final class HistoryWriter {
     return next;
   }
 
-  /**
-   * Writes some attachments of the next record, in a series whose positions are times. They replace
-   * any from {@code firstIndex} on, and count only once the record has been appended.
-   *
-   * @return false if those before {@code firstIndex} are not in this file. The caller starts again
-   */
+  @Override
   public boolean attach(long position, int firstIndex, List<ByteBuffer> contents)
       throws IOException {
     if (position < emptyUntil) {
@@ -133,11 +125,7 @@ public final class HistoryWriter {
     return true;
   }
 
-  /**
-   * As {@link #append(List, long)}, for a record that has so many attachments.
-   *
-   * @return false if they are not all in this file. The caller attaches them again
-   */
+  @Override
   public boolean append(HistoryRecord record, int attachmentCount, long until) throws IOException {
     if (record.position() < emptyUntil) {
       return true;
@@ -211,7 +199,7 @@ public final class HistoryWriter {
     return attachments.size();
   }
 
-  /** Has the disk take what has been written, so that a later sync has less to wait for. */
+  @Override
   public void writeBack() throws IOException {
     if (bytes() > 0) {
       prepare().sync();

@@ -10,15 +10,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
+import io.tidemark.history.Catalog;
 import io.tidemark.history.SeriesId;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Disk;
+import io.tidemark.host.TableHash;
+import io.tidemark.host.Tuning;
+import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.ArchiveReader;
+import io.tidemark.owner.archive.ArchiveWriter;
+import io.tidemark.owner.archive.CopyFlags;
 import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.DecodedBatch;
+import io.tidemark.owner.archive.EventPage;
+import io.tidemark.owner.archive.InfluenceBounds;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.archive.SegmentSink;
+import io.tidemark.owner.archive.SpillFiles;
+import io.tidemark.owner.archive.StoredWindow;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
 import io.tidemark.result.Result;
+import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
 import io.tidemark.testkit.world.SimulatedDisk;
@@ -394,6 +408,46 @@ class OwnerStorageTest {
 
     fixture.settle(ms(212_000));
     assertThat(fixture.result(KEY, ms(210_000)).totals()).isEqualTo(FOUR);
+  }
+
+  /**
+   * Another owner forgot the copy at 20 s, since it remembered one before it and one after it. The
+   * windows of those two may come from an owner that forgot them instead.
+   */
+  @Test
+  void aCopyThatAnotherOwnerForgotIsRememberedAfterAStart() throws IOException {
+    OwnerFixture fixture =
+        new OwnerFixture(
+            List.of(authorization("a", 5, 20_000, 20_000), authorization("a", 5, 75_000, 75_000)));
+    fixture.machine.kill();
+    Disk disk = fixture.machine.disk();
+    int partition = fixture.partitionOf(KEY);
+    InfluenceBounds influence = new InfluenceBounds(fixture.settings);
+    Catalog catalog = Catalog.open(disk, SeriesId.archive(partition));
+    EventPage page = EventPage.forWriting(1);
+    page.append(DecodedBatch.of(authorization("a", 5, 20_000, 20_000), TableHash.UNSEEDED), 0, 1);
+    CopyFlags forgotten = new CopyFlags(1);
+    forgotten.set(0, CopyFlags.DROPPED);
+    forgotten.set(0, CopyFlags.FORGOTTEN);
+    long window = ms(20_000);
+    new ArchiveWriter(
+            disk,
+            Tuning.USUAL,
+            influence,
+            new SegmentSink.End(catalog),
+            new SpillFiles(disk, influence, 1),
+            new StoredWindow.Author(1, 1))
+        .store(
+            Archive.none(TableHash.UNSEEDED),
+            Micros.BEGINNING,
+            Micros.BEGINNING,
+            new ResultBlock(partition, window, Stage.FINAL, true, new byte[0]),
+            List.of(new PageView(window, 1, window, window, window, 0, forgotten, page, null)),
+            1);
+    fixture.machine.start();
+
+    fixture.settle(ms(80_000));
+    assertThat(fixture.result(KEY, ms(75_000)).totals()).isEqualTo(Totals.ZERO);
   }
 
   @Test

@@ -71,6 +71,30 @@ class SnapshotTest {
   }
 
   @Test
+  void aStandInGivesASnapshotOfTheEventsThatItReadOnlyForTheirIds() {
+    boot(6, Map.of("horizon", "10s"));
+    world.runFor(50 * SECOND);
+    world.machine(owners[0]).crash();
+    world.runFor(8 * SECOND);
+    int standIn =
+        IntStream.of(simulatedCluster.computing(PARTITION))
+            .filter(n -> !owns(n))
+            .findAny()
+            .orElseThrow();
+    assertThat(count(standIn, Counter.SNAPSHOTS_INSTALLED)).isPositive();
+    world
+        .network()
+        .drop(
+            (from, to, message) -> from != standIn && to == owners[0] && isArchiveMessage(message));
+
+    loseArchives(owners[0]);
+    microsToRestart(owners[0]);
+    assertThat(count(owners[0], Counter.SNAPSHOTS_INSTALLED)).isEqualTo(partitionsOf(owners[0]));
+    world.network().heal();
+    checkResults();
+  }
+
+  @Test
   void aNodeCopiesOnlyWhatItsOwnArchiveLacks() {
     boot(4, Map.of());
     world.runFor(40 * SECOND);

@@ -17,6 +17,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a partition's stored finals and events, for the length of one job. Everything is checked.
@@ -24,24 +27,26 @@ import java.util.List;
  * fails is no damage, and passes through as a {@link io.tidemark.host.DiskUnavailableException}.
  */
 public final class Archive implements Closeable {
-  private final Disk disk;
-  private final Catalog catalog;
-  private final HistoryReader reader;
+  private record Files(Disk disk, int partition, HistoryReader reader) {}
+
+  private final Optional<Files> files;
   private final Settings settings;
   private final TableHash hash;
-  private EventPage scratch;
+  private @Nullable EventPage scratch;
 
   public Archive(Disk disk, Catalog catalog, Settings settings, TableHash hash) {
-    this.disk = disk;
-    this.catalog = catalog;
-    this.reader = catalog == null ? null : catalog.reader();
+    this(Optional.of(new Files(disk, catalog.id().number(), catalog.reader())), settings, hash);
+  }
+
+  private Archive(Optional<Files> files, Settings settings, TableHash hash) {
+    this.files = files;
     this.settings = settings;
     this.hash = hash;
   }
 
   /** For jobs whose pages are all in memory. */
   public static Archive none(TableHash hash) {
-    return new Archive(null, null, Settings.DEFAULTS, hash);
+    return new Archive(Optional.empty(), Settings.DEFAULTS, hash);
   }
 
   /** What its pages are hashed with. Pages in memory that a job reads too must have the same. */
@@ -55,9 +60,9 @@ public final class Archive implements Closeable {
    */
   public StoredWindow firstFrom(long timeMicros) throws DamagedException {
     long position = Math.max(timeMicros, Micros.BEGINNING);
-    int partition = catalog.id().number();
+    int partition = files().partition();
     try {
-      Block block = reader.block(position);
+      Block block = files().reader().block(position);
       for (HistoryRecord record : block.records()) {
         if (record.position() >= position) {
           return StoredWindow.read(partition, record, record.position() + settings.windowMicros());
@@ -74,7 +79,7 @@ public final class Archive implements Closeable {
     StoredWindow stored = firstFrom(window);
     return stored.startMicros() == window
         ? stored.finals()
-        : StoredWindow.empty(catalog.id().number(), window, stored.startMicros()).finals();
+        : StoredWindow.empty(files().partition(), window, stored.startMicros()).finals();
   }
 
   /** The pages of the windows from {@code fromMicros} up to {@code untilMicros}. */
@@ -112,18 +117,23 @@ public final class Archive implements Closeable {
 
   /** The page must be on the disk. */
   byte[] read(PageView view) throws DamagedException {
+    PageLocation location = Objects.requireNonNull(view.location());
     try {
       byte[] bytes =
-          view.location() instanceof PageLocation.Archived archived
-              ? reader.attachment(view.window(), archived.index())
-              : SpillFiles.read(disk, (PageLocation.Spilled) view.location());
-      if (Checksums.of(bytes, 0, bytes.length) != view.location().checksum()) {
+          location instanceof PageLocation.Archived archived
+              ? files().reader().attachment(view.window(), archived.index())
+              : SpillFiles.read(files().disk(), (PageLocation.Spilled) location);
+      if (Checksums.of(bytes, 0, bytes.length) != location.checksum()) {
         throw new MalformedException("A page of its events is not the one that was stored.");
       }
       return bytes;
     } catch (IOException | MalformedException e) {
       throw damaged(view.window(), e);
     }
+  }
+
+  private Files files() {
+    return files.orElseThrow();
   }
 
   private DamagedException damaged(long window, Exception cause) {
@@ -133,13 +143,13 @@ public final class Archive implements Closeable {
         window,
         Math.max(until, settings.windowOf(window) + settings.windowMicros()),
         "Window %d of partition %d can't be read: %s"
-            .formatted(window, catalog.id().number(), cause.getMessage()));
+            .formatted(window, files().partition(), cause.getMessage()));
   }
 
   @Override
   public void close() throws IOException {
-    if (reader != null) {
-      reader.close();
+    if (files.isPresent()) {
+      files().reader().close();
     }
   }
 }

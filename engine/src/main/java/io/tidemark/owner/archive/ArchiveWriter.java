@@ -1,5 +1,6 @@
 package io.tidemark.owner.archive;
 
+import io.tidemark.history.Appender;
 import io.tidemark.history.Range;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
@@ -106,7 +107,7 @@ public final class ArchiveWriter {
       if (!isEmpty && !append(archive, finals, pages, slices)) {
         return new Outcome.Unfinished();
       } else if (isEmpty && !exact.isEmpty()) {
-        sink.appendEmpty(exact.until());
+        sink.segment().append(List.of(), exact.until());
       }
       List<PageLocation> locations =
           isArchived && sink.isReadable()
@@ -157,9 +158,10 @@ public final class ArchiveWriter {
     }
     boolean isLast = attached.size() == pages.size();
     long end = finals.window() + influence.window();
-    if (!sink.attach(finals.window(), first, slice)
+    Appender segment = sink.segment();
+    if (!segment.attach(finals.window(), first, slice)
         || isLast
-            && !sink.append(
+            && !segment.append(
                 new StoredWindow(finals, end, author, attached).toRecord(), pages.size(), end)) {
       // The segment was closed meanwhile, because of damage or keep, without the earlier slices.
       attached.clear();
@@ -167,7 +169,7 @@ public final class ArchiveWriter {
     }
     unsyncedBytes += bytes;
     if (unsyncedBytes >= SYNC_BYTES) {
-      sink.writeBack();
+      sink.segment().writeBack();
       unsyncedBytes = 0;
     }
     return isLast;

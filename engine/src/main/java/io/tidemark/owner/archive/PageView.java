@@ -3,6 +3,7 @@ package io.tidemark.owner.archive;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A page as a job sees it: its first {@code count} copies, whose stamps all lie between {@code
@@ -22,8 +23,8 @@ public record PageView(
     long lastEarliest,
     long narrowestMicros,
     CopyFlags marks,
-    EventPage page,
-    PageLocation location) {
+    @Nullable EventPage page,
+    @Nullable PageLocation location) {
   public boolean overlaps(long fromMicros, long toMicros) {
     return earliest <= toMicros && latest >= fromMicros;
   }

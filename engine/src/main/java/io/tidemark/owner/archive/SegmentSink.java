@@ -1,19 +1,17 @@
 package io.tidemark.owner.archive;
 
+import io.tidemark.history.Appender;
 import io.tidemark.history.Boundary;
 import io.tidemark.history.Catalog;
-import io.tidemark.history.HistoryRecord;
 import io.tidemark.history.HistoryWriter;
 import io.tidemark.history.Range;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.time.Micros;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.List;
 
 /**
  * The place in an archive to which an {@link ArchiveWriter} adds windows: its end, or one of its
- * gaps. The calls block and may be repeated, as those of a {@link HistoryWriter}.
+ * gaps. The calls block and may be repeated, as those of an {@link Appender}.
  */
 public interface SegmentSink {
   /** It takes no window from this time on. */
@@ -25,14 +23,8 @@ public interface SegmentSink {
   /** Has the next append begin at that time. Windows that it passes are not known to be empty. */
   void skipTo(long timeMicros) throws IOException;
 
-  boolean attach(long window, int firstIndex, List<ByteBuffer> pages) throws IOException;
-
-  boolean append(HistoryRecord window, int pages, long untilMicros) throws IOException;
-
-  void appendEmpty(long untilMicros) throws IOException;
-
-  /** Has the disk take what has been written, so that a later sync has less to wait for. */
-  void writeBack() throws IOException;
+  /** The segment that is being written. Ask again after it has been closed. */
+  Appender segment();
 
   void sync() throws IOException;
 
@@ -64,23 +56,8 @@ public interface SegmentSink {
     }
 
     @Override
-    public boolean attach(long window, int firstIndex, List<ByteBuffer> pages) throws IOException {
-      return catalog.attach(window, firstIndex, pages);
-    }
-
-    @Override
-    public boolean append(HistoryRecord window, int pages, long untilMicros) throws IOException {
-      return catalog.append(window, pages, untilMicros);
-    }
-
-    @Override
-    public void appendEmpty(long untilMicros) throws IOException {
-      catalog.append(List.of(), untilMicros);
-    }
-
-    @Override
-    public void writeBack() throws IOException {
-      catalog.writeBack();
+    public Appender segment() {
+      return catalog;
     }
 
     @Override
@@ -134,23 +111,8 @@ public interface SegmentSink {
     }
 
     @Override
-    public boolean attach(long window, int firstIndex, List<ByteBuffer> pages) throws IOException {
-      return draft.attach(window, firstIndex, pages);
-    }
-
-    @Override
-    public boolean append(HistoryRecord window, int pages, long untilMicros) throws IOException {
-      return draft.append(window, pages, untilMicros);
-    }
-
-    @Override
-    public void appendEmpty(long untilMicros) throws IOException {
-      draft.append(List.of(), untilMicros);
-    }
-
-    @Override
-    public void writeBack() throws IOException {
-      draft.writeBack();
+    public Appender segment() {
+      return draft;
     }
 
     /** A draft does not outlast a crash, so it is synced only when it is closed. */

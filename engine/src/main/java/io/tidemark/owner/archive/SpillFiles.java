@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the pages that must leave a shard's memory but are not in the archive: those of unfinished
@@ -90,7 +91,7 @@ public final class SpillFiles {
   }
 
   /** Memory that is backed by the disk, for a table of ids. Null if there is no room. */
-  public ByteBuffer map(int bytes) {
+  public @Nullable ByteBuffer map(int bytes) {
     try {
       ArchiveWriter.requireRoom(disk);
       return disk.spill(bytes);
