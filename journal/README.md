@@ -42,6 +42,7 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [unreadable-data.md](unreadable-data.md) | What does a node do with data that it can't read, and who may call a window removed? |
 | [owner-storage.md](owner-storage.md) | What does an owner store, and what if memory is short? |
 | [archive-age.md](archive-age.md) | Why does a read take no longer after months of history? |
+| [segments.md](segments.md) | How did archives become immutable files, and where do pages wait until their window is final? |
 | [overload.md](overload.md) | What happens when more is sent than the cluster can take? |
 | [replay-stalls.md](replay-stalls.md) | Why did some replays of the lanes never end, and who says so if one can't? |
 | [stalls-and-memory.md](stalls-and-memory.md) | Does memory stay bounded in a long stall, a long run and under a hot merchant? |

@@ -20,3 +20,5 @@ folders, one at each level. The top one gains 16 names a year.
 
 **Not done.** A start still reads a short outline of each of the journal's segments, and keeps two headers for each
 of its lanes there. A look-up without `sent` searches back through all history.
+
+**Superseded in part.** The files described here have become series of history: [segments.md](segments.md).

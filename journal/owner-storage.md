@@ -32,3 +32,5 @@ in a long stall under load, provisional results for the windows between the two 
 
 **Later.** Damage older than two horizons no longer cuts the archive. It is a gap, and only that gap is
 replaced. [stand-in-owners.md](stand-in-owners.md) says how.
+
+**Superseded in part.** The files described here have become series of history: [segments.md](segments.md).

@@ -26,6 +26,8 @@ needs them. Their seals say that they are not exact, so they are never served or
 
 ## Filling a gap
 
+The copier in this section, and the storing of inexact windows above, have been superseded by [segments](segments.md).
+
 | option | verdict |
 |---|---|
 | Copy whole files and rename them | Simple, but the file in which the stand-in started can be replaced only when it is closed and two horizons old: two minutes, or days with long windows |
