@@ -209,3 +209,4 @@
 | An owner that began a partition just as a lane closed never counted as caught up, so three nodes never finished leaving. The row's last mark said that its lanes were closed, but not that the relay was current, and no mark follows that one | the simulation: `RECOVERY` in seed 64, after a change to the network moved its timing | a closed row counts as caught up; `RowFeedsTest` |
 | A relay's wait for other holders was stretched by `pace` twice, so it took 9 s and not 3 s at a pace of 3 | listing [the engine's times](base-times.md) | it is stretched only by the feeds' loop |
 | The last partition of a cluster was never copied, yet its owner said that it was whole, if the layout had more partitions than the setting | the simulation: `RECOVERY` in 5 of 300 seeds, before [the change](segments.md) was merged | history goes by the layout |
+| The audit never ended if an archive's first segment had been emptied: it stepped through the damage one window at a time, from the beginning of time | `AuditTest`, after archives became [segments](segments.md) | a missing block's damage reaches to the next block |

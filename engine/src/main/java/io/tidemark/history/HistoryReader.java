@@ -129,11 +129,13 @@ public final class HistoryReader implements Closeable {
 
   /** Says where the block that covers a position lies, and the attachments of its record. */
   Entry entry(long position) throws IOException {
-    return open(position)
-        .outline()
-        .index()
-        .entryAt(position)
-        .orElseThrow(() -> catalog.damage(Range.at(position), "Its block can't be found."));
+    Outline file = open(position).outline();
+    Optional<Entry> entry = file.index().entryAt(position);
+    if (entry.isEmpty()) {
+      long nextBlock = Math.min(file.range().until(), file.index().ranges().firstFrom(position));
+      throw catalog.damage(new Range(position, nextBlock), "Its block can't be found.");
+    }
+    return entry.get();
   }
 
   /** Reads and decodes one of the blocks that {@link #entry} has named for that position. */

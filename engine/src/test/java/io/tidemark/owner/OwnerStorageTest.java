@@ -6,6 +6,7 @@ import static io.tidemark.owner.EventFixtures.ms;
 import static io.tidemark.owner.EventFixtures.signal;
 import static io.tidemark.owner.EventFixtures.steady;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
@@ -234,6 +235,24 @@ class OwnerStorageTest {
         .extracting(Result::totals)
         .hasSize(10)
         .containsOnly(FOUR);
+  }
+
+  /**
+   * The first segment starts at the beginning of time, so a reader can't step through its windows.
+   */
+  @Test
+  void anEmptiedSegmentIsOnePieceOfDamage() throws IOException {
+    OwnerFixture fixture = new OwnerFixture(steady(10, 4));
+    fixture.settle(ms(10_000));
+    fixture.machine.kill();
+    fixture.machine.disk().open(segment(fixture, Micros.NEVER)).truncate(0);
+
+    try (ArchiveReader reader = reader(fixture)) {
+      assertThatThrownBy(() -> reader.nextWindow(Micros.BEGINNING))
+          .isInstanceOfSatisfying(
+              DamagedException.class, e -> assertThat(e.untilMicros()).isEqualTo(ms(10_000)));
+      assertThat(reader.damage()).hasSize(1);
+    }
   }
 
   @Test
