@@ -32,7 +32,6 @@ import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LaneLog;
-import io.tidemark.lane.store.LaneStore;
 import io.tidemark.membership.ChangeLog;
 import io.tidemark.membership.LostHistory;
 import io.tidemark.owner.Owner;
@@ -74,7 +73,7 @@ public final class Node implements NodeService {
   private final FailureDetector failureDetector;
   private final ClusterProgress progress;
   private final History history;
-  private final LaneStore store;
+  private final Journal store;
   private final FencedLanes lanes;
   private final Ingest ingest;
   private final FeedRouting routing;
@@ -95,7 +94,7 @@ public final class Node implements NodeService {
     return new Node(host, history, Journal.open(host, history, segmentBytes));
   }
 
-  private Node(Host host, History history, LaneStore store) throws IOException {
+  private Node(Host host, History history, Journal store) throws IOException {
     this.host = host;
     this.history = history;
     this.store = store;
@@ -466,8 +465,7 @@ public final class Node implements NodeService {
 
   private boolean hasThePast(int lane) {
     return store.log(lane).committed() > 0
-        && MissingEntries.ranges(store.missingEntries(lane))
-            .without(MissingEntries.ranges(lostEntries(lane)))
+        && store.log(lane).missing().without(MissingEntries.ranges(lostEntries(lane)))
             .isEmpty();
   }
 

@@ -9,8 +9,8 @@ import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.VoterRecovery.Phase;
+import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LaneLog;
-import io.tidemark.lane.store.LaneStore;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
@@ -37,7 +37,7 @@ final class FencedLane implements Lane {
   /** What all of a node's lanes have in common. */
   record Shared(
       Host host,
-      LaneStore store,
+      Journal store,
       AwakeClock clock,
       LongSupplier passedMicros,
       Availability available,

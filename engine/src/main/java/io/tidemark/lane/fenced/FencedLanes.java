@@ -6,7 +6,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.Lane;
-import io.tidemark.lane.store.LaneStore;
+import io.tidemark.lane.store.Journal;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import java.io.IOException;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** A node's lane copies. All of it runs on the node's loop. */
 public final class FencedLanes {
   private final Host host;
-  private final LaneStore store;
+  private final Journal store;
   private final FencedLane.Shared shared;
   private final Map<Integer, FencedLane> byNumber = new TreeMap<>();
   private final List<Consumer<Lane>> openListeners = new ArrayList<>();
@@ -46,7 +46,7 @@ public final class FencedLanes {
    */
   public FencedLanes(
       Host host,
-      LaneStore store,
+      Journal store,
       LongSupplier passedMicros,
       Availability available,
       IntPredicate defers)

@@ -1,8 +1,8 @@
 package io.tidemark.lane.fenced;
 
 import io.tidemark.lane.LaneEntry;
+import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LaneLog;
-import io.tidemark.lane.store.LaneStore;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ final class LaneReplica {
   }
 
   final LaneLog log;
-  private final LaneStore store;
+  private final Journal store;
   private final AwakeClock clock;
   private final Runnable onSaved;
   private final List<Runnable> commitListeners = new ArrayList<>();
@@ -45,7 +45,7 @@ final class LaneReplica {
   private boolean gap;
   private long syncTimeMicros;
 
-  LaneReplica(LaneStore store, int lane, AwakeClock clock, Runnable onSaved) {
+  LaneReplica(Journal store, int lane, AwakeClock clock, Runnable onSaved) {
     this.store = store;
     this.clock = clock;
     this.onSaved = onSaved;

@@ -25,11 +25,11 @@ import java.util.stream.IntStream;
 final class ChunkRules implements SeriesRules {
   private final Host host;
   private final History history;
-  private final IntFunction<JournalLog> logs;
+  private final IntFunction<LaneLog> logs;
   private LongSupplier oldestReplayedMicros = () -> Micros.BEGINNING;
   private NodeConditions conditions = new NodeConditions(node -> false, node -> false, () -> false);
 
-  ChunkRules(Host host, History history, IntFunction<JournalLog> logs) {
+  ChunkRules(Host host, History history, IntFunction<LaneLog> logs) {
     this.host = host;
     this.history = history;
     this.logs = logs;
@@ -56,7 +56,7 @@ final class ChunkRules implements SeriesRules {
    */
   @Override
   public long recentFromMicros(int lane) {
-    JournalLog log = logs.apply(lane);
+    LaneLog log = logs.apply(lane);
     long startMicros = oldestReplayedMicros.getAsLong();
     if (startMicros == Micros.BEGINNING) {
       long frontier = log.frontierAt(log.committed());
@@ -82,9 +82,9 @@ final class ChunkRules implements SeriesRules {
     logs.apply(lane).chunks().flush();
   }
 
-  /** As {@link LaneStore#missingHistory}, for one lane. */
+  /** As {@link Journal#missingHistory}, for one lane. */
   Optional<String> missing(int lane) {
-    JournalLog log = logs.apply(lane);
+    LaneLog log = logs.apply(lane);
     boolean isProper = IntStream.of(properNodes(lane)).anyMatch(node -> node == host.self());
     String copy = "Its copy of " + host.layout().cluster().name(lane) + "'s lane ";
     if (isProper && (!log.isHeldHere() || log.committed() == 0)) {

@@ -4,6 +4,8 @@ import io.tidemark.history.Boundary;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Worker;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -24,12 +26,10 @@ final class ChunkWriter {
   /** The entries up to this one have been given to the worker. */
   private long submitted;
 
-  /** The size of the committed entries after {@link #submitted}, as far as {@link #counted}. */
-  private long waitingBytes;
+  /** How many of {@link LaneState#committedBytes} have been submitted, and written. */
+  private long submittedBytes;
 
-  private long counted;
-  private boolean hasWaitingEvents;
-  private long unwrittenBytes;
+  private long writtenBytes;
   private int truncations;
 
   /** What a start finds in the chunks may not be durable either. */
@@ -45,53 +45,48 @@ final class ChunkWriter {
     this.onWritten = onWritten;
     written = catalog.coverage().end();
     submitted = written.position();
+    submittedBytes = state.committedBytes();
+    writtenBytes = submittedBytes;
   }
 
   /** Writes the committed entries if there are more than so many bytes, and the worker is free. */
   void flushBeyond(long bytes) {
-    counted = Math.max(counted, Math.max(submitted, state.start().position()));
-    while (counted < state.committed()) {
-      StoredEntry entry = state.entry(++counted);
-      waitingBytes += entry.sizeBytes();
-      hasWaitingEvents |= entry.sectionBytes() > 0;
-    }
-    if (waitingBytes > bytes && unwrittenBytes == 0) {
+    if (writtenBytes == submittedBytes && state.committedBytes() - submittedBytes > bytes) {
       flush();
     }
   }
 
   /** Entries without events can wait for a checkpoint, and then pack much better. */
   void flushEvents() {
-    if (hasWaitingEvents) {
+    if (waiting().entries().stream().anyMatch(entry -> entry.sectionBytes() > 0)) {
       flush();
     }
   }
 
   void flush() {
-    state.takeRunsBeforeSkips().forEach(this::submit);
+    List<LaneState.Run> runs = new ArrayList<>(state.takeRunsBeforeSkips());
     if (submitted < state.committed()) {
-      submit(state.committedAfter(Math.max(submitted, state.start().position())));
+      runs.add(waiting());
       submitted = state.committed();
     }
-    waitingBytes = 0;
-    hasWaitingEvents = false;
-  }
-
-  private void submit(LaneState.Run run) {
-    long bytes =
-        run.entries().stream()
-            .filter(entry -> entry.number() > submitted)
-            .mapToLong(StoredEntry::sizeBytes)
-            .sum();
-    unwrittenBytes += bytes;
+    if (runs.isEmpty()) {
+      return;
+    }
+    long upToBytes = state.committedBytes();
+    submittedBytes = upToBytes;
     isUnsynced = true;
     worker.submit(
-        () -> Chunks.append(catalog, run, chunkBytes),
+        () -> Chunks.append(catalog, runs, chunkBytes),
         end -> {
-          unwrittenBytes -= bytes;
-          written = truncations == 0 ? end : written;
+          writtenBytes = upToBytes;
+          written = isTruncating() ? written : end;
           onWritten.run();
         });
+  }
+
+  private LaneState.Run waiting() {
+    long after = Math.max(submitted, state.start().position());
+    return state.committedAfter(Math.min(after, state.committed()));
   }
 
   /**
@@ -122,7 +117,6 @@ final class ChunkWriter {
     truncations++;
     written = SeriesKind.LANE.origin();
     submitted = resumeAfter;
-    counted = resumeAfter;
     worker.submit(
         job,
         last -> {
@@ -169,6 +163,6 @@ final class ChunkWriter {
 
   /** The size of the entries that have been waiting for the disk. */
   long unwrittenBytes() {
-    return unwrittenBytes == 0 ? 0 : unwrittenBytes + waitingBytes;
+    return writtenBytes == submittedBytes ? 0 : state.committedBytes() - writtenBytes;
   }
 }

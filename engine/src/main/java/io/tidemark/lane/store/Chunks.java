@@ -35,7 +35,16 @@ final class Chunks {
   private Chunks() {}
 
   /** Appends what the chunks do not have yet, and returns where they then end. */
-  static Boundary append(Catalog catalog, LaneState.Run run, long chunkBytes) throws IOException {
+  static Boundary append(Catalog catalog, List<LaneState.Run> runs, long chunkBytes)
+      throws IOException {
+    for (LaneState.Run run : runs) {
+      append(catalog, run, chunkBytes);
+    }
+    return catalog.coverage().end();
+  }
+
+  private static void append(Catalog catalog, LaneState.Run run, long chunkBytes)
+      throws IOException {
     if (run.start().position() > catalog.coverage().end().position()) {
       catalog.skipTo(run.start());
     }
@@ -56,7 +65,6 @@ final class Chunks {
     if (!records.isEmpty()) {
       catalog.append(records, records.get(records.size() - 1).position() + 1);
     }
-    return catalog.coverage().end();
   }
 
   /**

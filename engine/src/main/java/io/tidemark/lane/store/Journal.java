@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * full, the chunks are synced, and a checkpoint of what they lack begins the next segment. The old
  * one is then deleted.
  */
-public final class Journal implements LaneStore {
+public final class Journal {
   public static final long SEGMENT_BYTES = 64 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
@@ -60,8 +60,8 @@ public final class Journal implements LaneStore {
   private final ReadBatcher maintenance;
   private final JournalAppender appender;
   private final StallDetector stalls;
-  private final Map<Integer, JournalLog> logs = new TreeMap<>();
-  private final JournalLog.Shared shared;
+  private final Map<Integer, LaneLog> logs = new TreeMap<>();
+  private final LaneLog.Shared shared;
   private final ChunkRules rules;
   private final TailCheck tailCheck;
   private final boolean hasSetAsideData;
@@ -110,7 +110,7 @@ public final class Journal implements LaneStore {
     maintenance = new ReadBatcher(host.worker("journal-upkeep", host.loop()));
     appender = new JournalAppender(host, replay, maintenance, this::afterBatch);
     shared =
-        new JournalLog.Shared(
+        new LaneLog.Shared(
             host,
             appender,
             host.worker("chunks", host.loop()),
@@ -120,12 +120,12 @@ public final class Journal implements LaneStore {
             stalls::isStalled,
             QuarantinedSegments.lastCommittedEntries(host.disk()),
             lane -> lostByLane.apply(lane));
-    rules = new ChunkRules(host, history, this::logOf);
+    rules = new ChunkRules(host, history, this::log);
     tailCheck = new TailCheck(host, logs);
     shareCache();
     lanes.forEach((lane, state) -> logs.put(lane, newLog(lane, state)));
     history.numbers(SeriesKind.LANE).forEach(this::log);
-    for (JournalLog log : logs.values()) {
+    for (LaneLog log : logs.values()) {
       log.recover();
     }
     history.register(SeriesKind.LANE, rules);
@@ -135,20 +135,16 @@ public final class Journal implements LaneStore {
         .every(FLUSH_PERIOD_MICROS, () -> logs.values().forEach(log -> log.chunks().flushEvents()));
   }
 
-  @Override
+  /** This node's copy of any lane. One that it has never held is empty. */
   public LaneLog log(int lane) {
-    return logOf(lane);
-  }
-
-  private JournalLog logOf(int lane) {
     return logs.computeIfAbsent(lane, first -> newLog(lane, new LaneState()));
   }
 
-  private JournalLog newLog(int lane, LaneState state) {
-    return new JournalLog(lane, state, history.catalog(SeriesId.lane(lane)), shared);
+  private LaneLog newLog(int lane, LaneState state) {
+    return new LaneLog(lane, state, history.catalog(SeriesId.lane(lane)), shared);
   }
 
-  @Override
+  /** The lanes of which this node has saved anything, in ascending order. */
   public int[] lanes() {
     return logs.keySet().stream()
         .filter(lane -> logs.get(lane).isWritten())
@@ -156,13 +152,13 @@ public final class Journal implements LaneStore {
         .toArray();
   }
 
-  @Override
+  /** The entries that this node should have and does not, in words. */
   public List<String> missingHistory() {
     IntStream.of(host.layout().lanesHeldBy(host.self())).forEach(this::log);
     return lanesInLayout().stream().flatMap(lane -> rules.missing(lane).stream()).toList();
   }
 
-  @Override
+  /** At most one range for each lane that this node holds. */
   public List<UnavailableEntries> unavailableEntries() {
     return lanesInLayout().stream().flatMap(lane -> rules.unavailable(lane).stream()).toList();
   }
@@ -171,64 +167,72 @@ public final class Journal implements LaneStore {
     return logs.keySet().stream().filter(lane -> lane < host.layout().cluster().size()).toList();
   }
 
-  @Override
+  /**
+   * Tells the store how to find the earliest time from which an owner may read the lanes, which is
+   * {@code BEGINNING} while that is not known. A wrong time changes only when entries are copied.
+   */
   public void takeHints(LongSupplier oldestReplayedMicros, NodeConditions conditions) {
     rules.takeHints(oldestReplayedMicros, conditions);
   }
 
-  @Override
+  /** Notes that a reader waits for the entries after that one, so that they are copied first. */
   public void noteAwaited(int lane, long after) {
     history.await(SeriesId.lane(lane), new Range(after, Micros.NEVER));
   }
 
-  @Override
+  /** The committed entries of a lane that this disk has not copied, or knows to be damaged. */
   public List<MissingEntries> missingEntries(int lane) {
-    JournalLog log = logOf(lane);
+    LaneLog log = log(lane);
     return log.missing().newestFirst().stream()
         .map(gap -> log.withTimes(gap.from(), gap.until()))
         .toList();
   }
 
-  @Override
+  /**
+   * Tells the store how to find the entries of a lane whose loss an operator has accepted. It still
+   * copies them if they turn up, but they no longer count as {@linkplain #missingHistory missing}.
+   */
   public void takeLostEntries(IntFunction<List<MissingEntries>> lostByLane) {
     this.lostByLane = lostByLane;
   }
 
-  @Override
+  /** Calls back, in the order asked, once every change made before this call is on the disk. */
   public void sync(Runnable done) {
     appender.sync(done);
   }
 
-  @Override
+  /** Takes a message of topic {@code LANE_TAIL}. */
   public void receive(int from, WireReader message) {
     tailCheck.receive(from, message);
   }
 
-  @Override
+  /** Whether the folder has data that was set aside because it could not be read. */
   public boolean hasSetAsideData() {
     return hasSetAsideData;
   }
 
-  @Override
+  /** Whether this disk has too little room to take in events. */
   public boolean diskFull() {
     return diskFull;
   }
 
-  @Override
+  /** Whether too much waits in memory for this disk. */
   public boolean isBackedUp() {
     long bytes = appender.unwrittenBytes();
-    for (JournalLog log : logs.values()) {
+    for (LaneLog log : logs.values()) {
       bytes = Math.max(bytes, log.chunks().unwrittenBytes());
     }
     return bytes > host.tuning().get(SizeLimit.UNWRITTEN_BYTES);
   }
 
-  @Override
+  /**
+   * Whether the disk has finished no write for several seconds, because it hangs or has no room.
+   */
   public boolean isStalled() {
     return stalls.isStalled();
   }
 
-  @Override
+  /** Frees, when it suits, the chunks that lie wholly before that time. */
   public void removeBefore(long timeMicros) {
     history.removeBefore(SeriesKind.LANE, timeMicros);
   }
@@ -250,7 +254,7 @@ public final class Journal implements LaneStore {
     return isFull
         && appender.canStartSegment()
         && appender.segmentBytes() / MIN_SEGMENT_BYTES_PER_REPEATED_BYTE
-            >= logs.values().stream().mapToLong(JournalLog::uncommittedBytes).sum();
+            >= logs.values().stream().mapToLong(LaneLog::uncommittedBytes).sum();
   }
 
   /** The worker calls back in order, so when the sync does, all that is written is durable. */
@@ -260,7 +264,7 @@ public final class Journal implements LaneStore {
     List<Catalog> changed =
         writtenLogs().stream()
             .filter(log -> log.chunks().takeUnsynced())
-            .map(JournalLog::catalog)
+            .map(LaneLog::catalog)
             .toList();
     Worker.Job<Void> syncChunks =
         () -> {
@@ -275,29 +279,29 @@ public final class Journal implements LaneStore {
             syncChunks,
             nothing -> {
               checkpointing = false;
-              List<JournalLog> all = writtenLogs();
+              List<LaneLog> all = writtenLogs();
               // A lane that has skipped meanwhile puts the checkpoint off until the next batch.
-              if (all.stream().allMatch(JournalLog::canBeRestated)) {
+              if (all.stream().allMatch(LaneLog::canBeRestated)) {
                 appender.startSegment(
                     () -> {
-                      all.forEach(JournalLog::restateState);
-                      all.forEach(JournalLog::restateEntries);
+                      all.forEach(LaneLog::restateState);
+                      all.forEach(LaneLog::restateEntries);
                     });
               }
             });
   }
 
-  private List<JournalLog> writtenLogs() {
-    return logs.values().stream().filter(JournalLog::isWritten).toList();
+  private List<LaneLog> writtenLogs() {
+    return logs.values().stream().filter(LaneLog::isWritten).toList();
   }
 
   private void maintain() {
     stalls.check(appender.isBusy());
     shareCache();
-    logs.values().forEach(JournalLog::trim);
+    logs.values().forEach(LaneLog::trim);
     tailCheck.ask();
     if (appender.added() == addedAtLastMaintenance) {
-      logs.values().forEach(JournalLog::saveMark);
+      logs.values().forEach(LaneLog::saveMark);
     }
     probeIfIdle();
     if (!appender.isSynced() && !appender.isBusy()) {
@@ -310,7 +314,7 @@ public final class Journal implements LaneStore {
   private void shareCache() {
     long bytes =
         Math.min(host.tuning().get(SizeLimit.JOURNAL_CACHE_BYTES), host.memoryBudget() / 8);
-    long held = logs.values().stream().filter(JournalLog::isHeldHere).count();
+    long held = logs.values().stream().filter(LaneLog::isHeldHere).count();
     cacheBytesPerLane = bytes / Math.max(1, held);
   }
 
@@ -322,7 +326,7 @@ public final class Journal implements LaneStore {
     boolean idle = appender.added() == addedAtLastMaintenance && !appender.isBusy();
     idleMicros = idle ? idleMicros + MAINTENANCE_PERIOD_MICROS : 0;
     if (idleMicros >= PROBE_AFTER_IDLE_MICROS && !diskFull) {
-      writtenLogs().stream().limit(1).forEach(JournalLog::writeMark);
+      writtenLogs().stream().limit(1).forEach(LaneLog::writeMark);
     }
   }
 

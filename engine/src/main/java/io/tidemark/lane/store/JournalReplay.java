@@ -106,6 +106,6 @@ record JournalReplay(long segment, JournalSegment.Scan scan, boolean damaged) {
     for (long earlier : JournalSegment.list(disk).headSet(segment)) {
       QuarantinedSegments.move(disk, JournalSegment.path(earlier));
     }
-    SyncedMark.forget(disk);
+    disk.delete(SyncedMark.PATH);
   }
 }

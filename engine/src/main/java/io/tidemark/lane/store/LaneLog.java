@@ -1,105 +1,461 @@
 package io.tidemark.lane.store;
 
+import io.tidemark.cluster.Layout;
+import io.tidemark.history.Boundary;
+import io.tidemark.history.Catalog;
+import io.tidemark.history.Coverage;
+import io.tidemark.history.Ranges;
+import io.tidemark.history.SeriesKind;
+import io.tidemark.history.Span;
+import io.tidemark.host.Host;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.host.Worker;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.MissingEntries;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
- * One lane's part of the {@link LaneStore}, for the node's loop. Changes show at once, and last
- * once a later {@link LaneStore#sync} has called back. Entries are numbered from 1.
+ * One lane's copy, for the node's loop: its newest entries in memory, and the older ones in its
+ * chunks. Entries are numbered from 1. Every change is a record in the journal, applied just as a
+ * replay would. It shows at once, and lasts once a later {@link Journal#sync} has called back.
  *
  * <p>A copy may have gaps, where it {@linkplain #skipTo skipped ahead} or was damaged. All entries
  * in a gap are committed, and are fetched from other nodes in the background. Replication is
  * concerned only with those after {@link #base}.
  */
-public interface LaneLog {
+public final class LaneLog {
+  /** What an entry in memory takes beside its bytes. */
+  private static final int ENTRY_OVERHEAD_BYTES = 96;
+
+  /**
+   * What all of a journal's lanes have in common.
+   *
+   * @param cacheBytes how much memory each lane that is held may use for entries that are written
+   */
+  record Shared(
+      Host host,
+      JournalAppender appender,
+      Worker chunkWriting,
+      long chunkBytes,
+      ReadBatcher reading,
+      LongSupplier cacheBytes,
+      BooleanSupplier stalled,
+      List<QuarantinedSegments.CommittedEntry> setAside,
+      IntFunction<List<MissingEntries>> lost) {}
+
+  private final int lane;
+  private final LaneState state;
+  private final Catalog catalog;
+  private final Shared shared;
+  private final ChunkWriter chunks;
+  private Optional<int[]> holders = Optional.empty();
+  private int timesForced;
+  private int timesForcedInChunks;
+  private long savedMark;
+
+  LaneLog(int lane, LaneState state, Catalog catalog, Shared shared) {
+    this.lane = lane;
+    this.state = state;
+    this.catalog = catalog;
+    this.shared = shared;
+    chunks =
+        new ChunkWriter(catalog, state, shared.chunkWriting(), shared.chunkBytes(), this::trim);
+    savedMark = state.committed();
+  }
+
+  /**
+   * Makes the log and the chunks agree after a start. It blocks. The chunks are behind if their
+   * last writes were lost. They are ahead if the journal's were, or if it was damaged. They must
+   * not stay ahead, since the lane might then give their numbers to other entries.
+   */
+  void recover() throws IOException {
+    long end = catalog.coverage().end().position();
+    Chunks.lastReadable(catalog, committed(), end).ifPresent(this::adopt);
+    if (end > committed()) {
+      chunks.truncateToLog(shared.appender().hold());
+    }
+    chunks.flush();
+  }
+
+  /** Goes on from an entry that the chunks have, unless the log has committed it already. */
+  private void adopt(SkipPoint last) {
+    skipTo(last);
+    if (termAt(committed()) > term()) {
+      vote(termAt(committed()), votedFor());
+    }
+  }
+
   /** The last entry that {@code keep} has removed, or 0. */
-  long removed();
+  public long removed() {
+    return Math.min(coverage().removed().position(), committed());
+  }
 
   /** The log has no gap after this committed entry, and knows every term from there on. */
-  long base();
+  public long base() {
+    long lastGap = coverage().gaps().within(0, committed()).end();
+    return Math.max(Math.max(removed(), lastGap), state.termsKnownFrom());
+  }
 
   /** Whether this copy has that entry, though perhaps damaged. */
-  boolean has(long number);
+  public boolean has(long number) {
+    long inChunksUpTo = Math.max(chunks.written().position(), state.start().position());
+    return number > inChunksUpTo
+        ? number <= last()
+        : coverage().has(number - 1) && !chunks.isTruncating();
+  }
 
   /** The last entry's number; {@link #base} if there is none. */
-  long last();
+  public long last() {
+    return state.last();
+  }
 
   /** For {@code base() <= number <= last()}. At 0, the term is 0. */
-  long termAt(long number);
+  public long termAt(long number) {
+    if (number < state.termsKnownFrom() || number > last()) {
+      throw new IllegalArgumentException(
+          "Lane %d knows the terms of entries %d to %d, not of %d."
+              .formatted(lane, state.termsKnownFrom(), last(), number));
+    }
+    return state.termAt(number);
+  }
 
   /** For {@code committed() <= number <= last()}. At 0, both times are BEGINNING. */
-  long frontierAt(long number);
+  public long frontierAt(long number) {
+    return state.boundaryAt(number).frontierMicros();
+  }
 
-  long reachAt(long number);
+  public long reachAt(long number) {
+    return state.boundaryAt(number).reachMicros();
+  }
 
-  void append(long term, LaneEntry entry);
+  public void append(long term, LaneEntry entry) {
+    record(RecordHeader.Type.ENTRY, last() + 1, term, entry.bytes());
+  }
 
   /**
    * Drops the entries after that one. They are committed only if an operator has accepted their
    * loss. The log is then empty for a moment, until the disk has found the last entry that is left.
    */
-  void truncateAfter(long number);
+  public void truncateAfter(long number) {
+    if (number < committed()) {
+      // If the journal were written first, a start would take the lost entries from the chunks.
+      Runnable resume = shared.appender().hold();
+      chunks.truncateAfter(
+          number,
+          left -> {
+            left.ifPresent(this::adopt);
+            resume.run();
+          });
+      recordSkip(new SkipPoint(SeriesKind.LANE.origin(), List.of()));
+    } else if (number < last()) {
+      record(RecordHeader.Type.TRUNCATE, number, 0, JournalRecord.NO_BODY);
+    }
+  }
 
   /** For a follower that is to skip ahead: the last committed entry. */
-  SkipPoint skipPoint();
+  public SkipPoint skipPoint() {
+    // The follower is about to copy all up to there, so none of it may wait in memory.
+    chunks.flush();
+    return new SkipPoint(chunks.committedBoundary(), termEnds());
+  }
 
   /**
    * Goes on after a leader's {@link #skipPoint}, which becomes this copy's committed entry. Of its
    * own entries it keeps all that the terms show to be committed: it may have acknowledged them,
    * and be one of only two nodes that have them. The rest is a gap.
    */
-  void skipTo(SkipPoint point);
+  public void skipTo(SkipPoint point) {
+    commitBy(point.terms());
+    if (point.number() > committed()) {
+      // Also when there is nothing to drop: it tells a replay where the gap starts.
+      record(RecordHeader.Type.TRUNCATE, committed(), 0, JournalRecord.NO_BODY);
+      recordSkip(state.withOwnTerms(point));
+      chunks.flush();
+    }
+  }
+
+  List<TermEnd> termEnds() {
+    return state.termEnds(committed());
+  }
+
+  /** Commits those of this copy's entries that another copy's terms show to be committed. */
+  void commitBy(List<TermEnd> ends) {
+    committed(state.lastCommittedBy(ends));
+  }
 
   /**
    * The newest entry that logs which were set aside show to have been committed, if there is one. A
    * log that ends before it has lost saved entries.
    */
-  Optional<TermEnd> committedInSetAsideData();
+  public Optional<TermEnd> committedInSetAsideData() {
+    return shared.setAside().stream()
+        .filter(entry -> entry.lane() == lane)
+        .map(QuarantinedSegments.CommittedEntry::end)
+        .max(Comparator.comparingLong(TermEnd::term).thenComparingLong(TermEnd::number));
+  }
 
   /** What was last given to {@link #saveState}, or no bytes. */
-  byte[] state();
+  public byte[] state() {
+    return state.membership();
+  }
 
   /** Saves the lane's membership, whole or not at all, in order with the entries. */
-  void saveState(byte[] state);
+  public void saveState(byte[] membership) {
+    record(RecordHeader.Type.MEMBERSHIP, 0, 0, membership.clone());
+  }
 
   /**
    * Says which nodes hold the lane now, whether or not this one is among them. It is not saved.
    * Until it is called, they are taken to be the layout's. While this node is not among them, the
    * store learns from them which of its last entries are committed, and drops the others.
    */
-  void heldBy(int[] nodes);
+  public void heldBy(int[] nodes) {
+    holders = Optional.of(nodes.clone());
+  }
 
   /**
    * Says how often the lane has gone on after an accepted loss, once this copy has dropped what was
    * lost. Copies that differ in this may have different entries under one number. It is not saved.
    */
-  void setTimesForced(int count);
+  public void setTimesForced(int count) {
+    timesForced = count;
+  }
+
+  /** Until the chunks have dropped what was lost, they count as a copy from before the loss. */
+  int timesForced() {
+    if (!chunks.isTruncating()) {
+      timesForcedInChunks = timesForced;
+    }
+    return timesForcedInChunks;
+  }
 
   /** The highest term seen, and whom this node voted for in it, or -1. */
-  long term();
+  public long term() {
+    return state.term();
+  }
 
-  int votedFor();
+  public int votedFor() {
+    return state.votedFor();
+  }
 
-  void vote(long term, int votedFor);
+  public void vote(long term, int votedFor) {
+    record(RecordHeader.Type.VOTE, votedFor, term, JournalRecord.NO_BODY);
+  }
 
   /** A lower bound on what is committed. It is saved in passing, and needs no sync of its own. */
-  long committed();
+  public long committed() {
+    return state.committed();
+  }
 
-  void committed(long number);
+  public void committed(long number) {
+    state.commit(number);
+    flushIfLarge();
+  }
 
   /** As {@link Lane#read}, but for any entries up to and including {@code upTo}. */
-  void read(long after, long upTo, int maxBytes, Consumer<List<LaneEntry>> done);
-
-  /** As {@link Lane#lost}. */
-  List<MissingEntries> lost();
+  public void read(long after, long upTo, int maxBytes, Consumer<List<LaneEntry>> done) {
+    long inMemoryAfter = state.start().position();
+    if (after >= inMemoryAfter) {
+      List<LaneEntry> entries = new ArrayList<>();
+      long bytes = 0;
+      for (long next = after + 1; next <= Math.min(upTo, last()) && bytes <= maxBytes; next++) {
+        entries.add(state.entry(next).entry());
+        bytes += state.entry(next).sizeBytes();
+      }
+      done.accept(entries);
+    } else if (after < upTo && has(after + 1) && !shared.stalled().getAsBoolean()) {
+      shared
+          .reading()
+          .read(
+              maxBytes,
+              () -> Chunks.read(catalog, after, Math.min(upTo, inMemoryAfter), maxBytes),
+              entries -> done.accept(entries.stream().map(StoredEntry::entry).toList()),
+              () -> done.accept(List.of()));
+    } else {
+      done.accept(List.of());
+    }
+  }
 
   /** As {@link Lane#oldest}. */
-  Lane.Start oldest();
+  public Lane.Start oldest() {
+    return startAt(coverage().removed());
+  }
 
   /** As {@link Lane#seek}. */
-  void seek(long timeMicros, Consumer<Lane.Start> done);
+  public void seek(long timeMicros, Consumer<Lane.Start> done) {
+    Boundary inMemory = state.lastBoundaryBefore(timeMicros);
+    // Another copy knows better than one that can't look.
+    Runnable failed =
+        () -> done.accept(new Lane.Start(0, Micros.BEGINNING, Micros.BEGINNING, false));
+    if (inMemory.position() <= removed()) {
+      done.accept(oldest());
+    } else if (inMemory.reachMicros() < timeMicros) {
+      done.accept(startAt(inMemory));
+    } else if (shared.stalled().getAsBoolean()) {
+      failed.run();
+    } else {
+      shared
+          .reading()
+          .read(
+              0,
+              () -> Chunks.seek(catalog, timeMicros),
+              found -> found.map(this::startAt).ifPresentOrElse(done, failed),
+              failed);
+    }
+  }
+
+  private Lane.Start startAt(Boundary boundary) {
+    Ranges later = gaps().within(boundary.position(), committed());
+    return new Lane.Start(
+        boundary.position(),
+        boundary.frontierMicros(),
+        boundary.reachMicros(),
+        later.isEmpty() || later.without(MissingEntries.ranges(lost())).isEmpty());
+  }
+
+  /** As {@link Lane#lost}. */
+  public List<MissingEntries> lost() {
+    return shared.lost().apply(lane);
+  }
+
+  /** The committed entries that were skipped or lost here, and not copied or removed since. */
+  Ranges gaps() {
+    Coverage coverage = coverage();
+    return coverage
+        .gaps()
+        .with(coverage.end().position(), state.start().position())
+        .within(0, committed());
+  }
+
+  /** The positions of the committed entries that this disk lacks, or knows to be damaged. */
+  public Ranges missing() {
+    return gaps().with(catalog.damaged().within(removed(), committed()));
+  }
+
+  /** The entries in that range, with the narrowest times that are known here for their events. */
+  MissingEntries withTimes(long after, long upTo) {
+    Coverage coverage = coverage();
+    Boundary from = coverage.end().position() <= after ? coverage.end() : coverage.removed();
+    Boundary until = state.boundaryAt(Math.max(upTo, state.start().position()));
+    for (Span gap : coverage.gapSpans()) {
+      from = gap.start().position() <= after && after < gap.end().position() ? gap.start() : from;
+      until = gap.start().position() < upTo && upTo <= gap.end().position() ? gap.end() : until;
+    }
+    return new MissingEntries(after, upTo, from.frontierMicros(), until.reachMicros());
+  }
+
+  /** The nodes that hold the lane now. */
+  int[] holders() {
+    Layout layout = shared.host().layout();
+    return holders.orElseGet(
+        () -> lane < layout.cluster().size() ? layout.holders(lane) : new int[0]);
+  }
+
+  boolean isHeldHere() {
+    return IntStream.of(holders()).anyMatch(node -> node == shared.host().self());
+  }
+
+  /** Whether the journal has any record of this lane. */
+  boolean isWritten() {
+    return state.isWritten();
+  }
+
+  ChunkWriter chunks() {
+    return chunks;
+  }
+
+  Catalog catalog() {
+    return catalog;
+  }
+
+  /** Forgets the oldest entries that the chunks have, as far as memory is short. */
+  void trim() {
+    long upTo = state.start().position();
+    long excess =
+        state.entryBytes()
+            + (last() - upTo) * ENTRY_OVERHEAD_BYTES
+            - (isHeldHere() ? shared.cacheBytes().getAsLong() : 0);
+    while (excess > 0 && upTo < Math.min(chunks.written().position(), committed())) {
+      excess -= state.entry(++upTo).sizeBytes() + ENTRY_OVERHEAD_BYTES;
+    }
+    state.evictUpTo(upTo);
+    flushIfLarge();
+  }
+
+  private void flushIfLarge() {
+    int writeBytes = shared.host().tuning().get(SizeLimit.JOURNAL_WRITE_BYTES);
+    int unwrittenBytes = shared.host().tuning().get(SizeLimit.UNWRITTEN_BYTES);
+    chunks.flushBeyond(
+        Math.min(Math.min(writeBytes, unwrittenBytes / 4), shared.cacheBytes().getAsLong()));
+  }
+
+  /** The committed number rides on every record. This is for a lane that has gone quiet. */
+  void saveMark() {
+    if (savedMark != committed()) {
+      writeMark();
+    }
+  }
+
+  void writeMark() {
+    record(RecordHeader.Type.MARK, 0, 0, JournalRecord.NO_BODY);
+  }
+
+  /** Whether the journal need keep only the entries after the chunks' end, once that is synced. */
+  boolean canBeRestated() {
+    return chunks.isContiguous() && chunks.written().position() >= state.termsKnownFrom();
+  }
+
+  /** For a checkpoint: where the chunks end, the membership and the vote. */
+  void restateState() {
+    Boundary end = chunks.written();
+    var point = new SkipPoint(end, state.termEnds(end.position()));
+    addSkip(point, state.termsKnownFrom());
+    add(RecordHeader.Type.MEMBERSHIP, 0, 0, state.membership());
+    add(RecordHeader.Type.VOTE, votedFor(), term(), JournalRecord.NO_BODY);
+  }
+
+  /** For a checkpoint: the entries that the chunks do not have. */
+  void restateEntries() {
+    for (StoredEntry entry : state.entries(chunks.written().position(), last())) {
+      add(RecordHeader.Type.ENTRY, entry.number(), entry.term(), entry.entry().bytes());
+    }
+  }
+
+  long uncommittedBytes() {
+    return state.entries(committed(), last()).stream().mapToLong(StoredEntry::sizeBytes).sum();
+  }
+
+  private Coverage coverage() {
+    return catalog.coverage();
+  }
+
+  private void recordSkip(SkipPoint point) {
+    state.apply(addSkip(point, point.number()));
+  }
+
+  private JournalRecord addSkip(SkipPoint point, long termsKnownFrom) {
+    byte[] body = point.writeTo(new WireWriter()).varint(termsKnownFrom).toBytes();
+    return add(RecordHeader.Type.SKIP, point.number(), point.term(), body);
+  }
+
+  private void record(RecordHeader.Type type, long number, long term, byte[] body) {
+    state.apply(add(type, number, term, body));
+  }
+
+  private JournalRecord add(RecordHeader.Type type, long number, long term, byte[] body) {
+    savedMark = committed();
+    return shared.appender().add(type, lane, number, term, savedMark, body);
+  }
 }

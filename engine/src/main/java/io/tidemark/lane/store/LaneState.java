@@ -33,6 +33,7 @@ final class LaneState {
   private Boundary start = SeriesKind.LANE.origin();
   private long termsKnownFrom;
   private long committed;
+  private long committedBytes;
   private long entryBytes;
   private long term;
   private int votedFor = -1;
@@ -96,6 +97,7 @@ final class LaneState {
   void commit(long number) {
     for (long upTo = Math.min(number, last()); committed < upTo; ) {
       committed++;
+      committedBytes += entry(committed).sizeBytes();
       noteCommitted(new TermEnd(committed, entry(committed).term()));
     }
   }
@@ -233,6 +235,11 @@ final class LaneState {
 
   long last() {
     return start.position() + entries.size();
+  }
+
+  /** The size of all entries that have been committed since the start, or replayed by it. */
+  long committedBytes() {
+    return committedBytes;
   }
 
   /** The size of the entries that are in memory. */

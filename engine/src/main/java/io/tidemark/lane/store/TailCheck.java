@@ -26,10 +26,10 @@ final class TailCheck {
   }
 
   private final Host host;
-  private final Map<Integer, JournalLog> logs;
+  private final Map<Integer, LaneLog> logs;
 
   /** The map is the journal's own, and gains lanes as they come. */
-  TailCheck(Host host, Map<Integer, JournalLog> logs) {
+  TailCheck(Host host, Map<Integer, LaneLog> logs) {
     this.host = host;
     this.logs = logs;
   }
@@ -50,7 +50,7 @@ final class TailCheck {
   void receive(int from, WireReader in) {
     Kind kind = in.oneOf(Kind.values());
     int lane = in.natural();
-    JournalLog log = logs.get(lane);
+    LaneLog log = logs.get(lane);
     if (log == null || in.natural() != log.timesForced()) {
       return;
     }
@@ -66,18 +66,18 @@ final class TailCheck {
    * What the terms do not vouch for was replaced. But a holder remembers only so many terms, so
    * such entries are dropped only once it has its own under those numbers.
    */
-  private static void settle(JournalLog log, boolean holderHasAll, List<TermEnd> ends) {
+  private static void settle(LaneLog log, boolean holderHasAll, List<TermEnd> ends) {
     log.commitBy(ends);
     if (holderHasAll && ends.stream().anyMatch(end -> end.number() >= log.last())) {
       log.truncateAfter(log.committed());
     }
   }
 
-  private static boolean hasOpenTail(JournalLog log) {
+  private static boolean hasOpenTail(LaneLog log) {
     return log.last() > log.committed() && !log.isHeldHere();
   }
 
-  private static WireWriter message(Kind kind, int lane, JournalLog log) {
+  private static WireWriter message(Kind kind, int lane, LaneLog log) {
     WireWriter out = MessageTopic.LANE_TAIL.message(64);
     return out.varint(kind.ordinal()).varint(lane).varint(log.timesForced());
   }
