@@ -22,7 +22,21 @@ file of its lane, 1 MB at a time. The load was `steady.json` on six nodes at 2,0
 
 The cost in CPU and time is smaller than the difference between two runs. The bytes are real, and matter only where the disk is the limit.
 
-BENCH
+We then timed the finished change against its parent, in the same way, for 25 s at each of two rates.
+
+| median, and range | 2,000,000/s: before | after | 4,500,000/s: before | after |
+|---|---|---|---|---|
+| CPU s per million events | 2.73 (2.69–2.79) | 2.82 (2.64–3.19) | 2.19 (2.15–5.90) | 2.54 (2.49–2.94) |
+| acknowledgement p50, ms | 15.1 | 15.3 (15.2–16.0) | 17.6 (17.3–6,672) | 20.2 (20.1–21.3) |
+| acknowledgement p99, ms | 29.5 (29.3–29.6) | 32.3 (32.0–35.1) | 48 (47–11,256) | 280 (58–421) |
+| totals final p50, ms | 82.9 (82.7–84.3) | 82.5 (80.9–82.7) | 95 (93–549) | 102 (101–102) |
+| totals final, the worst window | 89 (86–91) | 93 (92–116) | 103 (103–1,111) | 225 (137–656) |
+| runs that were sustained | 3 | 3 | 2 | 3 |
+
+At 2,000,000 a second CPU is 3% higher, and the acknowledgements' p99 is 3 ms higher. Near the disk's limit the second write shows:
+CPU is 16% higher, and the slowest times are several times as long. (The first run before the change fell behind while the host was busy.)
+So the highest rate has probably fallen, though we did not search for it. Smaller entries would shrink both writes. If that is not enough,
+the third option below is the next step.
 
 ## Options
 

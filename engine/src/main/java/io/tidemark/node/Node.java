@@ -465,8 +465,7 @@ public final class Node implements NodeService {
 
   private boolean hasThePast(int lane) {
     return store.log(lane).committed() > 0
-        && store.log(lane).missing().without(MissingEntries.ranges(lostEntries(lane)))
-            .isEmpty();
+        && store.log(lane).missing().without(MissingEntries.ranges(lostEntries(lane))).isEmpty();
   }
 
   /**

@@ -261,8 +261,10 @@ public final class CommittedLane {
 
   /** Logs that were set aside do no harm only if the lane still has all that they had committed. */
   private void checkSetAside() throws IOException {
-    if (last == 0 && !folders.setAside().isEmpty()) {
-      findings.damage(name, "its lane is empty, and logs that can't be read were set aside");
+    // Chunks alone do not say where the lane ended.
+    boolean isEndUnknown = last == 0 || copies.stream().allMatch(copy -> copy.saved.isBlank());
+    if (isEndUnknown && !folders.setAside().isEmpty()) {
+      findings.damage(name, "no readable log has the end of its lane, and logs were set aside");
     }
     for (var ofNode : folders.setAside().entrySet()) {
       for (QuarantinedSegments.CommittedEntry entry : ofNode.getValue()) {

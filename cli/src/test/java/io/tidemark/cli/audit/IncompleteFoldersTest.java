@@ -97,6 +97,23 @@ class IncompleteFoldersTest {
   }
 
   @Test
+  void chunksDoNotMakeUpForLogsThatNoHolderCanRead() throws IOException {
+    world.runFor(10 * Micros.SECOND);
+    world.machines().forEach(SimulatedMachine::kill);
+    for (SimulatedMachine machine : world.machines()) {
+      SimulatedDisk disk = machine.disk();
+      assertThat(disk.paths()).anyMatch(path -> path.startsWith("history/lane-0/"));
+      LongStream.range(0, disk.size(LOG)).forEach(at -> disk.corrupt(LOG, at));
+      disk.lose("history/archive-");
+      machine.start();
+    }
+    world.runFor(10 * Micros.SECOND);
+    assertThat(audit().findings())
+        .filteredOn(finding -> "virginia-0".equals(finding.node()))
+        .anyMatch(finding -> finding.detail().contains("no readable log has the end of its lane"));
+  }
+
+  @Test
   void committedEntriesThatAreOnlyInWhatWasSetAsideAreDamage() throws IOException {
     world.machines().forEach(SimulatedMachine::kill);
     for (SimulatedMachine machine : world.machines()) {

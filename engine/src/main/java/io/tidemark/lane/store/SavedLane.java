@@ -87,13 +87,9 @@ public final class SavedLane {
     return state.boundaryAt(last()).frontierMicros();
   }
 
-  public int votedFor() {
-    return state.votedFor();
-  }
-
-  /** As {@link LaneLog#state}. */
-  public byte[] state() {
-    return state.membership();
+  /** Whether this copy has never held the whole log, or has lost the record that it did. */
+  public boolean isBlank() {
+    return state.votedFor() < 0;
   }
 
   /** Whether the folder has that term at that number, in an entry or in its record of a gap. */
