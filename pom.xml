@@ -270,10 +270,6 @@
             <artifactId>maven-surefire-plugin</artifactId>
             <configuration>
               <argLine>${coverage.agent} ${argLine}</argLine>
-              <!-- The nodes that tests start are counted too, unless they are killed. -->
-              <environmentVariables>
-                <TIDEMARK_JAVA_OPTS>${coverage.agent} -XX:TieredStopAtLevel=1</TIDEMARK_JAVA_OPTS>
-              </environmentVariables>
             </configuration>
           </plugin>
         </plugins>

@@ -1,5 +1,7 @@
 package io.tidemark.clock;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
@@ -15,6 +17,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +37,10 @@ public final class CheckedClock implements Clock {
 
   /** A peer's {@link ClockReport}. A part that it lacked is null. */
   private record Sample(
-      long takenAtMicros, OffsetBounds reading, OffsetBounds believed, OffsetBounds steady) {}
+      long takenAtMicros,
+      @Nullable OffsetBounds reading,
+      OffsetBounds believed,
+      OffsetBounds steady) {}
 
   private final Host host;
 
@@ -46,7 +52,7 @@ public final class CheckedClock implements Clock {
   private long checkedAtMicros = Micros.BEGINNING;
 
   /** Outlives its samples: while no majority agrees, the last agreement is carried forward. */
-  private OffsetBounds agreed;
+  private @Nullable OffsetBounds agreed;
 
   private boolean distrustLogged;
 
@@ -123,18 +129,22 @@ public final class CheckedClock implements Clock {
   }
 
   @Override
-  public Stamp trusted() {
+  public @Nullable Stamp trusted() {
     long before = host.loop().nowMicros();
     Stamp reading = host.clock().read();
     long now = host.loop().nowMicros();
-    return isUsable(reading) && isPlausible(OffsetBounds.of(reading, before, now)) ? reading : null;
+    return reading != null
+            && isUsable(reading)
+            && isPlausible(OffsetBounds.of(reading, before, now))
+        ? reading
+        : null;
   }
 
   private boolean isPlausible(OffsetBounds own) {
     if (agreed == null || guard.jumpMicros() != 0) {
       return false;
     }
-    return voters().count() == 1 && voters().of(host.self()) != ClockVoters.NONE
+    return (voters().count() == 1 && voters().of(host.self()) != ClockVoters.NONE)
         ? guard.isNear(own)
         : agreed.carriedTo(own.takenAtMicros()).meets(own);
   }
@@ -173,7 +183,8 @@ public final class CheckedClock implements Clock {
     List<Integer> differing = new ArrayList<>();
     for (int peer : samples.keySet()) {
       OffsetBounds theirs = readings.get(peer);
-      if (theirs == null || reading != null && !theirs.meets(OffsetBounds.of(reading, now, now))) {
+      if (theirs == null
+          || (reading != null && !theirs.meets(OffsetBounds.of(reading, now, now)))) {
         differing.add(peer);
       }
     }
@@ -228,7 +239,7 @@ public final class CheckedClock implements Clock {
     return agreed == null ? Micros.BEGINNING : now + agreed.middleMicros();
   }
 
-  private boolean isUsable(Stamp reading) {
+  private boolean isUsable(@Nullable Stamp reading) {
     return reading != null
         && reading.uncertainty() <= host.layout().settings().maxUncertaintyMicros();
   }
@@ -262,14 +273,14 @@ public final class CheckedClock implements Clock {
   }
 
   /** What a majority of voting groups say now, or null. */
-  private OffsetBounds mostClocks() {
+  private @Nullable OffsetBounds mostClocks() {
     long before = host.loop().nowMicros();
     Stamp own = host.clock().read();
     long now = host.loop().nowMicros();
     samples.values().removeIf(sample -> now - sample.takenAtMicros() > Timing.EXPIRY_MICROS);
     Map<Integer, OffsetBounds> readings = ofPeers(Sample::reading, now);
     if (isUsable(own)) {
-      readings.put(host.self(), OffsetBounds.of(own, before, now));
+      readings.put(host.self(), OffsetBounds.of(requireNonNull(own), before, now));
     }
     return majority(readings, now);
   }
@@ -302,7 +313,7 @@ public final class CheckedClock implements Clock {
   /**
    * A voting group that is at odds with itself votes as most of its nodes do. Null if it is tied.
    */
-  private static OffsetBounds vote(List<OffsetBounds> allBounds, long nowMicros) {
+  private static @Nullable OffsetBounds vote(List<OffsetBounds> allBounds, long nowMicros) {
     return allBounds.stream().allMatch(one -> allBounds.stream().allMatch(one::meets))
         ? allBounds.stream().reduce(OffsetBounds::span).orElseThrow()
         : OffsetBounds.agreed(allBounds, allBounds.size() / 2 + 1, nowMicros);
@@ -324,7 +335,7 @@ public final class CheckedClock implements Clock {
    * right clock and one wrong, are counted only if the others are too few. Each then backs all of
    * its readings, so a wrong time still needs a wrong clock in most voting groups.
    */
-  private OffsetBounds majority(Map<Integer, OffsetBounds> byNode, long nowMicros) {
+  private @Nullable OffsetBounds majority(Map<Integer, OffsetBounds> byNode, long nowMicros) {
     Map<Integer, List<OffsetBounds>> byGroup = new TreeMap<>();
     byNode.forEach(
         (node, bounds) ->
@@ -348,7 +359,7 @@ public final class CheckedClock implements Clock {
    * Tied voting groups can give two different times a majority each, and then no one reading covers
    * both. The time with more voting groups wins. Null if they have equally many.
    */
-  private static OffsetBounds bestBacked(
+  private static @Nullable OffsetBounds bestBacked(
       List<List<OffsetBounds>> byGroup, int quorum, long nowMicros) {
     OffsetBounds backed = OffsetBounds.backed(byGroup, quorum, nowMicros);
     return backed == null

@@ -1,6 +1,7 @@
 package io.tidemark.clock;
 
 import io.tidemark.time.Stamp;
+import org.jspecify.annotations.Nullable;
 
 /** The node's clock, after it has been held against its peers'. */
 public interface Clock {
@@ -13,13 +14,13 @@ public interface Clock {
   record Reading(Stamp own, Stamp narrowed) {}
 
   /** As {@link #trusted}, together with the interval before it was narrowed. */
-  default Reading read() {
+  default @Nullable Reading read() {
     Stamp own = trusted();
     return own == null ? null : new Reading(own, own);
   }
 
   /** An interval to stamp with, or null while the clock is wrong, too wide or not yet checked. */
-  Stamp trusted();
+  @Nullable Stamp trusted();
 
   /** Why {@link #trusted} is null, for a refusal's detail. */
   String distrustReason();

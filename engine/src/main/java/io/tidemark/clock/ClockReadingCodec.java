@@ -5,12 +5,13 @@ import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** A clock's reading, or its lack of one, on the wire. */
 public final class ClockReadingCodec {
   private ClockReadingCodec() {}
 
-  public static WireWriter write(WireWriter out, Stamp reading) {
+  public static WireWriter write(WireWriter out, @Nullable Stamp reading) {
     return reading == null
         ? out.bool(false)
         : out.bool(true).int64(reading.earliest()).varint(reading.uncertainty());
@@ -28,7 +29,7 @@ public final class ClockReadingCodec {
     return report;
   }
 
-  public static Stamp read(WireReader in) {
+  public static @Nullable Stamp read(WireReader in) {
     if (!in.bool()) {
       return null;
     }

@@ -1,6 +1,7 @@
 package io.tidemark.clock;
 
 import io.tidemark.time.Stamp;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node tells a peer about the time. All of it is as of one moment.
@@ -11,4 +12,5 @@ import io.tidemark.time.Stamp;
  * @param steady the time by its {@link ClockJumpGuard}, which no jump moves, widened by the drift
  *     since it last believed the clocks; null exactly if {@code believed} is
  */
-public record ClockReport(Stamp reading, Stamp believed, Stamp steady) {}
+public record ClockReport(
+    @Nullable Stamp reading, @Nullable Stamp believed, @Nullable Stamp steady) {}

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,18 +70,19 @@ public final class NarrowedClock implements Clock {
   private boolean contradicted;
 
   /** What the witnesses prove, or null. */
-  private Bounds proven;
+  private @Nullable Bounds proven;
 
   public NarrowedClock(Host host, CheckedClock checked) {
     this.host = host;
     this.checked = checked;
     run = host.random().nextLong();
-    followLayout();
+    layout = host.layout();
+    witnesses = ClockWitnesses.of(layout, host.self());
     host.loop().every(PERIOD_MICROS, this::round);
   }
 
   @Override
-  public Reading read() {
+  public @Nullable Reading read() {
     Sampled now = sampleOwn();
     if (now == null) {
       return null;
@@ -95,7 +97,7 @@ public final class NarrowedClock implements Clock {
   }
 
   @Override
-  public Stamp trusted() {
+  public @Nullable Stamp trusted() {
     Reading reading = read();
     return reading == null ? null : reading.narrowed();
   }
@@ -149,7 +151,7 @@ public final class NarrowedClock implements Clock {
     return 1 + witnesses.nodes().size() / MAX_PERIODS_PER_TURN;
   }
 
-  private void take(int witness, Stamp reading, ClockInstant askedAt) {
+  private void take(int witness, @Nullable Stamp reading, ClockInstant askedAt) {
     Sampled now = sampleOwn();
     if (now == null || askedAt.beforeMicros() > now.at().afterMicros()) {
       return;
@@ -213,7 +215,7 @@ public final class NarrowedClock implements Clock {
   }
 
   /** Null while this node's own clock is not trusted. */
-  private Sampled sampleOwn() {
+  private @Nullable Sampled sampleOwn() {
     long before = host.loop().nowMicros();
     Stamp own = checked.trusted();
     long after = host.loop().nowMicros();

@@ -4,6 +4,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds on true time less monotonic time, as found at {@code takenAtMicros}. That difference is
@@ -81,12 +82,13 @@ record OffsetBounds(long lowMicros, long highMicros, long takenAtMicros) {
    * The span of every point that {@code quorum} of the bounds hold, or null. It holds the truth if
    * that many are honest; their narrowest overlap might not.
    */
-  static OffsetBounds agreed(List<OffsetBounds> allBounds, int quorum, long nowMicros) {
+  static @Nullable OffsetBounds agreed(List<OffsetBounds> allBounds, int quorum, long nowMicros) {
     return backed(allBounds.stream().map(List::of).toList(), quorum, nowMicros);
   }
 
   /** As {@link #agreed}, for voters that each back every point in any of several bounds. */
-  static OffsetBounds backed(List<List<OffsetBounds>> voters, int quorum, long nowMicros) {
+  static @Nullable OffsetBounds backed(
+      List<List<OffsetBounds>> voters, int quorum, long nowMicros) {
     long[] points =
         voters.stream()
             .flatMap(List::stream)

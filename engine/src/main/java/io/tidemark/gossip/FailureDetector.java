@@ -317,13 +317,13 @@ public final class FailureDetector implements Availability {
       PeerRecord peer = peer(node);
       long silence = silenceMicros(node);
       boolean stops = node != host.self() && peer.isStopping();
-      if (!peer.isAway() && (stops || mayJudge && silence > awayAfter)) {
+      if (!peer.isAway() && (stops || (mayJudge && silence > awayAfter))) {
         peer.absences = Math.min(peer.absences + 1, MAX_DOUBLINGS + 1);
         setAway(node, true);
       } else if (peer.isAway() && (stops || silence > awayAfter * 3 / 4)) {
         peer.steadySinceMicros = now;
       } else if (peer.isAway()
-          && now - peer.steadySinceMicros > awayAfter / 4 << peer.absences - 1) {
+          && now - peer.steadySinceMicros > (awayAfter / 4) << (peer.absences - 1)) {
         setAway(node, false);
       } else if (!peer.isAway()
           && peer.absences > 0

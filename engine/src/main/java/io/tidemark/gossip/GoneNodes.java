@@ -72,8 +72,9 @@ final class GoneNodes {
   /** Forgets the nodes that are back or removed, and returns those to leave out of majorities. */
   Set<Integer> review() {
     Set<Integer> inForce = new TreeSet<>();
-    for (int node : new TreeSet<>(declarations.keySet())) {
-      Declaration declaration = declarations.get(node);
+    for (var declared : new TreeMap<>(declarations).entrySet()) {
+      int node = declared.getKey();
+      Declaration declaration = declared.getValue();
       if (!holds(node, declaration)) {
         declarations.remove(node);
         saver.save(List.copyOf(declarations.keySet()));

@@ -88,8 +88,8 @@ public final class RegionFailureDetector {
    */
   public boolean mayAsk(int standIn) {
     return !isCutOff()
-        || host.loop().nowMicros() - heardAnyAtMicros > GONE_AFTER_MICROS
-            && !isInOtherRegion(standIn);
+        || (host.loop().nowMicros() - heardAnyAtMicros > GONE_AFTER_MICROS
+            && !isInOtherRegion(standIn));
   }
 
   public boolean isInOtherRegion(int node) {

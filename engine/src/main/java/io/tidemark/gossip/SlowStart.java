@@ -111,7 +111,7 @@ public final class SlowStart {
           .filter(failureDetector::isStarting)
           .forEach(cohort::set);
     }
-    boolean unfit = late || stepsTaken > 0 && !caughtUp.getAsBoolean();
+    boolean unfit = late || (stepsTaken > 0 && !caughtUp.getAsBoolean());
     if (unfit && delayMicros < MAX_DELAY_STEPS * stepMicros) {
       delayMicros += Math.max(0, now - Math.max(onTimeSinceMicros, turnAtMicros() - stepMicros));
       onTimeSinceMicros = now;

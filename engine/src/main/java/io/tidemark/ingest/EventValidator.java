@@ -48,8 +48,8 @@ final class EventValidator {
           "The amount is %d cents; it must be below 10^11 in size.",
           event.amount());
     }
-    if (event.hasStamp() && !(isTime(event.earliest()) && isTime(event.latest()))
-        || event.hasSent() && !isTime(event.sent())) {
+    if ((event.hasStamp() && !(isTime(event.earliest()) && isTime(event.latest())))
+        || (event.hasSent() && !isTime(event.sent()))) {
       return refuse(
           Refusal.MALFORMED, "A time is out of range. Give microseconds since the Unix epoch.");
     }

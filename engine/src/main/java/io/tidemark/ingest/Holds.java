@@ -27,6 +27,8 @@ public final class Holds {
   private static final int MAX_LOG_LINES_BY_TOKEN = 100;
 
   /**
+   * One hold on the frontier.
+   *
    * @param token the name of the token that placed it, or last moved it
    */
   public record Hold(long fromMicros, String token, long lapsesAtMicros) {}

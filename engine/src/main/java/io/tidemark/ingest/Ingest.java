@@ -1,5 +1,7 @@
 package io.tidemark.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.binary.Frame;
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.MemberChange;
@@ -76,7 +78,7 @@ public final class Ingest {
     this.host = host;
     this.clock = clock;
     this.lanes = lanes;
-    this.home = lanes.get(host.self());
+    this.home = requireNonNull(lanes.get(host.self()));
     this.ownersOverloaded = ownersOverloaded;
     Settings settings = host.layout().settings();
     holds =
@@ -236,14 +238,14 @@ public final class Ingest {
 
   /** Entries that wait because the other holders are silent are no sign of too much load. */
   private boolean isBackedUp() {
-    return writer.isBackedUp() && !home.isCutOff() || lanes.diskBackedUp();
+    return (writer.isBackedUp() && !home.isCutOff()) || lanes.diskBackedUp();
   }
 
   /**
    * Why this node's lane takes nothing now, or null. Finals would miss what an uncounted one took.
    */
   private Receipt.@Nullable Refused laneBlocker() {
-    if (isLeaving(host.self()) || home.leads() && home.promisedMicros() == Micros.NEVER) {
+    if (isLeaving(host.self()) || (home.leads() && home.promisedMicros() == Micros.NEVER)) {
       return LEAVING;
     } else if (!home.leads()) {
       return LaneWriter.NOT_LEADING;

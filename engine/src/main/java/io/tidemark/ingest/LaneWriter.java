@@ -84,9 +84,9 @@ final class LaneWriter {
   boolean isBackedUp() {
     long mostBytes = host.tuning().get(SizeLimit.UNCONFIRMED_BYTES);
     return unconfirmedBytes > mostBytes
-        || unconfirmedBytes > mostBytes / 4 / host.layout().cluster().size()
+        || (unconfirmedBytes > mostBytes / 4 / host.layout().cluster().size()
             && host.loop().nowMicros() - unconfirmed.getFirst().appendedAtMicros()
-                > settings.paced(MAX_QUEUE_MICROS);
+                > settings.paced(MAX_QUEUE_MICROS));
   }
 
   boolean owesReceipts() {

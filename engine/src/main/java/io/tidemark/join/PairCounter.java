@@ -51,7 +51,8 @@ final class PairCounter {
   private void tally(
       Grade grade, RadixSort ofAuthorizations, RadixSort ofSignals, long slackMicros, int sign) {
     int[] out = counts(grade);
-    int[] passed = seen = zeroed(seen, groups);
+    seen = zeroed(seen, groups);
+    int[] passed = seen;
     int[] signalGroups = signals.groups;
     int[] authorizationGroups = authorizations.groups;
     sweep(

@@ -5,6 +5,7 @@ import io.tidemark.result.PairCounts;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One key's pairs: counted at once, and formed only a page at a time. For one thread at a time. */
 public final class PairList {
@@ -45,7 +46,7 @@ public final class PairList {
    * Up to {@code limit} pairs of this grade or better that follow {@code after}, or null's: the
    * first.
    */
-  public List<Entry> page(Grade grade, Entry after, int limit) {
+  public List<Entry> page(Grade grade, @Nullable Entry after, int limit) {
     authorizations.sort(false);
     signals.sort(true);
     int[] counts = join.counts(grade);
@@ -64,7 +65,7 @@ public final class PairList {
           list(
               a,
               grade,
-              side == 0 ? after.signal() : null,
+              after != null && side == 0 ? after.signal() : null,
               page,
               Math.min(limit, page.size() + counts[a]));
         }
@@ -82,7 +83,8 @@ public final class PairList {
     return false;
   }
 
-  private void list(int a, Grade wanted, PairListPosition after, List<Entry> page, int limit) {
+  private void list(
+      int a, Grade wanted, @Nullable PairListPosition after, List<Entry> page, int limit) {
     PairListPosition authorization = authorizations.place(a);
     long start = firstCandidate(authorization, wanted);
     int group = authorizations.group(a);
@@ -94,7 +96,7 @@ public final class PairList {
       Grade grade =
           PairRule.grade(
               authorization, signals.earliest(first), signals.latest(first), withinMicros);
-      if (!PairRule.meets(grade, wanted)) {
+      if (grade == null || !PairRule.meets(grade, wanted)) {
         continue;
       }
       signals.sortRunById(from, to);

@@ -2,13 +2,14 @@ package io.tidemark.join;
 
 import io.tidemark.result.Grade;
 import io.tidemark.time.Stamp;
+import org.jspecify.annotations.Nullable;
 
 /** The contract's three grades, for one pair at a time. */
 public final class PairRule {
   private PairRule() {}
 
   /** The best grade that a signal with this stamp earns, or null if the two are no pair. */
-  public static Grade grade(
+  public static @Nullable Grade grade(
       PairListPosition authorization, long earliest, long latest, long withinMicros) {
     long from = authorization.earliest();
     long to = authorization.latest();
@@ -22,7 +23,7 @@ public final class PairRule {
   }
 
   /** Whether a grade, which may be null, is the wanted one or better. */
-  public static boolean meets(Grade grade, Grade wanted) {
+  public static boolean meets(@Nullable Grade grade, Grade wanted) {
     return grade != null && grade.compareTo(wanted) <= 0;
   }
 }

@@ -40,7 +40,9 @@ final class RadixSort {
       most = Math.max(most, key);
     }
     int digitBits = Math.min(MAX_BITS, Integer.SIZE + 1 - Integer.numberOfLeadingZeros(size));
-    for (int shift = 0; size > 1 && shift < 64 && most - least >>> shift != 0; shift += digitBits) {
+    for (int shift = 0;
+        size > 1 && shift < 64 && (most - least) >>> shift != 0;
+        shift += digitBits) {
       distribute(least, shift, (1 << digitBits) - 1);
     }
     return this;
@@ -51,7 +53,7 @@ final class RadixSort {
     int[] fromItems = items;
     int[] next = new int[mask + 2];
     for (int i = 0; i < size; i++) {
-      next[((int) (fromKeys[i] - least >>> shift) & mask) + 1]++;
+      next[((int) ((fromKeys[i] - least) >>> shift) & mask) + 1]++;
     }
     for (int digit = 0; digit < mask; digit++) {
       next[digit + 1] += next[digit];
@@ -59,7 +61,7 @@ final class RadixSort {
     keys = spareKeys;
     items = spareItems;
     for (int i = 0; i < size; i++) {
-      int to = next[(int) (fromKeys[i] - least >>> shift) & mask]++;
+      int to = next[(int) ((fromKeys[i] - least) >>> shift) & mask]++;
       keys[to] = fromKeys[i];
       items[to] = fromItems[i];
     }

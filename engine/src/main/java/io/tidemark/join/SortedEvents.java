@@ -1,10 +1,13 @@
 package io.tidemark.join;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.wire.WireWriter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One key's authorizations or signals, with their ids, to be walked in listing order. Events are
@@ -20,7 +23,7 @@ public final class SortedEvents {
   private long[] latest = new long[8];
   private long[] hashes = new long[8];
   private long widestMicros;
-  private int[] order;
+  private int @Nullable [] order;
 
   /** The group and the hash are as for {@link Join}. */
   public void add(
@@ -50,7 +53,7 @@ public final class SortedEvents {
 
   /** The event at a position of the sorted order. */
   int at(int position) {
-    return order[position];
+    return requireNonNull(order, "Sort first.")[position];
   }
 
   /** The first position that is not before this group and time. Group -1 is for a mixed order. */
@@ -58,8 +61,8 @@ public final class SortedEvents {
     int low = 0;
     int high = size;
     while (low < high) {
-      int middle = low + high >>> 1;
-      int event = order[middle];
+      int middle = (low + high) >>> 1;
+      int event = at(middle);
       boolean sameGroup = group < 0 || groups[event] == group;
       if (sameGroup ? earliest[event] < timeMicros : groups[event] < group) {
         low = middle + 1;
@@ -72,11 +75,11 @@ public final class SortedEvents {
 
   /** Where the run of equal stamps that starts at {@code from} ends, at {@code limit} or before. */
   int runEnd(int from, int limit) {
-    int first = order[from];
+    int first = at(from);
     int end = from + 1;
     while (end < limit
-        && earliest[order[end]] == earliest[first]
-        && latest[order[end]] == latest[first]) {
+        && earliest[at(end)] == earliest[first]
+        && latest[at(end)] == latest[first]) {
       end++;
     }
     return end;

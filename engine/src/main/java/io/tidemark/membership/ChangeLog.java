@@ -224,8 +224,8 @@ public final class ChangeLog {
   private boolean isDecided(Proposal proposal) {
     List<Proposal> history = host.layout().history();
     return proposal.timeMicros() < knownBeforeMicros
-        || !history.isEmpty()
-            && Proposal.ORDER.compare(proposal, history.get(history.size() - 1)) <= 0;
+        || (!history.isEmpty()
+            && Proposal.ORDER.compare(proposal, history.get(history.size() - 1)) <= 0);
   }
 
   /** With no objection, it never got into its lane, or was judged before a later change. */

@@ -27,6 +27,8 @@ public final class LostHistory {
       new StateFile<>("members/lost-history", LostHistory::read, LostHistory::write);
 
   /**
+   * Entries that one lane has lost.
+   *
    * @param timesForced how often the lane had been forced by then. A forced lane uses some entry
    *     numbers again, so the numbers mean nothing under another count. The times always do
    */

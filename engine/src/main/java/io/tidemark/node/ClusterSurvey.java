@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks every node how it is, for the web page and for operators. It goes by way of two nodes in
@@ -180,7 +181,7 @@ final class ClusterSurvey {
     host.network().send(to, out);
   }
 
-  private static Stamp shifted(Stamp clock, long byMicros) {
+  private static @Nullable Stamp shifted(@Nullable Stamp clock, long byMicros) {
     return clock == null ? null : new Stamp(clock.earliest() + byMicros, clock.latest() + byMicros);
   }
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -166,14 +167,15 @@ public final class DigestCheck {
     }
 
     /** {@code other} is what the other of the two owners has said about the same windows. */
-    private void ask(int node, long untilMicros, Answer.Digest other) {
+    private void ask(int node, long untilMicros, Answer.@Nullable Digest other) {
       askedAtMicros = host.loop().nowMicros();
       Query query = new Query.Digest(replica.partition(), fromMicros, untilMicros);
       asking =
           querySender.ask(node, query, 0, answer -> onAnswer(node, untilMicros, other, answer));
     }
 
-    private void onAnswer(int node, long askedMicros, Answer.Digest other, Answer answer) {
+    private void onAnswer(
+        int node, long askedMicros, Answer.@Nullable Digest other, Answer answer) {
       askedAtMicros = Micros.BEGINNING;
       if (answer instanceof Answer.Removed removed) {
         fromMicros = Math.max(fromMicros, removed.oldestWindow());

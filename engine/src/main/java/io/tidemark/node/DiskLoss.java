@@ -73,7 +73,7 @@ public record DiskLoss(
   public boolean allows(Declaration word) {
     return intact.isEmpty()
         && (word == Declaration.ACCEPT_LOSS
-            || word == Declaration.GONE && tails.isEmpty() && history.isEmpty());
+            || (word == Declaration.GONE && tails.isEmpty() && history.isEmpty()));
   }
 
   /** A copy that has missed a forced change may have entries that the lane went on without. */

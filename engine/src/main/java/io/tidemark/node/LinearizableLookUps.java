@@ -1,5 +1,7 @@
 package io.tidemark.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.clock.Clock;
 import io.tidemark.host.Host;
 import io.tidemark.host.ThresholdWaiters;
@@ -20,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the owner deny an event only when it is up to date: when it has heard from every lane since
@@ -92,7 +95,7 @@ final class LinearizableLookUps implements QueryTransport.Local {
     private final long giveUpAtMicros;
 
     /** When the look-up arrived, or null if this node has no clock that it trusts. */
-    private final Stamp arrival = clock.trusted();
+    private final @Nullable Stamp arrival = clock.trusted();
 
     /** Whichever of these ends first has it confirmed again. */
     private final List<Cancellable> waits = new ArrayList<>();
@@ -142,7 +145,7 @@ final class LinearizableLookUps implements QueryTransport.Local {
     private void awaitNews() {
       FeedMarks marks =
           awaitedByPartition.computeIfAbsent(query.partition(), LinearizableLookUps.this::marksOf);
-      waits.add(marks.completeAsOf().await(arrival.latest(), this::confirm));
+      waits.add(marks.completeAsOf().await(requireNonNull(arrival).latest(), this::confirm));
       if (query.sent() != null) {
         long lastSaved =
             Math.min(query.sent(), Micros.NEVER) + host.layout().settings().horizonMicros();
@@ -161,11 +164,11 @@ final class LinearizableLookUps implements QueryTransport.Local {
     private boolean isUpToDate() {
 
       long horizon = host.layout().settings().horizonMicros();
-      return arrival != null
-              && reached(query.partition(), Feeds::completeAsOfMicros) >= arrival.latest()
-          || query.sent() != null
+      return (arrival != null
+              && reached(query.partition(), Feeds::completeAsOfMicros) >= arrival.latest())
+          || (query.sent() != null
               && query.sent()
-                  < reached(query.partition(), feeds -> feeds.frontier().micros()) - horizon;
+                  < reached(query.partition(), feeds -> feeds.frontier().micros()) - horizon);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.tidemark.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
@@ -177,7 +179,8 @@ final class MemberChangeDriver {
     List<MemberChange.ClosedLane> closed =
         IntStream.of(leaving)
             .filter(closedReach::containsKey)
-            .mapToObj(lane -> new MemberChange.ClosedLane(lane, closedReach.get(lane)))
+            .mapToObj(
+                lane -> new MemberChange.ClosedLane(lane, requireNonNull(closedReach.get(lane))))
             .toList();
     if (safe && !closed.isEmpty()) {
       propose(new MemberChange.Retire(closed));

@@ -1,5 +1,7 @@
 package io.tidemark.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.clock.CheckedClock;
 import io.tidemark.clock.Clock;
 import io.tidemark.clock.NarrowedClock;
@@ -50,6 +52,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -166,6 +169,7 @@ public final class Node implements NodeService {
         case CLOCK -> clock.receive(from, in);
         case HISTORY -> history.receive(from, in);
         case RETENTION -> retention.receive(from, in);
+        case LINK -> {} // The network takes these itself.
       }
     } catch (MalformedException e) {
       host.counters().add(Counter.MALFORMED_MESSAGES, 1);
@@ -182,7 +186,7 @@ public final class Node implements NodeService {
   }
 
   @Override
-  public Receipt.Refused hold(String name, long fromMicros, String token) {
+  public Receipt.@Nullable Refused hold(String name, long fromMicros, String token) {
     return ingest.hold(name, fromMicros, token);
   }
 
@@ -220,7 +224,7 @@ public final class Node implements NodeService {
   }
 
   @Override
-  public String whyBehind(long window, long waitedMicros) {
+  public @Nullable String whyBehind(long window, long waitedMicros) {
     Settings settings = host.layout().settings();
     if (waitedMicros > settings.paced(CUT_OFF_MICROS) && failureDetector.inTouchMicros() == 0) {
       return "This node does not hear from most of the cluster, so it may have fallen behind.";
@@ -341,7 +345,7 @@ public final class Node implements NodeService {
   }
 
   private boolean leadsAndGivesFinals() {
-    return lanes.get(host.self()).leads() && owner.caughtUp();
+    return requireNonNull(lanes.get(host.self())).leads() && owner.caughtUp();
   }
 
   private void removeBefore(long timeMicros) {
@@ -387,7 +391,8 @@ public final class Node implements NodeService {
   private List<String> notWhole() {
     List<String> reasons = new ArrayList<>();
     for (int lane : host.layout().lanesHeldBy(host.self())) {
-      if (lanes.get(lane) == null || !lanes.get(lane).caughtUp()) {
+      Lane copy = lanes.get(lane);
+      if (copy == null || !copy.caughtUp()) {
         reasons.add("It does not yet hold " + name(lane) + "'s lane.");
       }
     }
@@ -458,7 +463,7 @@ public final class Node implements NodeService {
   private boolean hasItsData() {
     Layout layout = host.layout();
     return lanes.all().stream()
-            .noneMatch(lane -> lane.stranded() || store.hasSetAsideData() && !lane.caughtUp())
+            .noneMatch(lane -> lane.stranded() || (store.hasSetAsideData() && !lane.caughtUp()))
         && IntStream.of(layout.lanesHeldBy(host.self()))
             .allMatch(lane -> layout.countedFrom(lane) == Micros.NEVER || hasThePast(lane));
   }
@@ -489,7 +494,8 @@ public final class Node implements NodeService {
   }
 
   private Lane.Loss loss(int lane) {
-    return lanes.get(lane) == null ? Lane.Loss.NONE : lanes.get(lane).loss();
+    Lane copy = lanes.get(lane);
+    return copy == null ? Lane.Loss.NONE : copy.loss();
   }
 
   private String name(int node) {

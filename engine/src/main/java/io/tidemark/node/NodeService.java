@@ -8,6 +8,7 @@ import io.tidemark.query.QuerySender;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What a node offers its clients. Call it on the node's loop; it calls back there too. */
 public interface NodeService {
@@ -20,7 +21,7 @@ public interface NodeService {
   int submit(byte[] events, int offset, int length, Consumer<Receipts> done);
 
   /** Places or moves a hold, in the name of a token. Returns null, or why not. */
-  Receipt.Refused hold(String name, long fromMicros, String token);
+  Receipt.@Nullable Refused hold(String name, long fromMicros, String token);
 
   /** This node's own frontier: the furthest back that a hold can be placed now. */
   long promisedMicros();
@@ -67,7 +68,7 @@ public interface NodeService {
    * Why a subscriber that has waited so long for a window's finals should go to another node. Null
    * if no other would do better, as when the window is still open or the whole cluster is stalled.
    */
-  String whyBehind(long window, long waitedMicros);
+  @Nullable String whyBehind(long window, long waitedMicros);
 
   /**
    * Asks every node how it is, along the grid. Those that don't answer in about a second are left

@@ -5,6 +5,7 @@ import io.tidemark.lane.UnavailableEntries;
 import io.tidemark.time.Stamp;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node knows of itself and of the cluster.
@@ -20,8 +21,8 @@ public record NodeStatus(
     ReplicaStatus copies,
     long frontier,
     List<String> heldBackBy,
-    Stamp clock,
-    Stamp narrowed,
+    @Nullable Stamp clock,
+    @Nullable Stamp narrowed,
     long clockJumpMicros,
     long nowMicros,
     boolean ownerCaughtUp,
@@ -30,6 +31,8 @@ public record NodeStatus(
     Map<String, Holds.Hold> holds) {
 
   /**
+   * This node's copy of one lane.
+   *
    * @param caughtUp whether this node's copy has caught up, and votes
    * @param holders the nodes that vote in the lane now; during a change, the old and the new
    */

@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import io.tidemark.time.Stamp;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How another node looked when it was last asked, for the web page and for operators.
@@ -14,8 +15,8 @@ import java.util.List;
  */
 public record PeerStatus(
     int node,
-    Stamp clock,
-    Stamp narrowed,
+    @Nullable Stamp clock,
+    @Nullable Stamp narrowed,
     long saved,
     long refused,
     ReplicaStatus copies,

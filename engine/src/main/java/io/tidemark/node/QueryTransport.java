@@ -1,5 +1,7 @@
 package io.tidemark.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Network;
@@ -19,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries queries to other nodes' owners, and theirs to this node's. Each goes with the name of the
@@ -115,14 +118,14 @@ public final class QueryTransport implements QuerySender {
         // Looked up first, so that the loser of a race is not even decoded.
         if (asked.containsKey(id)) {
           Answer answer = AnswerCodec.read(in);
-          forget(id).reply().accept(answer);
+          requireNonNull(forget(id)).reply().accept(answer);
         }
       }
       default -> stopServing(new Origin(from, id)).cancel();
     }
   }
 
-  private Asked forget(long id) {
+  private @Nullable Asked forget(long id) {
     Asked forgotten = asked.remove(id);
     if (forgotten != null) {
       askedCounts.close(forgotten.token());

@@ -1,5 +1,7 @@
 package io.tidemark.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.clock.ClockVoters;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
@@ -163,7 +165,10 @@ public final class Redundancy {
     ToLongFunction<List<Integer>> support =
         holders ->
             holders.stream()
-                .filter(node -> votes(node, lane) && copies.get(node).holders().equals(holders))
+                .filter(
+                    node ->
+                        votes(node, lane)
+                            && requireNonNull(copies.get(node)).holders().equals(holders))
                 .count();
     return copies.values().stream()
         .map(ReplicaStatus.HeldLane::holders)

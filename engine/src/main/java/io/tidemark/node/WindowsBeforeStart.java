@@ -45,10 +45,10 @@ final class WindowsBeforeStart implements QueryTransport.Local {
 
   private static boolean isEmpty(Answer answer) {
     return answer instanceof Answer.Removed
-        || answer instanceof Answer.Blocks blocks
-            && blocks.blocks().stream().allMatch(block -> block.bytes().length == 0)
-        || answer instanceof Answer.OneResult one && one.result().totals().equals(Totals.ZERO)
-        || answer instanceof Answer.PairPage page && page.pairs().isEmpty()
-        || answer instanceof Answer.Events events && events.events().isEmpty();
+        || (answer instanceof Answer.Blocks blocks
+            && blocks.blocks().stream().allMatch(block -> block.bytes().length == 0))
+        || (answer instanceof Answer.OneResult one && one.result().totals().equals(Totals.ZERO))
+        || (answer instanceof Answer.PairPage page && page.pairs().isEmpty())
+        || (answer instanceof Answer.Events events && events.events().isEmpty());
   }
 }

@@ -16,12 +16,16 @@ import java.util.List;
  * <p>The frontier alone would do. But while one lane holds it back, by a hold or in a stall, the
  * others run on, and all that they have saved since would have to be read again.
  *
+ * <p>How far one row's lanes have come.
+ *
  * @param frontier all earlier events have come
  * @param rows by their numbers. Any that are missing start at the frontier
  * @param changes the proposals that came with the events beyond the frontier
  */
 public record FeedPosition(Frontier frontier, List<Row> rows, ChangeLog.Pending changes) {
   /**
+   * How far one row's lanes have come.
+   *
    * @param frontier all earlier events of these lanes have come
    * @param nextBatch the first batch of some relay's {@link RelayBacklog} that has not come, or
    *     {@link StreamRequest#NOWHERE}

@@ -176,7 +176,7 @@ final class LaneFeed implements StreamSender.Producer {
       frontier = frontier.max(new Frontier(known.frontier()));
     }
     if (start.after() < oldest.after()
-        || reachMicros >= request.fromMicros() && reachMicros != Micros.BEGINNING) {
+        || (reachMicros >= request.fromMicros() && reachMicros != Micros.BEGINNING)) {
       skipTo(oldest);
     }
     lane.lost().stream().filter(lost -> lost.upTo() == 0).forEach(this::skip);
@@ -288,7 +288,7 @@ final class LaneFeed implements StreamSender.Producer {
   private boolean readsBadly() {
     long now = host.loop().nowMicros();
     return now - readingSinceMicros > SLOW_READ_MICROS
-        || position < lane.committed() && refusedAtMicros > now - FAILED_READ_MEMORY_MICROS;
+        || (position < lane.committed() && refusedAtMicros > now - FAILED_READ_MEMORY_MICROS);
   }
 
   boolean isOverloaded() {

@@ -103,8 +103,8 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
     if (source instanceof Undecided undecided) {
       if (relay.hasAllFrom(neededFromMicros())) {
         source = new Cursor(backlog.seek(neededFromMicros()));
-      } else if (relay.lacksSomeFrom(neededFromMicros()) && !mayTakeSnapshot(undecided)
-          || relay.hasSeenEvents() && now - undecided.sinceMicros() > MAX_WAIT_MICROS) {
+      } else if ((relay.lacksSomeFrom(neededFromMicros()) && !mayTakeSnapshot(undecided))
+          || (relay.hasSeenEvents() && now - undecided.sinceMicros() > MAX_WAIT_MICROS)) {
         openOwnMerge();
       }
     }

@@ -1,5 +1,7 @@
 package io.tidemark.route;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.lane.Frontier;
 import io.tidemark.time.Micros;
 import java.util.NavigableMap;
@@ -56,7 +58,7 @@ final class RelayBacklog {
   }
 
   FeedBatch get(long number) {
-    return batches.get(number);
+    return requireNonNull(batches.get(number));
   }
 
   /** That of the newest batch. */

@@ -172,8 +172,8 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     caughtUp =
         caughtUp
             || rowsThatHave(Shown.IN_TOUCH) == rows.size()
-            || rowsThatHave(Shown.CURRENT) == rows.size()
-                && 2 * rowsThatHave(Shown.SOUND) >= rows.size();
+            || (rowsThatHave(Shown.CURRENT) == rows.size()
+                && 2 * rowsThatHave(Shown.SOUND) >= rows.size());
     return caughtUp;
   }
 

@@ -166,7 +166,7 @@ final class RowMerge {
 
   /** Whether the row has reached a step. An idle node sends only those that end a window. */
   private boolean isAtStep() {
-    return pendingBytes > 0 || !context.activity().isIdle()
+    return (pendingBytes > 0 || !context.activity().isIdle())
         ? FrontierSteps.passes(host.layout(), flushedFrontier.micros(), frontier().micros())
         : host.layout().settings().endsWindow(flushedFrontier.micros(), frontier().micros());
   }
@@ -198,7 +198,7 @@ final class RowMerge {
         continue;
       }
       boolean silent = !source.consumer.isFed() && (settledIn || source.isPositioned());
-      current &= source.current || silent && !source.isPositioned();
+      current &= source.current || (silent && !source.isPositioned());
       stale |= silent;
       completeAsOf = Math.min(completeAsOf, source.completeAsOfMicros);
       rest = Math.min(rest, source.restMicros);
@@ -356,7 +356,8 @@ final class RowMerge {
       if (frontier.isClosed()) {
         host.loop().execute(consumer::close);
       }
-      if (pendingBytes >= host.tuning().get(SizeLimit.RELAY_BATCH_BYTES) || stepped && isAtStep()) {
+      if (pendingBytes >= host.tuning().get(SizeLimit.RELAY_BATCH_BYTES)
+          || (stepped && isAtStep())) {
         flush();
       } else if (pendingBytes > 0) {
         alarm.ringBy(flushedAtMicros + FrontierSteps.longestBatchMicros(host.layout()));

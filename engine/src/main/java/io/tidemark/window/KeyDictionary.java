@@ -53,7 +53,8 @@ public final class KeyDictionary {
     int mask = slots.length - 1;
     for (int slot = hash & mask; ; slot = slot + 1 & mask) {
       long entry = slots[slot];
-      if (entry == 0 || (int) (entry >> 32) == hash && is((int) entry - 1, name, offset, length)) {
+      if (entry == 0
+          || ((int) (entry >> 32) == hash && is((int) entry - 1, name, offset, length))) {
         return slot;
       }
     }
@@ -61,8 +62,8 @@ public final class KeyDictionary {
 
   private boolean is(int number, byte[] name, int offset, int length) {
     long difference =
-        heads[2 * number] ^ firstWord(name, offset, length)
-            | heads[2 * number + 1] ^ secondWord(name, offset, length);
+        (heads[2 * number] ^ firstWord(name, offset, length))
+            | (heads[2 * number + 1] ^ secondWord(name, offset, length));
     return difference == 0
         && (length <= HEAD_BYTES
             || Arrays.equals(
@@ -80,11 +81,11 @@ public final class KeyDictionary {
   private static long word(byte[] bytes, int offset, int length) {
     if (offset + Long.BYTES <= bytes.length) {
       // Two shifts, since one of 64 would shift by nothing.
-      return LittleEndian.getLong(bytes, offset) & ~(-1L << 4 * length << 4 * length);
+      return LittleEndian.getLong(bytes, offset) & ~(-1L << (4 * length) << (4 * length));
     }
     long word = 0;
     for (int i = 0; i < length; i++) {
-      word |= (bytes[offset + i] & 0xFFL) << 8 * i;
+      word |= (bytes[offset + i] & 0xFFL) << (8 * i);
     }
     return word;
   }

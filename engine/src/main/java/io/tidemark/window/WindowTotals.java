@@ -71,7 +71,7 @@ public final class WindowTotals {
       int row, long earliest, long latest, int signal, long amount, int weight, long version) {
     int at = row * WIDTH;
     long midpoint = Stamp.midpoint(earliest, latest);
-    int filed = midpoint >= startMicros && midpoint < endMicros ? weight : 0;
+    long filed = midpoint >= startMicros && midpoint < endMicros ? weight : 0;
     cells[at + COUNT] += filed * (1 - signal);
     cells[at + SIGNALS] += filed * signal;
     cells[at + SUM] += filed * amount;

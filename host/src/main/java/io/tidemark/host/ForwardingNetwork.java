@@ -250,7 +250,7 @@ public final class ForwardingNetwork implements Network {
             && IntStream.of(region).noneMatch(this::answersDirectly);
     return IntStream.of(layout.members())
         .filter(node -> node != host.self() && node != to)
-        .filter(node -> !regionSilent || answersDirectly(node) && cluster.region(node) != home)
+        .filter(node -> !regionSilent || (answersDirectly(node) && cluster.region(node) != home))
         .boxed()
         .sorted(
             Comparator.comparing((Integer node) -> !answersDirectly(node))

@@ -2,6 +2,7 @@ package io.tidemark.host;
 
 import java.io.IOException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs blocking jobs one at a time, in order, away from the loops. */
 public interface Worker {
@@ -9,7 +10,7 @@ public interface Worker {
   long RETRY_MICROS = 2 * Timing.HEARTBEAT_MICROS;
 
   interface Job<T> {
-    T run() throws IOException;
+    @Nullable T run() throws IOException;
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.tidemark.cli.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.history.Boundary;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One lane, put together from whichever folders have its entries, which are checked against each
@@ -38,7 +41,7 @@ public final class CommittedLane {
   private final long last;
   private final long frontier;
   private List<FolderCopy> copies;
-  private FolderCopy best;
+  private @Nullable FolderCopy best;
   private long number;
   private long removedReachMicros = Micros.BEGINNING;
 
@@ -87,7 +90,7 @@ public final class CommittedLane {
     for (FolderCopy copy : copies) {
       Boundary start = copy.saved.seek(fromMicros);
       number = start.reachMicros() < fromMicros ? Math.max(number, start.position()) : number;
-      checkEnd(copy);
+      checkEnd(copy, best);
     }
   }
 
@@ -164,7 +167,7 @@ public final class CommittedLane {
       passWhatKeepRemoved();
     }
     if (number > absentAfter
-        || allRanges().contains(number) && (deleted || !before.contains(number))) {
+        || (allRanges().contains(number) && (deleted || !before.contains(number)))) {
       return true;
     }
     reportAbsent(absentAfter, allRanges());
@@ -248,7 +251,8 @@ public final class CommittedLane {
 
   /** Whether a copy's entry is the lane's, and not one that was never committed. */
   private boolean isThisEntry(FolderCopy copy, StoredEntry found) {
-    if (copy == best || best.saved.hasTerm(number, found.term())) {
+    FolderCopy best = requireNonNull(this.best);
+    if (copy.node.equals(best.node) || best.saved.hasTerm(number, found.term())) {
       return true;
     }
     boolean contradicts = best.saved.knowsTermAt(number);
@@ -295,7 +299,7 @@ public final class CommittedLane {
     return entry > last;
   }
 
-  private void checkEnd(FolderCopy copy) {
+  private void checkEnd(FolderCopy copy, FolderCopy best) {
     if (copy.committed() > best.last()) {
       findings.damage(
           best.node,

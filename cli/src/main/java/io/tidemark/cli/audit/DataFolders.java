@@ -1,5 +1,7 @@
 package io.tidemark.cli.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Member;
@@ -26,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One cluster's data folders. Each says whose it is, so copies need no cluster file. */
 public final class DataFolders {
@@ -35,10 +38,10 @@ public final class DataFolders {
   private final Map<Path, String> unreadable = new TreeMap<>();
   private final Map<Integer, Set<Integer>> nodesByPartition = new HashMap<>();
   private final Map<Integer, Long> keepMicros = new HashMap<>();
-  private Map<Integer, List<Integer>> nodesByLane;
+  private @Nullable Map<Integer, List<Integer>> nodesByLane;
   private final Map<Integer, List<QuarantinedSegments.CommittedEntry>> setAside = new TreeMap<>();
-  private Layout layout;
-  private String clusterId;
+  private @Nullable Layout layout;
+  private String clusterId = "";
 
   private DataFolders() {}
 
@@ -67,7 +70,7 @@ public final class DataFolders {
   }
 
   public Layout layout() {
-    return layout;
+    return requireNonNull(layout);
   }
 
   /** The folders that were found, by node number. */
@@ -111,7 +114,7 @@ public final class DataFolders {
 
   /** The setting {@code keep} with which the node last started. */
   long keepMicros(int node) {
-    return keepMicros.get(node);
+    return requireNonNull(keepMicros.get(node));
   }
 
   /** Takes the newest layout that any folder has, since nodes may have been added or removed. */
@@ -119,7 +122,7 @@ public final class DataFolders {
     for (Path folder : byNode.values()) {
       SavedChanges.read(FolderDisk.forReading(folder))
           .map(SavedChanges::layout)
-          .filter(saved -> saved.version() > layout.version())
+          .filter(saved -> saved.version() > layout().version())
           .ifPresent(newer -> layout = newer);
     }
   }
@@ -136,8 +139,8 @@ public final class DataFolders {
    */
   void reportNodesWithoutFinals(AuditFindings findings) throws IOException {
     for (int node : byNode.keySet()) {
-      if (layout.isMember(node)
-          && layout.partitionsOf(node).length > 0
+      if (layout().isMember(node)
+          && layout().partitionsOf(node).length > 0
           && archivedPartitions(disk(node).orElseThrow()).isEmpty()) {
         findings.damage(
             name(node), "it has logs, but no stored finals at all. Let it run until it is whole");
@@ -153,17 +156,17 @@ public final class DataFolders {
   }
 
   String name(int node) {
-    return node < layout.cluster().size() ? layout.cluster().name(node) : "node " + node;
+    return node < layout().cluster().size() ? layout().cluster().name(node) : "node " + node;
   }
 
   void reportTo(AuditFindings findings) {
     unreadable.forEach((folder, why) -> findings.damage(folder.toString(), why));
     for (int node : byNode.keySet()) {
-      if (node >= layout.cluster().size()) {
+      if (node >= layout().cluster().size()) {
         findings.damage(name(node), "it was added, but no folder's members/layout says so");
       }
     }
-    for (int node : layout.members()) {
+    for (int node : layout().members()) {
       if (!byNode.containsKey(node)) {
         findings.note("There is no data folder of " + name(node) + ".");
       }

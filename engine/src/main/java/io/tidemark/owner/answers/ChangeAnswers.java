@@ -159,6 +159,6 @@ final class ChangeAnswers {
   }
 
   private long token() {
-    return incarnation << 44 | tick() << 32 | state.version() & 0xFFFFFFFFL;
+    return incarnation << 44 | tick() << 32 | (state.version() & 0xFFFFFFFFL);
   }
 }

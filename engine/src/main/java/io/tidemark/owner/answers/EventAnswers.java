@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the queries that are about single events. */
 final class EventAnswers {
@@ -43,10 +44,11 @@ final class EventAnswers {
 
   /** Whether the event may be so old that the archive must be searched for it. */
   boolean searches(Query.FindEvent query) {
-    return query.sent() != null && sentOf(query) - settings.horizonMicros() < searchUntilMicros();
+    Long sent = sentOf(query);
+    return sent != null && sent - settings.horizonMicros() < searchUntilMicros();
   }
 
-  private static Long sentOf(Query.FindEvent query) {
+  private static @Nullable Long sentOf(Query.FindEvent query) {
     return query.sent() == null
         ? null
         : Math.max(Micros.BEGINNING / 2, Math.min(query.sent(), Micros.NEVER / 2));
@@ -86,9 +88,11 @@ final class EventAnswers {
         archive -> {
           Event recent =
               choose(archive, confirmed(archive, candidates, identity, exactFrom), wanted, sent);
-          if (!searches
-              || recent != null
-                  && distanceMicros(recent.stamp().earliest(), sent) <= settings.horizonMicros()) {
+          if (sent == null
+              || !searches
+              || (recent != null
+                  && distanceMicros(recent.savedStamp().earliest(), sent)
+                      <= settings.horizonMicros())) {
             return recent;
           }
           Event old = search(archive, wanted, identity, sent, oldest, searchUntil);
@@ -99,7 +103,7 @@ final class EventAnswers {
             found(pending, event, frontier);
           } else if (sent != null && sent - settings.horizonMicros() < oldest) {
             pending.answer(new Answer.Removed(oldest));
-          } else if (searches && sent + settings.horizonMicros() < frontier
+          } else if ((sent != null && searches && sent + settings.horizonMicros() < frontier)
               || !pendingQueries.putOffIdle(
                   pending, pendingQueries.frontier, frontier, hasNewCopy)) {
             pending.answer(new Answer.NotFound());
@@ -151,7 +155,8 @@ final class EventAnswers {
   /**
    * An id counts again after two horizons. Picks the copy nearest to {@code sent}, or the newest.
    */
-  private static Event choose(Archive archive, List<Candidate> candidates, Event wanted, Long sent)
+  private static @Nullable Event choose(
+      Archive archive, List<Candidate> candidates, Event wanted, @Nullable Long sent)
       throws DamagedException {
     List<Event> events = new ArrayList<>();
     for (Candidate candidate : candidates) {
@@ -160,12 +165,12 @@ final class EventAnswers {
     long near = sent == null ? Micros.NEVER : sent;
     return events.stream()
         .filter(event -> SavedCopy.sameIdentity(event, wanted))
-        .min(Comparator.comparingLong(event -> distanceMicros(event.stamp().earliest(), near)))
+        .min(Comparator.comparingLong(event -> distanceMicros(event.savedStamp().earliest(), near)))
         .orElse(null);
   }
 
   /** Reads the pages within a horizon of {@code sent}, nearest first. */
-  private Event search(
+  private @Nullable Event search(
       Archive archive, Event wanted, long identity, long sent, long oldestMicros, long untilMicros)
       throws DamagedException {
     List<PageView> views =
@@ -191,13 +196,13 @@ final class EventAnswers {
 
   /** {@code frontier} is the one at which the copy was seen to count. */
   private void found(PendingQuery pending, Event event, long frontier) {
-    Stamp stamp = event.stamp();
+    Stamp stamp = event.savedStamp();
     long window = stamp.window(settings.windowMicros());
     boolean signal = event.kind() == Kind.SIGNAL;
     long finalAt = 1 + (signal ? stamp.earliest() : stamp.latest() + settings.withinMicros());
     boolean isFinal = frontier >= finalAt;
     if (pendingQueries.rejects(pending, window)
-        || !isFinal && pendingQueries.putOffUntil(pending, pendingQueries.frontier, finalAt)) {
+        || (!isFinal && pendingQueries.putOffUntil(pending, pendingQueries.frontier, finalAt))) {
       return;
     }
     if (signal) {

@@ -1,5 +1,7 @@
 package io.tidemark.owner.answers;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.join.PairCursor;
@@ -27,6 +29,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Answers for one key in one window, which may be final before the rest of the window is. */
 final class KeyAnswers {
@@ -52,7 +55,8 @@ final class KeyAnswers {
 
     if (start < state.finalBeforeMicros()) {
       ShardJobs.Reading<ResultBlock> finals = WindowAnswers.finalsOf(state, start);
-      pendingQueries.answerBy(pending, archive -> pick(finals.from(archive), query));
+      pendingQueries.answerBy(
+          pending, archive -> pick(requireNonNull(finals.from(archive)), query));
     } else if (state.frontier() >= end
         || !pendingQueries.putOffUntil(pending, pendingQueries.frontier, end)) {
       unfinishedResult(pending, query, end);
@@ -115,7 +119,7 @@ final class KeyAnswers {
     }
   }
 
-  private void list(PendingQuery pending, Query.Pairs query, PairList.Entry after) {
+  private void list(PendingQuery pending, Query.Pairs query, PairList.@Nullable Entry after) {
     PageScope scope = state.scopeOf(query.window());
     PageScope homes = query.authorization() == null ? null : homesOf(query, scope);
     long frontier = state.frontier();
@@ -145,7 +149,7 @@ final class KeyAnswers {
 
   /** The table of ids knows where a recent authorization lies. */
   private PageScope homesOf(Query.Pairs query, PageScope scope) {
-    Event wanted = Event.authorization(query.authorization(), query.key(), 0);
+    Event wanted = Event.authorization(requireNonNull(query.authorization()), query.key(), 0);
     List<PageView> views =
         EventAnswers.candidates(
                 state, EventPage.tableIdentity(SavedCopy.cursorAt(wanted), state.hash))

@@ -1,5 +1,7 @@
 package io.tidemark.owner.answers;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
@@ -40,7 +42,7 @@ public final class PairListWarmUp {
     for (int n = 0; n < PAGES; n++) {
       PairPager pager = new PairPager(Settings.DEFAULTS, unused, query, views, views);
       pages.add(KeyAnswers.page(query, true, pager.list(after, LIMIT + 1), LIMIT));
-      after = PairCursor.decode(KEY, 0, pages.get(n).next());
+      after = PairCursor.decode(KEY, 0, requireNonNull(pages.get(n).next()));
     }
     return pages;
   }

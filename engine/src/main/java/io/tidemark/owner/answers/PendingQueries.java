@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a shard's questions wait until their answers are final, or their time is up.
@@ -52,7 +53,7 @@ public final class PendingQueries {
 
   private static final long RECHECK_MICROS_PER_ROW = 1;
 
-  private record QueueKey(String token, ShardJobs.Line line) {}
+  private record QueueKey(String token, ShardJobs.@Nullable Line line) {}
 
   final ThresholdWaiters frontier;
   final ThresholdWaiters totalsFinalBefore;
@@ -111,9 +112,9 @@ public final class PendingQueries {
             counts.close(pending.token);
           }
           stopSleeping(pending);
-          pending.queue.waiting.remove(pending);
+          pending.queue().waiting.remove(pending);
         };
-    pending.afterAnswer = answer -> countUntilTaken(pending.queue, answer);
+    pending.afterAnswer = answer -> countUntilTaken(pending.queue(), answer);
     enqueue(pending);
     if (!pending.waitIsOver) {
       pending.timer =
@@ -147,7 +148,7 @@ public final class PendingQueries {
     if (pending.sleep != null) {
       pending.sleep.cancel();
       pending.sleep = null;
-      pending.queue.recheckRoundMicros -= pending.recheckMicros;
+      pending.queue().recheckRoundMicros -= pending.recheckMicros;
       pending.recheckMicros = 0;
     }
   }
@@ -228,9 +229,9 @@ public final class PendingQueries {
   }
 
   /** The worker that a query may need. Null for a live stream's, which must wait for no job. */
-  private ShardJobs.Line lineFor(Query query) {
-    if (query instanceof Query.Finals finals && finals.fromMicros() >= state.inMemoryFromMicros()
-        || query instanceof Query.Changes since && !since.withPairs()) {
+  private ShardJobs.@Nullable Line lineFor(Query query) {
+    if ((query instanceof Query.Finals finals && finals.fromMicros() >= state.inMemoryFromMicros())
+        || (query instanceof Query.Changes since && !since.withPairs())) {
       return null;
     }
     return query instanceof Query.FindEvent find && events.searches(find)
@@ -238,7 +239,7 @@ public final class PendingQueries {
         : ShardJobs.Line.QUERY;
   }
 
-  private JobQueue queueOf(PendingQuery pending, ShardJobs.Line line) {
+  private JobQueue queueOf(PendingQuery pending, ShardJobs.@Nullable Line line) {
     return queues.computeIfAbsent(new QueueKey(pending.token, line), key -> new JobQueue());
   }
 
@@ -318,10 +319,10 @@ public final class PendingQueries {
    */
   void sleepIdle(PendingQuery pending, long rows, ThresholdWaiters mark, long seen) {
     pending.recheckMicros = RECHECK_MICROS_PER_POLL + rows * RECHECK_MICROS_PER_ROW;
-    pending.queue.recheckRoundMicros += pending.recheckMicros;
+    pending.queue().recheckRoundMicros += pending.recheckMicros;
     pending.sleep =
         context.loop.schedule(
-            pending.queue.recheckRoundMicros, () -> sleepUntil(pending, mark, seen + 1));
+            pending.queue().recheckRoundMicros, () -> sleepUntil(pending, mark, seen + 1));
   }
 
   /** Like {@link #sleepIdle}, but with a cheap test of whether a full attempt is worthwhile. */

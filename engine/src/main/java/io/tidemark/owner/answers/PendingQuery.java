@@ -1,9 +1,12 @@
 package io.tidemark.owner.answers;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.time.Cancellable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A query from when it reaches a shard until it is answered or withdrawn, on that shard's loop. */
 public final class PendingQuery {
@@ -20,16 +23,16 @@ public final class PendingQuery {
   boolean waitIsOver;
 
   /** Withdraws it from the timer or watermark that it sleeps on. Null while it is not asleep. */
-  Cancellable sleep;
+  @Nullable Cancellable sleep;
 
   /** What it does in its next turn, unless its wait is over by then. Null for a full attempt. */
-  Runnable recheck;
+  @Nullable Runnable recheck;
 
   /** Its part of its queue's {@link JobQueue#recheckRoundMicros}. */
   long recheckMicros;
 
   /** Where it last took its turn, or waits for it. */
-  JobQueue queue;
+  @Nullable JobQueue queue;
 
   Cancellable timer = Cancellable.NOTHING;
   Runnable onEnd = () -> {};
@@ -46,6 +49,10 @@ public final class PendingQuery {
     this.ownerIsCurrent = ownerIsCurrent;
     this.reply = reply;
     this.waitIsOver = waitMicros <= 0;
+  }
+
+  JobQueue queue() {
+    return requireNonNull(queue);
   }
 
   public void answer(Answer answer) {

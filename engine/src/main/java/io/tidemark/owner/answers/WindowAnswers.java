@@ -1,5 +1,7 @@
 package io.tidemark.owner.answers;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.ThresholdWaiters;
 import io.tidemark.owner.archive.Archive;
@@ -169,7 +171,7 @@ final class WindowAnswers {
 
     if (start < state.finalBeforeMicros()) {
       ShardJobs.Reading<ResultBlock> finals = finalsOf(state, start);
-      pendingQueries.answerBy(pending, archive -> only(finals.from(archive)));
+      pendingQueries.answerBy(pending, archive -> only(requireNonNull(finals.from(archive))));
     } else if (!pendingQueries.putOffUntil(pending, pendingQueries.finalBefore, start + 1)) {
       unfinished(pending, start);
     }
@@ -204,7 +206,7 @@ final class WindowAnswers {
     } else {
       ShardJobs.Reading<ResultBlock> finals = finalsOf(state, start);
       pendingQueries.answerBy(
-          pending, archive -> only(busiest(finals.from(archive), query.limit())));
+          pending, archive -> only(busiest(requireNonNull(finals.from(archive)), query.limit())));
     }
   }
 

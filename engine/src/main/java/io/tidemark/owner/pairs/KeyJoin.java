@@ -17,6 +17,8 @@ import java.util.List;
 /** Gathers one key's authorizations and the signals around them, in a job. */
 public final class KeyJoin {
   /**
+   * One key's pairs.
+   *
    * @param lastLatest the highest {@code latest} of the authorizations; {@code BEGINNING} if none
    */
   public record Joined(PairList pairs, long lastLatest) {}

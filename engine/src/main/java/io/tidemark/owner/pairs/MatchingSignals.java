@@ -1,5 +1,7 @@
 package io.tidemark.owner.pairs;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.join.PairList;
@@ -11,6 +13,7 @@ import io.tidemark.result.Grade;
 import io.tidemark.time.Stamp;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The signals that pair with one authorization, at some grade or better. */
 final class MatchingSignals implements TopEvents.Choice {
@@ -19,7 +22,7 @@ final class MatchingSignals implements TopEvents.Choice {
   private final long withinMicros;
 
   /** Null if any device will do. */
-  private final byte[] device;
+  private final byte @Nullable [] device;
 
   MatchingSignals(Event authorization, Grade wanted, Settings settings) {
     this.place = TopEvents.placeOf(authorization);
@@ -48,10 +51,10 @@ final class MatchingSignals implements TopEvents.Choice {
   }
 
   PairList.Entry pairWith(Event signal) {
-    Stamp stamp = signal.stamp();
+    Stamp stamp = signal.savedStamp();
     return new PairList.Entry(
         place,
         TopEvents.placeOf(signal),
-        PairRule.grade(place, stamp.earliest(), stamp.latest(), withinMicros));
+        requireNonNull(PairRule.grade(place, stamp.earliest(), stamp.latest(), withinMicros)));
   }
 }

@@ -13,6 +13,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists a page of one key's pairs in one window, in a job.
@@ -55,13 +56,14 @@ public final class PairPager {
   }
 
   /** The stamp of an authorization, of any grade, that ends at this time or later; or null. */
-  public Stamp anyReaching(long timeMicros) throws DamagedException {
+  public @Nullable Stamp anyReaching(long timeMicros) throws DamagedException {
     List<Event> found = authorizations.from(PairListPosition.FIRST, 1, all.reaching(timeMicros));
     return found.isEmpty() ? null : found.get(0).stamp();
   }
 
   /** Up to {@code limit} pairs that follow {@code after}, or null's: the first. */
-  public List<PairList.Entry> list(PairList.Entry after, int limit) throws DamagedException {
+  public List<PairList.Entry> list(PairList.@Nullable Entry after, int limit)
+      throws DamagedException {
     List<PairList.Entry> page = new ArrayList<>();
     if (settings.matchDevice() && query.authorization() == null) {
       // Devices make pairs sparse on the hottest key.
@@ -77,7 +79,11 @@ public final class PairPager {
       PairListPosition place = TopEvents.placeOf(next.get(0));
       boolean begun = after != null && place.equals(after.authorization());
       int found =
-          step(next.get(0), begun ? after.signal().next() : PairListPosition.FIRST, limit, page);
+          step(
+              next.get(0),
+              after != null && begun ? after.signal().next() : PairListPosition.FIRST,
+              limit,
+              page);
       if (!begun && found * MAX_STEPS < limit && query.authorization() == null) {
         join(new PairList.Entry(place, PairListPosition.LAST, query.grade()), limit, page);
         break;
@@ -98,7 +104,7 @@ public final class PairPager {
     return found.size();
   }
 
-  private void join(PairList.Entry after, int limit, List<PairList.Entry> page)
+  private void join(PairList.@Nullable Entry after, int limit, List<PairList.Entry> page)
       throws DamagedException {
     long from = after == null ? Micros.BEGINNING : after.authorization().earliest();
     long to = Math.max(from, query.window()) + settings.windowMicros() / FIRST_TRY_DIVISOR;
@@ -107,7 +113,11 @@ public final class PairPager {
   }
 
   private void joinPart(
-      long fromMicros, long toMicros, PairList.Entry after, int limit, List<PairList.Entry> page)
+      long fromMicros,
+      long toMicros,
+      PairList.@Nullable Entry after,
+      int limit,
+      List<PairList.Entry> page)
       throws DamagedException {
     if (page.size() < limit) {
       PairList pairs =

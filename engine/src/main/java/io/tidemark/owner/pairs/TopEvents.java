@@ -68,7 +68,8 @@ public final class TopEvents {
   }
 
   static PairListPosition placeOf(Event event) {
-    return new PairListPosition(event.stamp().earliest(), event.stamp().latest(), event.id());
+    return new PairListPosition(
+        event.savedStamp().earliest(), event.savedStamp().latest(), event.id());
   }
 
   /** The best so far. */
@@ -92,20 +93,21 @@ public final class TopEvents {
           events.pollLast();
         }
         if (events.size() == count) {
-          cutoffMicros = events.last().stamp().earliest();
+          cutoffMicros = events.last().savedStamp().earliest();
         }
       }
     }
 
     @Override
     public int compare(Event one, Event other) {
-      int order = compare(one, other.stamp().earliest(), other.stamp().latest(), other.id());
+      int order =
+          compare(one, other.savedStamp().earliest(), other.savedStamp().latest(), other.id());
       return order != 0 ? order : one.kind().compareTo(other.kind());
     }
 
     private static int compare(Event event, long earliest, long latest, String id) {
-      int order = Long.compare(event.stamp().earliest(), earliest);
-      order = order != 0 ? order : Long.compare(event.stamp().latest(), latest);
+      int order = Long.compare(event.savedStamp().earliest(), earliest);
+      order = order != 0 ? order : Long.compare(event.savedStamp().latest(), latest);
       return order != 0 ? order : event.id().compareTo(id);
     }
   }

@@ -6,6 +6,7 @@ import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.time.Micros;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The events that are filed in a window.
@@ -16,7 +17,12 @@ import java.nio.charset.StandardCharsets;
  * @param reachingMicros stamps that end before this are left out
  */
 public record WindowEventFilter(
-    long startMicros, long endMicros, Kind kind, byte[] id, long widestMicros, long reachingMicros)
+    long startMicros,
+    long endMicros,
+    @Nullable Kind kind,
+    byte @Nullable [] id,
+    long widestMicros,
+    long reachingMicros)
     implements TopEvents.Choice {
   public static WindowEventFilter in(long window, Settings settings) {
     return new WindowEventFilter(
@@ -24,7 +30,7 @@ public record WindowEventFilter(
   }
 
   /** Its authorizations: all, or those with one id. */
-  WindowEventFilter authorizations(String onlyId) {
+  WindowEventFilter authorizations(@Nullable String onlyId) {
     byte[] bytes = onlyId == null ? null : onlyId.getBytes(StandardCharsets.UTF_8);
     return new WindowEventFilter(
         startMicros, endMicros, Kind.AUTHORIZATION, bytes, widestMicros, reachingMicros);

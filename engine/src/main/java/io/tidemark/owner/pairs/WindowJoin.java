@@ -19,13 +19,15 @@ public final class WindowJoin {
   private int[] chosen = new int[0];
   private Join join;
   private JoinGroups devices;
-  private WindowTotals totals;
+
   private long reachFromMicros;
   private long reachToMicros;
 
   public WindowJoin(Settings settings, TableHash hash) {
     this.hash = hash;
     this.settings = settings;
+    join = new Join(settings.withinMicros());
+    devices = new JoinGroups(settings, hash);
   }
 
   /** {@code totals} must not change meanwhile. The result is valid until the next call. */
@@ -35,38 +37,38 @@ public final class WindowJoin {
     List<PageView> views = scope.pages(archive);
     for (PageView view : views) {
       if (view.overlaps(totals.startMicros(), totals.startMicros() + settings.windowMicros() - 1)) {
-        addAuthorizations(view, archive.load(view));
+        addAuthorizations(totals, view, archive.load(view));
       }
     }
     for (PageView view : views) {
       if (view.overlaps(reachFromMicros, reachToMicros)) {
-        addSignals(view, archive.load(view));
+        addSignals(totals, view, archive.load(view));
       }
     }
     join.count(devices.groups(totals.keys().size()));
-    this.totals = null;
+
     return join::write;
   }
 
   private void reset(WindowTotals totals) {
-    if (join == null || join.isOversized()) {
+    if (join.isOversized()) {
       join = new Join(settings.withinMicros());
       devices = new JoinGroups(settings, hash);
     }
     join.reset(totals.keys().size());
     devices.clear();
-    this.totals = totals;
+
     reachFromMicros = Micros.NEVER;
     reachToMicros = Micros.BEGINNING;
   }
 
-  private void addAuthorizations(PageView view, EventPage page) {
+  private void addAuthorizations(WindowTotals totals, PageView view, EventPage page) {
     long start = totals.startMicros();
     long end = start + settings.windowMicros();
     for (int n = 0, count = choose(view, page, 0); n < count; n++) {
       int i = chosen[n];
       long midpoint = page.midpointMicros(i);
-      int row = midpoint >= start && midpoint < end ? row(view, page, i) : -1;
+      int row = midpoint >= start && midpoint < end ? row(totals, view, page, i) : -1;
       if (row >= 0) {
         join.addAuthorization(
             row,
@@ -80,12 +82,12 @@ public final class WindowJoin {
     }
   }
 
-  private void addSignals(PageView view, EventPage page) {
+  private void addSignals(WindowTotals totals, PageView view, EventPage page) {
     for (int n = 0, count = choose(view, page, 1); n < count; n++) {
       int i = chosen[n];
       int row =
           page.latest[i] >= reachFromMicros && page.earliest[i] <= reachToMicros
-              ? row(view, page, i)
+              ? row(totals, view, page, i)
               : -1;
       if (row >= 0) {
         join.addSignal(
@@ -113,7 +115,7 @@ public final class WindowJoin {
     return count;
   }
 
-  private int row(PageView view, EventPage page, int i) {
+  private int row(WindowTotals totals, PageView view, EventPage page, int i) {
     return view.page() != null && view.window() == totals.startMicros()
         ? page.rows[i]
         : totals.keys().find(page.keyHashes[i], page.bytes(), page.keyOffset(i), page.keyLength(i));

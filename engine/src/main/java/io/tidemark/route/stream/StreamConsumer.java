@@ -231,8 +231,8 @@ public final class StreamConsumer {
       return;
     }
     if (primary.isEmpty()
-        || nowMicros - rankedAtMicros > Timing.REFRESH_MICROS
-            && !isCatchingUp(primary.get().receiver())) {
+        || (nowMicros - rankedAtMicros > Timing.REFRESH_MICROS
+            && !isCatchingUp(primary.get().receiver()))) {
       rankServers(nowMicros);
     }
     long overdueAt = Micros.BEGINNING;
@@ -364,9 +364,9 @@ public final class StreamConsumer {
         kind == StreamRequest.Source.ROW
             && receiver.server() == host.self()
             && streams.regions().isCutOff();
-    return receiver.isLate(nowMicros) && !reconnecting
-        || receiver.mark().current()
-            && !receiver.mark().frontier().hasReached(listener.expectedMicros());
+    return (receiver.isLate(nowMicros) && !reconnecting)
+        || (receiver.mark().current()
+            && !receiver.mark().frontier().hasReached(listener.expectedMicros()));
   }
 
   void reopen(StreamReceiver broken) {

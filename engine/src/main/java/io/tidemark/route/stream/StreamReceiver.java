@@ -100,8 +100,8 @@ final class StreamReceiver {
       return;
     }
     if (number > expected
-        || number > 0 && itsOpening != opening
-        || number == 0 && !consumer.listener.starts(newer)) {
+        || (number > 0 && itsOpening != opening)
+        || (number == 0 && !consumer.listener.starts(newer))) {
       consumer.reopen(this);
       return;
     }
@@ -153,9 +153,9 @@ final class StreamReceiver {
                 : Timing.REFRESH_MICROS)
         || next.bytes() - credit.bytes() >= consumer.windowBytes / 2
         || isShortOfMessages()
-        || next.limitMicros() > credit.limitMicros()
+        || (next.limitMicros() > credit.limitMicros()
             && mark.frontier().micros()
-                > credit.limitMicros() - host.layout().settings().paced(NEAR_LIMIT_MICROS)
+                > credit.limitMicros() - host.layout().settings().paced(NEAR_LIMIT_MICROS))
         || next.overloaded() != credit.overloaded()) {
       credit = next;
       creditedAtMicros = now;

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Worker} that borrows a thread only while it has jobs. */
 public final class PoolWorker implements Worker {
@@ -47,7 +48,7 @@ public final class PoolWorker implements Worker {
     }
   }
 
-  private static <T> T runUntilDone(Job<T> job) throws IOException {
+  private static <T> @Nullable T runUntilDone(Job<T> job) throws IOException {
     while (true) {
       try {
         return job.run();

@@ -1,5 +1,7 @@
 package io.tidemark.simulator.check;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
@@ -130,7 +132,7 @@ public final class SimulatedCluster {
 
   /** Has one node remove all the finals that a {@code keep} of its own could let go. */
   public void removeOldFinals(int node) {
-    Node process = nodes.get(node);
+    Node process = process(node);
     call(
         node,
         service -> {
@@ -234,7 +236,7 @@ public final class SimulatedCluster {
    * Has the machine's process hand its work over and end. Returns what ends that process at once.
    */
   public Runnable shutDown(SimulatedMachine machine) {
-    Node process = nodes.get(machine.node());
+    Node process = process(machine.node());
     Runnable kill =
         () -> {
           if (machine.isUp() && nodes.get(machine.node()) == process) {
@@ -248,9 +250,13 @@ public final class SimulatedCluster {
     return kill;
   }
 
+  private Node process(int node) {
+    return requireNonNull(nodes.get(node), "The node has never been started.");
+  }
+
   /** Of the node's latest process. */
   public NodeStatus status(int node) {
-    return nodes.get(node).status();
+    return process(node).status();
   }
 
   /** Whether every member runs, and says that it is whole. */
@@ -278,7 +284,7 @@ public final class SimulatedCluster {
 
   /** Why the node is not ready; nothing if it is. */
   public List<String> notReady(int node) {
-    return world.machine(node).isUp() ? nodes.get(node).status().notReady() : List.of("it is down");
+    return world.machine(node).isUp() ? process(node).status().notReady() : List.of("it is down");
   }
 
   /** The running nodes that compute a partition, be they its owners or not. */
@@ -288,7 +294,7 @@ public final class SimulatedCluster {
             node ->
                 world.machine(node).isUp()
                     && nodes.containsKey(node)
-                    && nodes.get(node).owner().partitions().contains(partition))
+                    && process(node).owner().partitions().contains(partition))
         .toArray();
   }
 
@@ -298,13 +304,13 @@ public final class SimulatedCluster {
     if (!machine.isUp()) {
       return List.of("it is down");
     }
-    List<String> faults = new ArrayList<>(nodes.get(node).owner().missingHistory());
+    List<String> faults = new ArrayList<>(process(node).owner().missingHistory());
     for (int partition = 0; partition < world.layout().partitions(); partition++) {
       int[] owners = world.layout().owners(partition);
       String folder = SeriesId.archive(partition).folder() + "/";
       boolean isLeftOver = IntStream.of(owners).noneMatch(owner -> owner == node);
       if (isLeftOver
-          && (nodes.get(node).owner().partitions().contains(partition)
+          && (process(node).owner().partitions().contains(partition)
               || machine.disk().paths().stream()
                   .anyMatch(path -> path.startsWith(folder) && holdsHistory(path)))) {
         faults.add("It still has partition " + partition + ".");
@@ -324,10 +330,10 @@ public final class SimulatedCluster {
     if (!machine.isUp()) {
       return List.of("it is down");
     }
-    List<String> faults = new ArrayList<>(nodes.get(node).lanes().missingHistory());
+    List<String> faults = new ArrayList<>(process(node).lanes().missingHistory());
     for (String path : machine.disk().paths()) {
       if (path.endsWith(".entries")
-          && IntStream.of(world.layout().holders(Integer.parseInt(path.split("/")[1])))
+          && IntStream.of(world.layout().holders(Integer.parseInt(path.split("/", -1)[1])))
               .noneMatch(holder -> holder == node)) {
         faults.add("It still has " + path + ".");
       }
@@ -338,7 +344,7 @@ public final class SimulatedCluster {
   /** Calls back once the node's present process has caught up and shown all its log copies. */
   public void whenWhole(int node, Runnable whole) {
     Host host = world.machine(node).host();
-    FencedLanes lanes = nodes.get(node).lanes();
+    FencedLanes lanes = process(node).lanes();
     host.loop()
         .schedule(
             LOOK_AGAIN_MICROS,
@@ -366,7 +372,8 @@ public final class SimulatedCluster {
                         IntStream.of(replication.holders(lane)),
                         IntStream.of(world.layout().holders(lane)))
                     .anyMatch(holder -> holder == node))
-        .allMatch(lane -> lanes.get(lane) != null && lanes.get(lane).caughtUp());
+        .mapToObj(lanes::get)
+        .allMatch(copy -> copy != null && copy.caughtUp());
   }
 
   /** To be called when clocks have begun to lie. */
@@ -484,7 +491,7 @@ public final class SimulatedCluster {
   /** Flipped bytes excuse no other refusal, such as one for another format or other settings. */
   private static boolean saysThatNothingIsReadable(Throwable cause) {
     return cause instanceof UnusableFolderException
-        && cause.getMessage().startsWith("Neither lanes/cluster nor any record");
+        && String.valueOf(cause.getMessage()).startsWith("Neither lanes/cluster nor any record");
   }
 
   /** A few flipped bytes can hit every record only of logs that have hardly begun. */

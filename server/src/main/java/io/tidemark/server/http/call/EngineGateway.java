@@ -97,7 +97,7 @@ public final class EngineGateway {
   }
 
   /** Only on the loop. See {@link NodeService#whyBehind}. */
-  public String whyBehind(long window, long waitedMicros) {
+  public @Nullable String whyBehind(long window, long waitedMicros) {
     return node.service().whyBehind(window, waitedMicros);
   }
 

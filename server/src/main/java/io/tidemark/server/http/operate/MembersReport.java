@@ -34,7 +34,7 @@ final class MembersReport {
     return state.name().toLowerCase(Locale.ROOT);
   }
 
-  static ObjectNode toJson(Stamp clock, Stamp narrowed) {
+  static ObjectNode toJson(@Nullable Stamp clock, @Nullable Stamp narrowed) {
     ObjectNode json =
         Json.object()
             .put("earliest", clock == null ? null : (Long) clock.earliest())
