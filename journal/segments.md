@@ -22,12 +22,12 @@ One simulated owner with four partitions and one key, before and after. These ar
 
 | load | bytes written | most in 100 ms | writes | syncs |
 |---|---|---|---|---|
-| 200,000 events/s for 10 s | 24.73 MB, 24.81 | 526 KB, 322 | 141, 110 | 48, 61 |
-| 2,500 events/s for 180 s | 6.82 MB, 6.92 | 41 KB, 50 | 1,172, 524 | 173, 194 |
-| 100 events/s for 300 s | 0.52 MB, 0.69 | 2 KB, 11 | 1,937, 866 | 281, 314 |
+| 200,000 events/s for 10 s | 24.73 MB, 24.81 | 526 KB, 322 | 141, 117 | 48, 59 |
+| 2,500 events/s for 180 s | 6.82 MB, 6.92 | 41 KB, 50 | 1,172, 682 | 173, 186 |
+| 100 events/s for 300 s | 0.52 MB, 0.69 | 2 KB, 11 | 1,937, 1,130 | 281, 302 |
 | None for 600 s, all written in place | 0.05 MB, 0.25 | 1 KB, 4 | 976, 488 | 488, 488 |
-| 2,500 events/s, as a new owner | 5.74 MB, 5.78 | 41 KB, 50 | 896, 330 | 135, 116 |
-| 10,000 events/s, with 1 MB of memory and a frontier 5 s behind | 4.90 MB, **9.46** | 82 KB, 181 | 432, 275 | 52, 58 |
+| 2,500 events/s, as a new owner | 5.74 MB, 5.78 | 41 KB, 50 | 896, 407 | 135, 112 |
+| 10,000 events/s, with 1 MB of memory and a frontier 5 s behind | 4.90 MB, **9.46** | 82 KB, 181 | 432, 309 | 52, 54 |
 
 So the price is in the last row: a page that memory forces out early is written twice. We did not time receipts on real disks again.
 
@@ -51,14 +51,15 @@ author, which must be its own node. Ignoring all marks would be right too, but a
 
 ## What changed for users
 
-- The audit no longer calls a torn tail damage if it was never synced. It can't tell that from windows that are still to be stored. A segment's first
-  window is synced at once, so that a deleted segment is always missed.
 - How far `keep` has come was in every seal. Now only whole segments are removed durably, so a restarted node may serve up to a segment
   of expired windows, and two horizons more if `keep` is shorter than that, until it has checked its clock.
 - A node whose disk gives read errors while it opens its archives does not start, as was already so for its journal.
 
 ## Found on the way
 
+- We first let the audit pass a torn tail that had never been synced, and synced each segment's first window so that a deleted one would be missed.
+  That was the blind spot of [audit.md](audit.md) again: after a clean stop, the last 10 s could be changed unseen. `AuditTest` passed only when all of its
+  events fell into one window. So the end is noted after each window, as before, but in the file that every series has for its syncs.
 - `History` went by the setting `partitions`, which the layout may round up. The last partition was then never copied, and its owner still said that
   it was whole. 5 of the first 300 seeds found that.
 - The simulator's fault `WrongDigests` knows a message by its number. When four messages before it were deleted, it silently did nothing, and all seeds

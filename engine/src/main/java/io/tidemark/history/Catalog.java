@@ -165,6 +165,19 @@ public final class Catalog implements Appender {
     active.sync(coverage.end());
   }
 
+  /**
+   * Notes how far the series reaches, synced or not. An audit can then tell a file that was cut
+   * short from one that lags, though its user syncs seldom.
+   */
+  public synchronized void noteEnd() throws IOException {
+    SyncMark.noteEnd(disk, id, coverage.end().position());
+  }
+
+  /** What {@link #noteEnd} last noted. Beside a running node, ask before opening the catalog. */
+  public static long notedEnd(Disk disk, SeriesId id) throws IOException {
+    return SyncMark.notedEnd(disk, id);
+  }
+
   /** Closes the open file for good, durably. The next append begins another. */
   public synchronized void closeFile() throws IOException {
     Optional<Span> span = openSpan();
@@ -334,6 +347,7 @@ public final class Catalog implements Appender {
     Boundary until = coverage.end();
     if (files.isEmpty()) {
       active.drop();
+      noteEnd();
     } else {
       until = edgeAt(files.get(files.size() - 1).range().until(), until);
     }

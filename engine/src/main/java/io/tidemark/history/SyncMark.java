@@ -1,10 +1,13 @@
 package io.tidemark.history;
 
 import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.Optional;
@@ -67,6 +70,30 @@ record SyncMark(long sequence, Span written, long emptyUntil, long bytes) {
       }
       file.write((sequence & 1) * SLOT_BYTES, slot.array(), 0, SLOT_BYTES);
       file.sync();
+    }
+  }
+
+  /** Notes a position after the two slots, without a sync. A note that is lost only says less. */
+  static void noteEnd(Disk disk, SeriesId series, long position) throws IOException {
+    WireWriter note = Checksums.prefixed(new WireWriter().int64(position).toBytes());
+    try (Disk.File file = disk.open(path(series))) {
+      file.write(2 * SLOT_BYTES, note.array(), 0, note.size());
+    } catch (DiskUnavailableException full) {
+      // Nothing but an audit reads it.
+    }
+  }
+
+  static long notedEnd(Disk disk, SeriesId series) throws IOException {
+    Optional<Disk.File> found = disk.openExisting(path(series));
+    if (found.isEmpty()) {
+      return Micros.BEGINNING;
+    }
+    try (Disk.File file = found.get()) {
+      byte[] note = new byte[Integer.BYTES + Long.BYTES];
+      file.read(2 * SLOT_BYTES, note, 0, note.length);
+      return Boundary.inRange(Checksums.verified(note).int64());
+    } catch (EOFException | MalformedException none) {
+      return Micros.BEGINNING;
     }
   }
 

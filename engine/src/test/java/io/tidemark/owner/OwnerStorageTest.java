@@ -203,14 +203,15 @@ class OwnerStorageTest {
   }
 
   @Test
-  void aTornTailIsNotReadAndAStartRedoesIt() throws IOException {
+  void aTornTailIsReportedAsUnsyncedAndAStartRedoesIt() throws IOException {
     OwnerFixture fixture = new OwnerFixture(steady(5, 4));
     fixture.settle(ms(5000));
     fixture.machine.kill();
     tearOffLastByte(fixture);
 
     try (ArchiveReader reader = reader(fixture)) {
-      assertThat(reader.untilMicros()).isEqualTo(ms(4000));
+      assertThat(reader.damage()).extracting(DamagedException::window).containsExactly(ms(4000));
+      assertThat(reader.damage().get(0)).hasMessageContaining("not been synced");
       assertThat(reader.finals(ms(4000))).isEmpty();
       assertThat(reader.finals(reader.nextWindow(reader.fromMicros())).orElseThrow().toList())
           .extracting(Result::totals)

@@ -28,6 +28,7 @@ public final class ArchiveReader implements Closeable {
   private final Disk disk;
   private final Settings settings;
   private final SeriesId id;
+  private final long notedEndMicros;
   private final long untilMicros;
   private Archive archive;
   private Coverage coverage;
@@ -36,6 +37,7 @@ public final class ArchiveReader implements Closeable {
     this.disk = disk;
     this.settings = settings;
     this.id = SeriesId.archive(partition);
+    this.notedEndMicros = Catalog.notedEnd(disk, id);
     open();
     this.untilMicros = coverage.end().position();
   }
@@ -112,6 +114,14 @@ public final class ArchiveReader implements Closeable {
         found.add(e);
         next = e.untilMicros();
       }
+    }
+    if (untilMicros < notedEndMicros) {
+      found.add(
+          new DamagedException(
+              untilMicros,
+              notedEndMicros,
+              "The windows of partition %d from %d on were written, but are gone. They had not been synced, so a power cut may have torn them."
+                  .formatted(id.number(), untilMicros)));
     }
     return found;
   }

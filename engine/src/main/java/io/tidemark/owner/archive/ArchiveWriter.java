@@ -99,7 +99,6 @@ public final class ArchiveWriter {
     Range exact = new Range(fromMicros, end).within(new Range(exactFromMicros, sink.untilMicros()));
     boolean isArchived = exact.contains(finals.window());
     boolean isEmpty = !isArchived || finals.bytes().length == 0 && pages.isEmpty();
-    boolean beginsSegment = sink.bytes() == 0;
     try {
       if (end >= exactFromMicros) {
         sink.skipTo(Math.min(Math.max(fromMicros, exactFromMicros), sink.untilMicros()));
@@ -120,9 +119,8 @@ public final class ArchiveWriter {
           sync();
         }
         syncedBeforeMicros = end;
-      } else if (beginsSegment) {
-        // Only what has been synced is missed if it goes, as it does when its file is deleted.
-        sync();
+      } else {
+        sink.noteEnd();
       }
       if (!exact.isEmpty() && endsSegment(exact)) {
         sink.closeSegment();

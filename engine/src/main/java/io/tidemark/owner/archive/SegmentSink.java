@@ -28,6 +28,9 @@ public interface SegmentSink {
 
   void sync() throws IOException;
 
+  /** As {@link Catalog#noteEnd}. */
+  default void noteEnd() throws IOException {}
+
   /** How much the segment that is being written has. */
   long bytes();
 
@@ -63,6 +66,11 @@ public interface SegmentSink {
     @Override
     public void sync() throws IOException {
       catalog.sync();
+    }
+
+    @Override
+    public void noteEnd() throws IOException {
+      catalog.noteEnd();
     }
 
     @Override

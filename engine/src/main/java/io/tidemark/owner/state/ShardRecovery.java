@@ -71,6 +71,7 @@ public final class ShardRecovery {
   /** A start must not wait for room on the disk. */
   private boolean sync() throws IOException {
     try {
+      context.catalog.noteEnd();
       context.catalog.sync();
       return true;
     } catch (DiskUnavailableException full) {
