@@ -126,6 +126,17 @@ public final class Catalog implements Appender {
     return open.isPresent() ? open : closed.outlineAt(position);
   }
 
+  /** What is lost with a position whose file is missing: all up to the next file or gap. */
+  Range upToNextFile(long position) throws IOException {
+    long next = Math.min(coverage.gaps().firstFrom(position), coverage.end().position());
+    for (ClosedFile file : tree.filesFrom(position)) {
+      next = Math.min(next, file.range().from());
+    }
+    long open = openSpan().map(span -> span.range().from()).orElse(Micros.NEVER);
+    return new Range(
+        position, Math.max(position + 1, open > position ? Math.min(next, open) : next));
+  }
+
   /** Notes damage that a reader has met, and returns what that reader throws. */
   MissingHistoryException damage(Range range, String what) {
     damaged.updateAndGet(known -> known.with(range));

@@ -163,7 +163,10 @@ public final class HistoryReader implements Closeable {
             Optional.of(new Opened(found.get(), file)).filter(one -> file.exists() || isUnwritten);
       }
     }
-    return current.orElseThrow(() -> catalog.damage(Range.at(position), "Its file is missing."));
+    if (current.isEmpty()) {
+      throw catalog.damage(catalog.upToNextFile(position), "Its file is missing.");
+    }
+    return current.get();
   }
 
   private boolean isOpenAt(long position) {

@@ -257,6 +257,21 @@ class OwnerStorageTest {
   }
 
   @Test
+  void aDeletedSegmentIsOnePieceOfDamage() throws IOException {
+    OwnerFixture fixture = new OwnerFixture(steady(70, 4));
+    fixture.settle(ms(70_000));
+    fixture.machine.kill();
+    fixture.machine.disk().lose(segment(fixture, ms(0)));
+
+    try (ArchiveReader reader = reader(fixture)) {
+      assertThatThrownBy(() -> reader.nextWindow(Micros.BEGINNING))
+          .isInstanceOfSatisfying(
+              DamagedException.class, e -> assertThat(e.untilMicros()).isEqualTo(ms(60_000)));
+      assertThat(reader.damage()).hasSize(1);
+    }
+  }
+
+  @Test
   void theIdsOfADamagedRecentWindowAreReadFromTheLanesAgain() throws IOException {
     List<Event> events = steady(100, 4);
     events.add(authorization("a240", 1, 105_000, 105_000));
