@@ -51,7 +51,7 @@ On a busy machine with 32 cores, so the times are rough.
 Half of a lane's cost is the hash, and saving the copies made no difference to it that we could measure. A thousand empty entries, whose frontiers jitter by a
 millisecond, take 7.0 bytes each as differences and 2.3 deflated. So blocks of tiny records are deflated, which also shows that a codec needs no other change.
 
-The tests cut the power at every write of a short life, refuse every call once, and damage every third byte of every file. We broke the package in 44 ways by hand. Four of those
+The tests cut the power at every write of a short life, refuse every call once, and damage every third byte of every file. We broke the package in 46 ways by hand. Four of those
 passed at first, which showed one test that could not fail and two that were missing. In a run with real threads, 253,000 reads beside a writer that
 closed 1,770 files and deleted old ones met no wrong or missing block.
 
@@ -64,4 +64,6 @@ closed 1,770 files and deleted old ones met no wrong or missing block.
   deletes only what the policy judged.
 - While shortening the reader we made it trust the name of the open file. An audit beside a running node then called that file missing once the node had closed it.
   Only the run with real threads showed it, and it now has a test.
+- A release compared positions alone. A lane that has begun again after losing its disks uses the same positions, so a former holder that came back would have
+  deleted the only copy of the lane's past. We found that by reading. Both nodes must now know of the same number of forced changes.
 - A chore that failed for lack of room also skipped the tidying that would have freed some.

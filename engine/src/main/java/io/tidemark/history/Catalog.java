@@ -88,7 +88,7 @@ public final class Catalog implements Appender {
   }
 
   /** What the open file covers, if anything. */
-  public Optional<Span> openSpan() {
+  private Optional<Span> openSpan() {
     return active.published().map(Published::span);
   }
 
@@ -343,6 +343,7 @@ public final class Catalog implements Appender {
   /** Makes a gap of what was removed, as far as its files are gone. */
   synchronized void restoreRemoved() throws IOException {
     change(coverage.restoredFrom(id.kind().origin()));
+    openSpan().ifPresent(open -> change(coverage.with(open)));
     findFiles();
   }
 

@@ -46,7 +46,7 @@ public final class Hash {
   }
 
   /** Whether both are known, and they differ. */
-  public boolean contradicts(Hash other) {
+  boolean contradicts(Hash other) {
     return isKnown() && other.isKnown() && !equals(other);
   }
 

@@ -246,10 +246,11 @@ final class SeriesPolicy {
 
   /**
    * The other node's layout must be this node's. Otherwise two nodes might each take the other for
-   * a proper one, and both delete.
+   * a proper one, and both delete. Under another epoch it has other records at the same positions.
    */
   private boolean covers(Inventory other, Ranges own) {
     return other.layoutVersion() == context.host().layout().version()
+        && other.epoch() == rules.epoch(number)
         && own.without(other.present()).end() <= other.removedBefore();
   }
 

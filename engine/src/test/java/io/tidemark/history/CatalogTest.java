@@ -364,6 +364,15 @@ class CatalogTest {
   }
 
   @Test
+  void whatWasRemovedComesBackAsFarAsItsFilesAreLeft() throws IOException {
+    appendEntries(lane, 35);
+    lane.removeBefore(boundary(25));
+    lane.tidy();
+    lane.restoreRemoved();
+    assertThat(lane.coverage().gapSpans()).containsExactly(new Span(boundary(0), boundary(20)));
+  }
+
+  @Test
   void aSeekFindsTheLastBoundaryBeforeATime() throws IOException {
     appendEntries(lane, 47);
     lane.skipTo(boundary(60));

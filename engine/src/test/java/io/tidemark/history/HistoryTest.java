@@ -179,6 +179,16 @@ class HistoryTest {
   }
 
   @Test
+  void aFormerNodeKeepsEntriesWhoseNumbersTheLaneHasUsedAgain() throws IOException {
+    for (int number : new int[] {0, 1, 2, 7}) {
+      appendEntries(cluster.node(number).lane(), 45);
+      cluster.node(number).epoch = number == 7 ? 0 : 1;
+    }
+    cluster.runSeconds(10);
+    assertThat(cluster.node(7).lane().coverage().present()).isEqualTo(Ranges.of(0, 45));
+  }
+
+  @Test
   void aStandInCopiesWhatIsRecentOrAwaitedAtOnceAndTheRestAfterTheDelay() throws IOException {
     TestNode standIn = standInForNode2();
     cluster.recentFromMicros = 350 * SECOND;
