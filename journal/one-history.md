@@ -55,9 +55,12 @@ The tests cut the power at every write of a short life, refuse every call once, 
 passed at first, which showed one test that could not fail and two that were missing. In a run with real threads, 253,000 reads beside a writer that
 closed 1,770 files and deleted old ones met no wrong or missing block.
 
+On six real processes at 60,000 events a second, we emptied one node's disk after 45 s. The audit then matched all 3,988,668 stored finals. In the lane that we looked at, the three holders had closed
+the same chunk under the same name. Its bytes differed, since each holder had batched its entries into other blocks.
+
 ## Wrong guesses
 
-- We expected about 1,900 lines, and the package has about 4,450. The copier, its policy and its messages are a third of that. The rest is what makes a file safe
+- We expected about 1,900 lines, and the package has about 4,460. The copier, its policy and its messages are a third of that. The rest is what makes a file safe
   against crashes, full disks, damage and concurrent readers, which the plan's estimate had left out. The code that it replaced, with what is left of the lanes' store and the archives,
   went from 9,250 lines to about as many. We gained one mechanism, and not a smaller engine.
 - The first release deleted a series up to its end at the time of the job. But a former holder can still append, when its last entries turn out to be committed, so the job now

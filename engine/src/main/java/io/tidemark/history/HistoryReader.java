@@ -46,15 +46,6 @@ public final class HistoryReader implements Closeable {
     return read(position, attachments.get(index), block -> block.content().array());
   }
 
-  /** For a position that this node has, or at which the series or a gap begins or ends. */
-  public Boundary boundaryAt(long position) throws IOException {
-    Optional<Boundary> edge = catalog.coverage().edgeAt(position);
-    if (edge.isPresent()) {
-      return edge.get();
-    }
-    return boundaryAt(position, position);
-  }
-
   /** The boundary at a position, from the file that covers it or the position just before it. */
   Boundary boundaryAt(long position, long covered) throws IOException {
     Optional<Boundary> edge = open(covered).outline().index().edgeAt(position);

@@ -124,10 +124,6 @@ public record Ranges(List<Range> list) {
     return without(of(dropped));
   }
 
-  public Ranges without(long from, long until) {
-    return without(of(from, until));
-  }
-
   /** Its positions that also lie within the bounds. */
   public Ranges within(Range bounds) {
     return isEmpty() ? this : new Ranges(list.stream().map(one -> one.within(bounds)).toList());

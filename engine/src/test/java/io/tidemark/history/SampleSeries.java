@@ -60,7 +60,8 @@ final class SampleSeries {
           HistoryRecord found = block.records().get((int) (position - block.span().range().from()));
           assertThat(found.body()).isEqualTo(entry(position).body());
         }
-        assertThat(reader.boundaryAt(range.until())).isEqualTo(boundary(range.until()));
+        assertThat(reader.boundaryAt(range.until(), range.until() - 1))
+            .isEqualTo(boundary(range.until()));
       }
     }
   }
