@@ -210,3 +210,4 @@
 | A relay's wait for other holders was stretched by `pace` twice, so it took 9 s and not 3 s at a pace of 3 | listing [the engine's times](base-times.md) | it is stretched only by the feeds' loop |
 | The last partition of a cluster was never copied, yet its owner said that it was whole, if the layout had more partitions than the setting | the simulation: `RECOVERY` in 5 of 300 seeds, before [the change](segments.md) was merged | history goes by the layout |
 | The audit never ended if an archive's first segment had been emptied: it stepped through the damage one window at a time, from the beginning of time | `AuditTest`, after archives became [segments](segments.md) | a missing block's damage reaches to the next block |
+| The one scrubber read every archive again every 10 s, in steps that the simulator did not scale, which doubled a calm cluster's reads | `FailureCostTest` | archives are scrubbed every 10 minutes, as before, and the step is a `SizeLimit` |

@@ -69,4 +69,7 @@ the same chunk under the same name. Its bytes differed, since each holder had ba
   Only the run with real threads showed it, and it now has a test.
 - A release compared positions alone. A lane that has begun again after losing its disks uses the same positions, so a former holder that came back would have
   deleted the only copy of the lane's past. We found that by reading. Both nodes must now know of the same number of forced changes.
+- One scrubber seemed to need one schedule, so it first read the archives every 10 s, as it does the lanes, and in steps that the simulator did not scale. That doubled what a calm
+  cluster read from its disks, and `FailureCostTest` failed. Archives are again read every 10 minutes, and a lost node costs 49 MB at 6 nodes and 56 MB at 18.
+- When a file was missing, the shortened reader reported only one position of it, and an audit of a deleted first segment never ended. `MovedHistoryTest` found that.
 - A chore that failed for lack of room also skipped the tidying that would have freed some.

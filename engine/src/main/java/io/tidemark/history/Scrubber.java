@@ -3,6 +3,7 @@ package io.tidemark.history;
 import io.tidemark.history.FileIndex.Entry;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Micros;
@@ -15,13 +16,12 @@ import java.util.Optional;
 /**
  * Reads all of a node's history again and again, so that damage is found while other copies are
  * still sound. The series take turns, each from new to old. The first pass after a start is brisk,
- * and later ones are slow. It belongs to the node's loop.
+ * and later ones are slow. Archives can be computed again, so they are left out of most passes. It
+ * belongs to the node's loop.
  */
 final class Scrubber {
-  private static final int STEP_BYTES = 1 << 20;
-
-  /** What a block counts for at least, since small ones cost more than their bytes. */
-  private static final int MIN_BLOCK_BYTES = 4 << 10;
+  /** Small blocks cost more than their bytes, so a step ends after this many too. */
+  private static final int MAX_STEP_BLOCKS = 256;
 
   private static final long BRISK_PAUSE_MICROS = Timing.BATCH_MICROS / 2;
   private static final long SLOW_PAUSE_MICROS = Timing.RETRY_MICROS;
@@ -35,6 +35,7 @@ final class Scrubber {
   private final Collection<Catalog> catalogs;
   private final Deque<Cursor> cursors = new ArrayDeque<>();
   private long pauseMicros = BRISK_PAUSE_MICROS;
+  private long archivesDueAtMicros = Micros.BEGINNING;
 
   /** The collection is a view, and gains catalogs as they come. */
   Scrubber(Host host, Worker reader, Collection<Catalog> catalogs) {
@@ -44,7 +45,13 @@ final class Scrubber {
   }
 
   void beginPass() {
-    catalogs.forEach(catalog -> cursors.add(new Cursor(catalog, Micros.NEVER)));
+    boolean withArchives = host.loop().nowMicros() >= archivesDueAtMicros;
+    if (withArchives) {
+      archivesDueAtMicros = host.loop().nowMicros() + Timing.BACKGROUND_MICROS;
+    }
+    catalogs.stream()
+        .filter(catalog -> withArchives || catalog.id().kind() == SeriesKind.LANE)
+        .forEach(catalog -> cursors.add(new Cursor(catalog, Micros.NEVER)));
     step();
   }
 
@@ -66,10 +73,11 @@ final class Scrubber {
   }
 
   /** Checks some blocks before a position, and returns how far back it got. It runs as a job. */
-  private static long check(Catalog catalog, long until) throws IOException {
+  private long check(Catalog catalog, long until) throws IOException {
     long reached = until;
     try (HistoryReader reader = catalog.reader()) {
-      for (long bytes = 0; bytes < STEP_BYTES; ) {
+      long bytesLeft = host.tuning().get(SizeLimit.SCRUB_STEP_BYTES);
+      for (int blocks = 0; blocks < MAX_STEP_BLOCKS && bytesLeft > 0; blocks++) {
         Optional<Range> unread = newestUnread(catalog, reached);
         if (unread.isEmpty()) {
           break;
@@ -77,7 +85,7 @@ final class Scrubber {
         long position = unread.get().until() - 1;
         Entry entry = reader.entry(position);
         reached = entry.span().start().position();
-        bytes += Math.max(MIN_BLOCK_BYTES, entry.bytes());
+        bytesLeft -= entry.bytes();
         boolean endsFile = position == reader.fileRange(position).until() - 1;
         if (!reader.isSound(position)
             || (endsFile && !reader.damagedIndexes(Range.at(position)).isEmpty())) {
