@@ -131,7 +131,7 @@ def audit(v):
     with open(cluster.folder / "records.ndjson") as records:
         reference = subprocess.run([sys.executable, ROOT / "reference/results.py"], stdin=records, capture_output=True, text=True)
     yield same("the exports", (cluster.folder / "results.ndjson").read_text(), reference.stdout)
-    for pattern in ("lanes/*.log", "history/archive-*/**/*"):
+    for pattern in ("lanes/*.log", "history/archive-*/**/*.[ho]*"):
         file = max(cluster.data(v.node).glob(pattern), key=lambda file: file.stat().st_size)
         whole = file.read_bytes()
         flipped = [whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :] for at in (0, len(whole) // 3, len(whole) // 2)]

@@ -108,9 +108,17 @@ public final class HistoryReader implements Closeable {
     return damaged;
   }
 
-  /** As {@link HistoryFile#isSound}, for the entry that covers a position. */
-  boolean isSound(long position) throws IOException {
-    return open(position).file().isSound(entry(position));
+  /**
+   * Checks every byte that belongs to the block at a position, also those that a read does without:
+   * its headers, and after a file's last block, the index.
+   */
+  public void verify(long position) throws IOException {
+    Entry entry = entry(position);
+    boolean endsFile = entry.span().range().until() == fileRange(position).until();
+    if (!open(position).file().isSound(entry)
+        || (endsFile && !damagedIndexes(Range.at(position)).isEmpty())) {
+      throw catalog.damage(entry.span().range(), "A block, its header or the index is corrupt.");
+    }
   }
 
   /** The range of the file that covers a position. */

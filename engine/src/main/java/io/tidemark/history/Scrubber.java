@@ -86,11 +86,7 @@ final class Scrubber {
         Entry entry = reader.entry(position);
         reached = entry.span().start().position();
         bytesLeft -= entry.bytes();
-        boolean endsFile = position == reader.fileRange(position).until() - 1;
-        if (!reader.isSound(position)
-            || (endsFile && !reader.damagedIndexes(Range.at(position)).isEmpty())) {
-          catalog.damage(entry.span().range(), "The scrubber found it.");
-        }
+        reader.verify(position);
       }
     } catch (MissingHistoryException e) {
       // The reader has reported it. Once it is a gap, the pass goes on beyond it.

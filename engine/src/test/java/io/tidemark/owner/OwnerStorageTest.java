@@ -44,6 +44,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -269,6 +270,27 @@ class OwnerStorageTest {
               DamagedException.class, e -> assertThat(e.untilMicros()).isEqualTo(ms(60_000)));
       assertThat(reader.damage()).hasSize(1);
     }
+  }
+
+  @Test
+  void anyFlippedByteOfAClosedOrAnOpenSegmentIsDamage() throws IOException {
+    OwnerFixture fixture =
+        new OwnerFixture(
+            List.of(authorization("a", 5, 0, 0), authorization("b", 5, 71_000, 71_000)));
+    fixture.settle(ms(70_000));
+    fixture.settle(ms(72_000));
+    fixture.machine.kill();
+    for (String path : Set.of(segment(fixture, ms(0)), segment(fixture, ms(71_000)))) {
+      Disk.File file = fixture.machine.disk().open(path);
+      byte[] sound = new byte[(int) file.sizeBytes()];
+      file.read(0, sound, 0, sound.length);
+      for (int at = 0; at < sound.length; at++) {
+        fixture.machine.disk().corrupt(path, at);
+        assertThat(damage(fixture)).as("byte %d of %s", at, path).isNotEmpty();
+        file.write(0, sound, 0, sound.length);
+      }
+    }
+    assertThat(damage(fixture)).isEmpty();
   }
 
   @Test

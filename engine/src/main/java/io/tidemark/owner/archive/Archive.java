@@ -115,6 +115,16 @@ public final class Archive implements Closeable {
     return new EventCursor(view.page() != null ? view.page().bytes() : read(view));
   }
 
+  /** Checks every byte that is stored for the window at or after a time. */
+  StoredWindow verified(long timeMicros) throws DamagedException {
+    try {
+      files().reader().verify(timeMicros);
+    } catch (IOException e) {
+      throw damaged(timeMicros, e);
+    }
+    return firstFrom(timeMicros);
+  }
+
   /** The page must be on the disk. */
   byte[] read(PageView view) throws DamagedException {
     PageLocation location = Objects.requireNonNull(view.location());

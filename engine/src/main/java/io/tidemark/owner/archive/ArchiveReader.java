@@ -68,7 +68,8 @@ public final class ArchiveReader implements Closeable {
    */
   public long nextWindow(long timeMicros) throws IOException {
     for (long next = claimedFrom(timeMicros); next < untilMicros; next = claimedFrom(next)) {
-      Optional<StoredWindow> stored = firstFrom(next);
+      long window = next;
+      Optional<StoredWindow> stored = read(window, () -> archive.firstFrom(window));
       if (stored.isPresent() && !stored.get().isEmpty()) {
         return Math.min(stored.get().startMicros(), untilMicros);
       }
@@ -104,12 +105,10 @@ public final class ArchiveReader implements Closeable {
   public List<DamagedException> damage() throws IOException {
     List<DamagedException> found = new ArrayList<>();
     for (long next = claimedFrom(fromMicros()); next < untilMicros; next = claimedFrom(next)) {
+      long window = next;
       try {
-        Optional<StoredWindow> stored = firstFrom(next);
-        for (PageView view : stored.map(StoredWindow::pages).orElse(List.of())) {
-          read(view.window(), () -> archive.read(view));
-        }
-        next = stored.map(StoredWindow::endMicros).orElse(next);
+        next =
+            read(window, () -> archive.verified(window)).map(StoredWindow::endMicros).orElse(next);
       } catch (DamagedException e) {
         found.add(e);
         next = e.untilMicros();
@@ -124,10 +123,6 @@ public final class ArchiveReader implements Closeable {
                   .formatted(id.number(), untilMicros)));
     }
     return found;
-  }
-
-  private Optional<StoredWindow> firstFrom(long timeMicros) throws IOException {
-    return read(timeMicros, () -> archive.firstFrom(timeMicros));
   }
 
   /** The first window from that time on that is neither removed nor in a gap, or the end. */
