@@ -78,6 +78,7 @@ public final class ChangeLog {
             .orElse(new SavedChanges(new Layout(host.layout().founding()), Micros.BEGINNING));
     learn(saved.layout().history(), saved.knownBeforeMicros());
     host.loop().every(Timing.REFRESH_MICROS, this::saveIfDue);
+    host.loop().every(host.layout().settings().paced(Timing.REFRESH_MICROS), this::spreadLosses);
   }
 
   /** What the lanes have lost for good, which may include proposals. */
@@ -189,15 +190,26 @@ public final class ChangeLog {
     }
   }
 
+  /** Sends the accepted changes, and the accepted losses with them. */
   public void sendHistory(int peer) {
     WireWriter out = MessageTopic.CHANGES.message().int64(knownBeforeMicros);
-    host.network().send(peer, out.list(host.layout().history(), (to, one) -> one.writeTo(to)));
+    out.list(host.layout().history(), (to, one) -> one.writeTo(to));
+    host.network().send(peer, lostHistory.writeTo(out));
+  }
+
+  /** Tells one member in each round, so that new and emptied nodes learn of the losses too. */
+  private void spreadLosses() {
+    if (!lostHistory.isEmpty()) {
+      int[] members = host.layout().members();
+      sendHistory(members[host.random().nextInt(members.length)]);
+    }
   }
 
   /** Takes a message of {@link MessageTopic#CHANGES}. */
   public void receive(WireReader in) {
     long theirKnownBeforeMicros = timeMicros(in);
     learn(in.list(Proposal::read), theirKnownBeforeMicros);
+    lostHistory.addAll(LostHistory.read(in));
   }
 
   private void adopt(Layout layout) {

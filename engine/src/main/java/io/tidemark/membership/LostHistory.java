@@ -43,11 +43,11 @@ public final class LostHistory {
     FILE.read(host.disk()).ifPresent(items::addAll);
   }
 
-  public static List<Item> read(WireReader in) {
+  static List<Item> read(WireReader in) {
     return in.list(one -> new Item(one.natural(), one.natural(), MissingEntries.read(one)));
   }
 
-  public WireWriter writeTo(WireWriter out) {
+  WireWriter writeTo(WireWriter out) {
     return write(List.copyOf(items), out);
   }
 
@@ -57,7 +57,7 @@ public final class LostHistory {
         (to, item) -> item.entries().writeTo(to.varint(item.lane()).varint(item.timesForced())));
   }
 
-  public boolean isEmpty() {
+  boolean isEmpty() {
     return items.isEmpty();
   }
 

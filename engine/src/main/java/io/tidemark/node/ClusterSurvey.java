@@ -22,9 +22,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks every node how it is, for the web page and for operators. It goes by way of two nodes in
- * each row, over connections that feeds keep open anyway. Nodes that are in no row yet, and those
- * that have not been heard of that way, are asked directly.
+ * Asks every node how it is, for the web page, for operators and to finish changes to the members.
+ * A survey of all goes by way of two nodes in each row, over connections that feeds keep open
+ * anyway. Nodes that are in no row yet, and those that have not been heard of that way, are asked
+ * directly.
  */
 final class ClusterSurvey {
   private static final int ASK_ROW = 0;
@@ -72,6 +73,11 @@ final class ClusterSurvey {
     host.loop().schedule(ASK_DIRECTLY_AFTER_MICROS, () -> askDirectly(id, layout.members()));
   }
 
+  /** Asks just those nodes, directly. It calls back when all have answered, or after the wait. */
+  void ask(int[] nodes, long waitMicros, Consumer<Collection<PeerStatus>> done) {
+    poll(ASK_NODE, nodes, nodes.length, waitMicros, done);
+  }
+
   private static List<PeerStatus> relativeToMedian(Collection<PeerStatus> seen) {
     long[] midpoints =
         seen.stream()
@@ -92,12 +98,8 @@ final class ClusterSurvey {
             .filter(node -> main != null && !main.seen().containsKey(node))
             .toArray();
     if (unseen.length > 0) {
-      poll(
-          ASK_NODE,
-          unseen,
-          unseen.length,
-          CLUSTER_WAIT_MICROS - ASK_DIRECTLY_AFTER_MICROS - Micros.MILLI,
-          seen -> record(mainId, seen));
+      long waitMicros = CLUSTER_WAIT_MICROS - ASK_DIRECTLY_AFTER_MICROS - Micros.MILLI;
+      ask(unseen, waitMicros, seen -> record(mainId, seen));
     }
   }
 
@@ -123,8 +125,7 @@ final class ClusterSurvey {
     } else if (type == ASK_ROW) {
       int own = host.layout().rowOf(host.self());
       int[] row = own < 0 ? new int[] {host.self()} : host.layout().row(own);
-      poll(
-          ASK_NODE, row, row.length, Timing.ROUND_TRIP_MICROS, seen -> answer(from, id, now, seen));
+      ask(row, Timing.ROUND_TRIP_MICROS, seen -> answer(from, id, now, seen));
     } else if (polls.containsKey(id)) {
       Poll poll = polls.get(id);
       long answeredAt = now - (now - poll.askedAtMicros() - in.varint()) / 2;

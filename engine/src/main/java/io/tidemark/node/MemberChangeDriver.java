@@ -1,34 +1,27 @@
 package io.tidemark.node;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
-import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
-import io.tidemark.lane.Lane;
-import io.tidemark.lane.fenced.FencedLanes;
-import io.tidemark.membership.LostHistory;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.WireReader;
-import io.tidemark.wire.WireWriter;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * Finishes the changes that operators begin. It activates a joining node once its lane runs, and
- * retires a leaving node once its lane is closed and no copy depends on it any more. It also passes
- * on the {@link LostHistory}.
+ * retires a leaving node once its lane is closed and no copy depends on it any more.
  *
  * <p>To save messages, only the first active node that is up asks the others how far they are, and
  * a few more join in if that takes long, since it may not get every answer. It is not in charge: if
@@ -42,72 +35,28 @@ final class MemberChangeDriver {
   private static final int ROUNDS_BEFORE_ANOTHER_ASKS = 4;
   private static final int MAX_ASKERS = 5;
 
-  private static final int ASK = 0;
-  private static final int ANSWER = 1;
-  private static final int LOST_HISTORY = 2;
-
-  private record PeerReport(boolean ownLaneRuns, boolean whole) {}
-
   private final Host host;
   private final FailureDetector failureDetector;
-  private final FencedLanes lanes;
-  private final LostHistory lostHistory;
-  private final BooleanSupplier whole;
+  private final ClusterSurvey survey;
   private final BiConsumer<MemberChange, Consumer<ChangeOutcome>> proposer;
-  private final Map<Integer, PeerReport> reports = new HashMap<>();
-  private final Map<Integer, Long> closedReach = new HashMap<>();
-  private long round;
-  private int askedAtVersion;
+
+  private final long periodMicros;
   private int joinersRunning;
   private int roundsWithoutNewJoiner;
   private boolean proposing;
   private long roundsUnfinished;
 
-  /** {@code whole} is whether this node has all that the newest layout gives it. */
   MemberChangeDriver(
       Host host,
       FailureDetector failureDetector,
-      FencedLanes lanes,
-      LostHistory lostHistory,
-      BooleanSupplier whole,
+      ClusterSurvey survey,
       BiConsumer<MemberChange, Consumer<ChangeOutcome>> proposer) {
     this.host = host;
     this.failureDetector = failureDetector;
-    this.lanes = lanes;
-    this.lostHistory = lostHistory;
-    this.whole = whole;
+    this.survey = survey;
     this.proposer = proposer;
-    host.loop().every(host.layout().settings().paced(Timing.REFRESH_MICROS), this::step);
-  }
-
-  void receive(int from, WireReader in) {
-    int type = in.below(LOST_HISTORY + 1);
-    long itsRound = in.int64();
-    if (type == ASK) {
-      answer(from, itsRound);
-    } else if (type == LOST_HISTORY) {
-      lostHistory.addAll(LostHistory.read(in));
-    } else if (itsRound == round && in.natural() == askedAtVersion) {
-      reports.put(from, new PeerReport(in.bool(), in.bool()));
-      for (int left = in.count(); left > 0; left--) {
-        closedReach.put(in.natural(), in.int64());
-      }
-    }
-  }
-
-  private void answer(int to, long itsRound) {
-    Layout layout = host.layout();
-    Lane own = lanes.get(host.self());
-    List<Lane> closed =
-        lanes.all().stream()
-            .filter(lane -> layout.state(lane.id()) == MemberState.LEAVING)
-            .filter(lane -> lane.newest().frontier() == Micros.NEVER)
-            .toList();
-    WireWriter out = message(ANSWER, itsRound).varint(layout.version());
-    out.bool(own != null && own.leads() && own.newest().frontier() > Micros.BEGINNING);
-    out.bool(whole.getAsBoolean());
-    out.list(closed, (list, lane) -> list.varint(lane.id()).int64(lane.newest().reachMicros()));
-    host.network().send(to, out);
+    periodMicros = host.layout().settings().paced(Timing.REFRESH_MICROS);
+    host.loop().every(periodMicros, this::step);
   }
 
   private void step() {
@@ -116,27 +65,20 @@ final class MemberChangeDriver {
     int[] leaving = layout.nodes(MemberState.LEAVING);
     roundsUnfinished = joining.length + leaving.length > 0 ? roundsUnfinished + 1 : 0;
     if (roundsUnfinished > 0 && isAmongFirstUp(layout) && !proposing) {
-      if (askedAtVersion == layout.version()) {
-        activate(joining);
-        retire(layout, leaving);
-      }
-      round = host.random().nextLong();
-      askedAtVersion = layout.version();
-      for (int node : leaving.length > 0 ? layout.members() : joining) {
-        host.network().send(node, message(ASK, round));
-      }
+      int[] asked = leaving.length > 0 ? layout.members() : joining;
+      survey.ask(asked, periodMicros, seen -> judge(layout, seen));
     }
-    reports.clear();
-    closedReach.clear();
-    spreadLostHistory(layout);
   }
 
-  /** Tells one other node in each round, so that new and emptied nodes learn of it too. */
-  private void spreadLostHistory(Layout layout) {
-    if (!lostHistory.isEmpty()) {
-      int[] members = layout.members();
-      int node = members[host.random().nextInt(members.length)];
-      host.network().send(node, lostHistory.writeTo(message(LOST_HISTORY, 0)));
+  /** An answer counts only if both nodes have the layout under which it was asked for. */
+  private void judge(Layout layout, Collection<PeerStatus> seen) {
+    if (layout.version() == host.layout().version() && !proposing) {
+      Map<Integer, ReplicaStatus> reports =
+          seen.stream()
+              .filter(one -> one.copies().layoutVersion() == layout.version())
+              .collect(Collectors.toMap(PeerStatus::node, PeerStatus::copies));
+      activate(layout.nodes(MemberState.JOINING), reports);
+      retire(layout, reports);
     }
   }
 
@@ -147,10 +89,10 @@ final class MemberChangeDriver {
         .anyMatch(node -> node == host.self());
   }
 
-  private void activate(int[] joining) {
+  private void activate(int[] joining, Map<Integer, ReplicaStatus> reports) {
     List<Integer> running =
         IntStream.of(joining)
-            .filter(node -> reports.containsKey(node) && reports.get(node).ownLaneRuns())
+            .filter(node -> reports.containsKey(node) && runsOwnLane(node, reports.get(node)))
             .boxed()
             .toList();
     roundsWithoutNewJoiner = running.size() > joinersRunning ? 0 : roundsWithoutNewJoiner + 1;
@@ -162,12 +104,20 @@ final class MemberChangeDriver {
     }
   }
 
+  private static boolean runsOwnLane(int node, ReplicaStatus report) {
+    return report.lanes().stream()
+        .anyMatch(
+            copy ->
+                copy.lane() == node && copy.leads() && copy.frontierMicros() > Micros.BEGINNING);
+  }
+
   /**
    * Every active node that is up must be whole. So that a node which is down does not block a
    * removal for ever, it is enough that most copies of each lane and partition are on those.
    */
-  private void retire(Layout layout, int[] leaving) {
-    IntPredicate isWhole = node -> reports.containsKey(node) && reports.get(node).whole();
+  private void retire(Layout layout, Map<Integer, ReplicaStatus> reports) {
+    IntPredicate isWhole =
+        node -> reports.containsKey(node) && reports.get(node).missing().isEmpty();
     boolean safe =
         IntStream.of(layout.nodes(MemberState.ACTIVE))
                 .allMatch(node -> isWhole.test(node) || failureDetector.isAway(node))
@@ -176,14 +126,17 @@ final class MemberChangeDriver {
                 .allMatch(lane -> isMajority(layout.holders(lane), isWhole))
             && IntStream.range(0, layout.partitions())
                 .allMatch(partition -> isMajority(layout.owners(partition), isWhole));
-    List<MemberChange.ClosedLane> closed =
-        IntStream.of(leaving)
-            .filter(closedReach::containsKey)
-            .mapToObj(
-                lane -> new MemberChange.ClosedLane(lane, requireNonNull(closedReach.get(lane))))
-            .toList();
+    IntList leaving = IntList.of(layout.nodes(MemberState.LEAVING));
+    Map<Integer, MemberChange.ClosedLane> closed = new TreeMap<>();
+    for (ReplicaStatus report : reports.values()) {
+      for (ReplicaStatus.HeldLane copy : report.lanes()) {
+        if (leaving.contains(copy.lane()) && copy.frontierMicros() == Micros.NEVER) {
+          closed.put(copy.lane(), new MemberChange.ClosedLane(copy.lane(), copy.reachMicros()));
+        }
+      }
+    }
     if (safe && !closed.isEmpty()) {
-      propose(new MemberChange.Retire(closed));
+      propose(new MemberChange.Retire(List.copyOf(closed.values())));
     }
   }
 
@@ -194,9 +147,5 @@ final class MemberChangeDriver {
   private void propose(MemberChange change) {
     proposing = true;
     proposer.accept(change, outcome -> proposing = false);
-  }
-
-  private WireWriter message(int type, long round) {
-    return MessageTopic.MEMBER_STEPS.message().varint(type).int64(round);
   }
 }

@@ -83,7 +83,7 @@ public final class Node implements NodeService {
   private final Owner owner;
   private final QueryTransport queries;
   private final ClusterSurvey survey;
-  private final MemberChangeDriver memberSteps;
+
   private final Retention retention;
 
   /** Reads the disk, and starts. Call it on the node's loop. */
@@ -136,10 +136,8 @@ public final class Node implements NodeService {
         new QueryTransport(
             host, new WindowsBeforeStart(host.layout().settings(), gossip.clusterStart(), lookUps));
     new DigestCheck(host, clock, queries, owner::partitions, owner::computing);
-    memberSteps =
-        new MemberChangeDriver(
-            host, failureDetector, lanes, lostHistory, () -> notWhole().isEmpty(), this::propose);
     survey = new ClusterSurvey(host, this::peerStatus);
+    new MemberChangeDriver(host, failureDetector, survey, this::propose);
     history.start(conditions);
   }
 
@@ -158,7 +156,7 @@ public final class Node implements NodeService {
       failureDetector.regions().heardFrom(from);
       switch (topic) {
         case CHANGES -> changes.receive(in);
-        case MEMBER_STEPS -> memberSteps.receive(from, in);
+
         case LANE, LANE_TAIL -> lanes.receive(topic, from, in);
         case ROUTE -> routing.streams().receive(from, in);
         case BACKPRESSURE -> routing.receiveBackpressure(from, in);
@@ -258,16 +256,6 @@ public final class Node implements NodeService {
         checkedClock.jumpMicros(),
         checkedClock.estimateMicros(),
         owner.caughtUp(),
-        lanes.all().stream()
-            .map(
-                lane ->
-                    new NodeStatus.LaneStatus(
-                        name(lane.id()),
-                        lane.leads(),
-                        lane.caughtUp(),
-                        lane.committed(),
-                        Arrays.stream(lane.holders()).mapToObj(this::name).toList()))
-            .toList(),
         store.unavailableEntries(),
         ingest.holds().byName());
   }
@@ -431,12 +419,7 @@ public final class Node implements NodeService {
     Layout layout = host.layout();
     return new ReplicaStatus(
         layout.version(),
-        lanes.all().stream()
-            .map(
-                lane ->
-                    new ReplicaStatus.HeldLane(
-                        lane.id(), lane.caughtUp(), IntStream.of(lane.holders()).boxed().toList()))
-            .toList(),
+        lanes.all().stream().map(ReplicaStatus.HeldLane::of).toList(),
         owner.caughtUpPartitions(),
         notReady(),
         notWhole(),

@@ -26,18 +26,8 @@ public record NodeStatus(
     long clockJumpMicros,
     long nowMicros,
     boolean ownerCaughtUp,
-    List<LaneStatus> lanes,
     List<UnavailableEntries> unavailableEntries,
     Map<String, Holds.Hold> holds) {
-
-  /**
-   * This node's copy of one lane.
-   *
-   * @param caughtUp whether this node's copy has caught up, and votes
-   * @param holders the nodes that vote in the lane now; during a change, the old and the new
-   */
-  public record LaneStatus(
-      String lane, boolean leads, boolean caughtUp, long committed, List<String> holders) {}
 
   public boolean clockTrusted() {
     return narrowed != null;

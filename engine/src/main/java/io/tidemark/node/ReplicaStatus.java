@@ -1,7 +1,9 @@
 package io.tidemark.node;
 
+import io.tidemark.lane.Lane;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,8 +27,50 @@ public record ReplicaStatus(
   /** A survey carries only so many of each node's reasons. */
   private static final int MAX_REASONS_SENT = 4;
 
-  /** This node's copy of a lane, and the nodes that it takes to be the lane's holders. */
-  public record HeldLane(int lane, boolean votes, List<Integer> holders) {}
+  /**
+   * This node's copy of a lane.
+   *
+   * @param votes whether it has caught up, and votes
+   * @param holders the nodes that it takes to vote in the lane; during a change, the old and the
+   *     new
+   * @param frontierMicros that of the entry {@code committed}; {@code reachMicros} likewise
+   */
+  public record HeldLane(
+      int lane,
+      boolean votes,
+      boolean leads,
+      List<Integer> holders,
+      long committed,
+      long frontierMicros,
+      long reachMicros) {
+    static HeldLane of(Lane lane) {
+      Lane.Start newest = lane.newest();
+      return new HeldLane(
+          lane.id(),
+          lane.caughtUp(),
+          lane.leads(),
+          IntList.of(lane.holders()),
+          lane.committed(),
+          newest.frontier(),
+          newest.reachMicros());
+    }
+
+    static HeldLane read(WireReader in) {
+      return new HeldLane(
+          in.natural(),
+          in.bool(),
+          in.bool(),
+          in.list(WireReader::natural),
+          in.varint(),
+          in.int64(),
+          in.int64());
+    }
+
+    void writeTo(WireWriter out) {
+      out.varint(lane).bool(votes).bool(leads).list(holders, (to, node) -> to.varint(node));
+      out.varint(committed).int64(frontierMicros).int64(reachMicros);
+    }
+  }
 
   public boolean ready() {
     return notReady.isEmpty();
@@ -39,8 +83,7 @@ public record ReplicaStatus(
 
   WireWriter writeTo(WireWriter out) {
     return out.varint(layoutVersion)
-        .list(
-            lanes, (to, copy) -> writeNumbers(to.varint(copy.lane).bool(copy.votes), copy.holders))
+        .list(lanes, (to, copy) -> copy.writeTo(to))
         .list(partitions, (to, partition) -> to.varint(partition))
         .list(truncated(notReady), WireWriter::string)
         .list(truncated(missing), WireWriter::string)
@@ -51,16 +94,12 @@ public record ReplicaStatus(
   static ReplicaStatus read(WireReader in) {
     return new ReplicaStatus(
         in.natural(),
-        in.list(copy -> new HeldLane(copy.natural(), copy.bool(), copy.list(WireReader::natural))),
+        in.list(HeldLane::read),
         in.list(WireReader::natural),
         in.list(WireReader::string),
         in.list(WireReader::string),
         in.bool(),
         in.list(StoredLane::read));
-  }
-
-  private static WireWriter writeNumbers(WireWriter out, List<Integer> numbers) {
-    return out.list(numbers, (to, number) -> to.varint(number));
   }
 
   private static List<String> truncated(List<String> reasons) {

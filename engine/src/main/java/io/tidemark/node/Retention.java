@@ -42,7 +42,6 @@ final class Retention {
   private long tickedAtMicros;
   private long upMicros;
   private long saveAtUpMicros = 2 * Timing.REFRESH_MICROS;
-  private volatile long mayHaveAgedBeforeMicros;
 
   Retention(Host host, Clock clock, ClusterProgress progress, LongConsumer removeBefore) {
     this.host = host;
@@ -51,23 +50,19 @@ final class Retention {
     this.removeBefore = removeBefore;
     saver = new StateSaver<>(host, FILE);
     ages = load(host.disk());
-    noteAges();
+
     tickedAtMicros = host.loop().nowMicros();
     host.loop().every(Timing.REFRESH_MICROS, this::tick);
   }
 
   /**
    * Later windows have not been stored for {@code keep} of running time, even allowing for what a
-   * crash has left uncounted. If one is gone, a shorter {@code keep} removed it. For any thread.
+   * crash has left uncounted. If one is gone, a shorter {@code keep} removed it.
    */
   long mayHaveAgedBeforeMicros() {
-    return mayHaveAgedBeforeMicros;
-  }
 
-  private void noteAges() {
     long uncountedMicros = savePeriodMicros() + 2 * Timing.REFRESH_MICROS;
-    mayHaveAgedBeforeMicros =
-        ages.olderThan(host.layout().settings().keepMicros() - uncountedMicros);
+    return ages.olderThan(host.layout().settings().keepMicros() - uncountedMicros);
   }
 
   private long savePeriodMicros() {
@@ -90,7 +85,7 @@ final class Retention {
 
   private void tick() {
     count();
-    noteAges();
+
     if (upMicros >= saveAtUpMicros) {
       // Often at first, so that a node which keeps restarting still counts most of its time.
       saveAtUpMicros = upMicros + Math.min(upMicros, savePeriodMicros());

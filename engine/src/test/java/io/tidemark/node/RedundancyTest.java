@@ -101,7 +101,13 @@ class RedundancyTest {
             .mapToObj(
                 lane ->
                     new ReplicaStatus.HeldLane(
-                        lane, true, IntStream.of(layout.holders(lane, available)).boxed().toList()))
+                        lane,
+                        true,
+                        false,
+                        IntStream.of(layout.holders(lane, available)).boxed().toList(),
+                        0,
+                        0,
+                        0))
             .toList();
     List<Integer> partitions =
         IntStream.range(0, layout.partitions())

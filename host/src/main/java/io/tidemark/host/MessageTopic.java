@@ -7,7 +7,7 @@ public enum MessageTopic {
   LANE,
   LANE_TAIL,
   CHANGES,
-  MEMBER_STEPS,
+
   ROUTE,
   GOSSIP,
   QUERY,

@@ -6,13 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
-import io.tidemark.node.NodeStatus;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -170,8 +168,7 @@ class SlowStartTest {
   }
 
   private boolean leadsOwnLane(int node) {
-    List<NodeStatus.LaneStatus> lanes = simulatedCluster.status(node).lanes();
-    String name = world.layout().cluster().name(node);
-    return lanes.stream().anyMatch(lane -> lane.leads() && lane.lane().equals(name));
+    return simulatedCluster.status(node).copies().lanes().stream()
+        .anyMatch(lane -> lane.leads() && lane.lane() == node);
   }
 }

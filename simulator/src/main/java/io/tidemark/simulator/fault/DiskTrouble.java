@@ -2,6 +2,7 @@ package io.tidemark.simulator.fault;
 
 import io.tidemark.host.Host;
 import io.tidemark.node.NodeStatus;
+import io.tidemark.node.ReplicaStatus;
 import io.tidemark.simulator.check.Promise;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.testkit.world.SimulatedDisk;
@@ -64,7 +65,8 @@ final class DiskTrouble {
   private void requireGivenUp(int node) {
     NodeStatus status = nodes.status(node);
     Promise.HUNG_DISK_STEPS_ASIDE.require(
-        !status.ready() && status.lanes().stream().noneMatch(NodeStatus.LaneStatus::leads),
+        !status.ready()
+            && status.copies().lanes().stream().noneMatch(ReplicaStatus.HeldLane::leads),
         "node %d is ready, or leads a lane, though its disk hangs",
         node);
   }

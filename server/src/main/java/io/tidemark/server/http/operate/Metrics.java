@@ -10,6 +10,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Milestone;
 import io.tidemark.node.NodeStatus;
+import io.tidemark.node.ReplicaStatus;
 import io.tidemark.server.http.call.EngineGateway;
 import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.HttpReply;
@@ -152,7 +153,7 @@ public final class Metrics {
     gauge(
         "lanes_led",
         "Lanes that this node leads. More than 1 means that it stands in for another node.",
-        s -> s.lanes().stream().filter(NodeStatus.LaneStatus::leads).count());
+        s -> s.copies().lanes().stream().filter(ReplicaStatus.HeldLane::leads).count());
     gauge("holds", "Holds that producers have placed on this node.", s -> s.holds().size());
     gauge("peer_connections", "Open connections to other nodes.", s -> node.peerConnections());
     for (Milestone milestone : Milestone.values()) {

@@ -8,6 +8,7 @@ import io.tidemark.event.Refusal;
 import io.tidemark.node.NodeService;
 import io.tidemark.node.NodeStatus;
 import io.tidemark.node.PeerStatus;
+import io.tidemark.node.ReplicaStatus;
 import io.tidemark.server.http.call.EngineGateway;
 import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.HttpReply;
@@ -92,14 +93,15 @@ public final class StatusCalls {
     status.holds().forEach((name, hold) -> holds.put(name, hold.fromMicros()));
     status.holds().forEach((name, hold) -> placedBy.put(name, hold.token()));
     ArrayNode lanes = json.putArray("lanes");
-    for (NodeStatus.LaneStatus lane : status.lanes()) {
+    Cluster cluster = engine.layout().cluster();
+    for (ReplicaStatus.HeldLane lane : status.copies().lanes()) {
       lanes
           .addObject()
-          .put("lane", lane.lane())
+          .put("lane", cluster.name(lane.lane()))
           .put("leads", lane.leads())
-          .put("caught_up", lane.caughtUp())
+          .put("caught_up", lane.votes())
           .put("committed", lane.committed())
-          .set("holders", Json.tree(lane.holders()));
+          .set("holders", Json.tree(lane.holders().stream().map(cluster::name).toList()));
     }
     ObjectNode refused = json.putObject("refused");
     for (Refusal refusal : Refusal.values()) {
