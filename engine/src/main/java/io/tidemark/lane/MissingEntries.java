@@ -14,12 +14,9 @@ import java.util.List;
  */
 public record MissingEntries(long after, long upTo, long fromMicros, long untilMicros) {
   public static MissingEntries read(WireReader in) {
-    var entries = new MissingEntries(in.varint(), in.varint(), in.int64(), in.int64());
-    if (entries.after < 0
-        || entries.upTo < entries.after
-        || !Micros.isTime(entries.fromMicros)
-        || !Micros.isTime(entries.untilMicros)) {
-      throw new MalformedException("A range of missing entries is out of order or of range.");
+    var entries = new MissingEntries(in.varint(), in.varint(), Micros.read(in), Micros.read(in));
+    if (entries.after < 0 || entries.upTo < entries.after) {
+      throw new MalformedException("A range of missing entries is out of order.");
     }
     return entries;
   }

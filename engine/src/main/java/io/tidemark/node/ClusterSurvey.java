@@ -165,21 +165,15 @@ final class ClusterSurvey {
   /** Sends the clocks as they read now, and how long the question was held, to time the journey. */
   private void answer(int to, long id, long askedAtMicros, Collection<PeerStatus> seen) {
     long now = host.loop().nowMicros();
-    WireWriter out =
-        MessageTopic.SURVEY
-            .message()
-            .varint(ANSWER)
-            .int64(id)
-            .varint(now - askedAtMicros)
-            .varint(seen.size());
-    for (PeerStatus one : seen) {
-      ClockReadingCodec.write(out.varint(one.node()), shifted(one.clock(), now));
-      ClockReadingCodec.write(out, shifted(one.narrowed(), now))
-          .varint(one.saved())
-          .varint(one.refused());
-      one.copies().writeTo(out).list(one.gone(), (list, node) -> list.varint(node));
-    }
+    WireWriter out = MessageTopic.SURVEY.message().varint(ANSWER).int64(id);
+    out.varint(now - askedAtMicros).list(seen, (list, one) -> write(shifted(one, now), list));
     host.network().send(to, out);
+  }
+
+  private static void write(PeerStatus one, WireWriter out) {
+    ClockReadingCodec.write(out.varint(one.node()), one.clock());
+    ClockReadingCodec.write(out, one.narrowed()).varint(one.saved()).varint(one.refused());
+    one.copies().writeTo(out).list(one.gone(), (list, node) -> list.varint(node));
   }
 
   private static @Nullable Stamp shifted(@Nullable Stamp clock, long byMicros) {

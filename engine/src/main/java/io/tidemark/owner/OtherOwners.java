@@ -4,9 +4,10 @@ import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -40,11 +41,7 @@ final class OtherOwners {
     }
 
     static OwnerStatus read(WireReader in) {
-      OwnerStatus standing = new OwnerStatus(in.bool(), in.int64(), in.int64());
-      if (!Micros.isTime(standing.frontier) || !Micros.isTime(standing.storedBeforeMicros)) {
-        throw new MalformedException("The times of an owner's standing are out of range.");
-      }
-      return standing;
+      return new OwnerStatus(in.bool(), Micros.read(in), Micros.read(in));
     }
   }
 
@@ -105,13 +102,9 @@ final class OtherOwners {
             Comparator.<Integer, Boolean>comparing(
                     node -> heard.get(partition).get(node).standing().frontier() < level)
                 .thenComparing(failureDetector::isStarting)
-                .thenComparing(nearestFirst()))
+                .thenComparingLong(
+                    node -> host.layout().cluster().roundTripMicros(host.self(), node)))
         .toList();
-  }
-
-  private Comparator<Integer> nearestFirst() {
-    return Comparator.comparingLong(
-        node -> host.layout().cluster().roundTripMicros(host.self(), node));
   }
 
   /** The highest frontier of another node that gives the partition's finals. */
@@ -151,13 +144,12 @@ final class OtherOwners {
   boolean haveTakenOver(int partition, long frontier) {
     long level = frontier - host.layout().settings().paced(LEVEL_MICROS);
     int[] placed = placed(partition);
-    return IntStream.of(placed).noneMatch(failureDetector::isStarting)
-        && all(placed, partition, standing -> standing.caughtUp() && standing.frontier() >= level);
-  }
-
-  private boolean all(int[] nodes, int partition, Predicate<OwnerStatus> test) {
-    return nodes.length > 0
-        && IntStream.of(nodes).allMatch(node -> that(partition, test).anyMatch(one -> one == node));
+    IntList ready =
+        IntArrayList.toList(
+            that(partition, other -> other.caughtUp() && other.frontier() >= level));
+    return placed.length > 0
+        && IntStream.of(placed)
+            .allMatch(node -> ready.contains(node) && !failureDetector.isStarting(node));
   }
 
   private IntStream that(int partition, Predicate<OwnerStatus> test) {

@@ -36,20 +36,17 @@ final class ProvisionalPreview extends ShardGroup {
 
   /** Whether it has more of what a query is about than the exact shards' provisional answer. */
   boolean improvesOn(Query query, Answer answer) {
-    if (query instanceof Query.KeyResult key && answer instanceof Answer.OneResult one) {
-      return one.result().stage() == Stage.PROVISIONAL && covers(key.window());
-    } else if (query instanceof Query.Window window && answer instanceof Answer.Blocks blocks) {
-      return blocks.blocks().get(0).stage() == Stage.PROVISIONAL && covers(window.window());
-    } else if (query instanceof Query.Pairs pairs && answer instanceof Answer.PairPage page) {
-      return !page.isFinal() && covers(pairs.window());
-    } else if (query instanceof Query.Events events && answer instanceof Answer.Events list) {
-      return list.events().isEmpty() && covers(events.window());
+    if (query instanceof Query.OfWindow one
+        && one.window() < fromMicros + settings.maxUncertaintyMicros()) {
+      return false;
     }
-    return answer instanceof Answer.NotFound;
-  }
-
-  private boolean covers(long window) {
-    return window >= fromMicros + settings.maxUncertaintyMicros();
+    return answer instanceof Answer.NotFound
+        || answer instanceof Answer.OneResult key && key.result().stage() == Stage.PROVISIONAL
+        || query instanceof Query.Window
+            && answer instanceof Answer.Blocks blocks
+            && blocks.blocks().get(0).stage() == Stage.PROVISIONAL
+        || answer instanceof Answer.PairPage page && !page.isFinal()
+        || answer instanceof Answer.Events list && list.events().isEmpty();
   }
 
   @Override

@@ -6,9 +6,11 @@ import io.tidemark.owner.SnapshotMessages.ChunkReply;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
 import io.tidemark.owner.SnapshotMessages.DigestRequest;
-import io.tidemark.owner.state.SnapshotChunk;
+import io.tidemark.owner.state.Snapshot;
 import io.tidemark.route.FeedPosition;
+import io.tidemark.wire.WireWriter;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /**
@@ -35,9 +37,10 @@ final class SnapshotSource {
       // The chunk would come too late to be taken, and would only lengthen this node's queue.
       return;
     }
+    WireWriter refusal = ChunkReply.refusal(request.id()).toMessage(partition);
     Optional<PartitionGroup> group = fedGroupOf.apply(partition);
     if (group.isEmpty()) {
-      host.network().send(node, ChunkReply.refusal(request.id()).toMessage(partition));
+      host.network().send(node, refusal);
       return;
     }
     ShardHandle shard = group.get().flush(partition);
@@ -45,39 +48,28 @@ final class SnapshotSource {
     long fedBytes = shard.fedBytes();
     shard.readSnapshot(
         request.cursor().completeBeforeMicros(),
-        (snapshot, archive) -> {
-          Optional<SnapshotChunk> chunk =
-              snapshot.chunk(archive, request.cursor(), request.maxBytes());
-          return chunk.map(
-              any ->
-                  new ChunkReply(request.id(), chunk, fedBytes, position)
-                      .toMessage(partition)
-                      .toBytes());
-        },
+        (snapshot, archive) ->
+            snapshot
+                .chunk(archive, request.cursor(), request.maxBytes())
+                .map(chunk -> new ChunkReply(request.id(), Optional.of(chunk), fedBytes, position))
+                .map(reply -> reply.toMessage(partition).toBytes()),
         message ->
             message.ifPresentOrElse(
                 bytes -> host.network().send(node, bytes, bytes.length),
-                () ->
-                    host.network()
-                        .send(node, ChunkReply.refusal(request.id()).toMessage(partition))));
+                () -> host.network().send(node, refusal)));
   }
 
   void answer(int node, int partition, DigestRequest request) {
-    Optional<PartitionGroup> group = fedGroupOf.apply(partition);
-    if (group.isEmpty()) {
-      host.network()
-          .send(node, new DigestReply(request.id(), Optional.empty()).toMessage(partition));
-      return;
-    }
-    group
-        .get()
-        .flush(partition)
-        .readSnapshot(
-            request.fromMicros(),
-            (snapshot, archive) ->
-                snapshot.digest(archive, request.fromMicros(), request.untilMicros(), request.id()),
-            digest ->
-                host.network()
-                    .send(node, new DigestReply(request.id(), digest).toMessage(partition)));
+    Consumer<Optional<Snapshot.Digest>> reply =
+        digest ->
+            host.network().send(node, new DigestReply(request.id(), digest).toMessage(partition));
+    Snapshot.Reading<Snapshot.Digest> reading =
+        (snapshot, archive) ->
+            snapshot.digest(archive, request.fromMicros(), request.untilMicros(), request.id());
+    fedGroupOf
+        .apply(partition)
+        .ifPresentOrElse(
+            group -> group.flush(partition).readSnapshot(request.fromMicros(), reading, reply),
+            () -> reply.accept(Optional.empty()));
   }
 }

@@ -34,14 +34,19 @@ public record FeedPosition(Frontier frontier, List<Row> rows, ChangeLog.Pending 
     static final Row UNKNOWN = new Row(List.of(), Frontier.UNKNOWN, StreamRequest.NOWHERE);
 
     private Row earlier(Row other) {
-      return !lanes.equals(other.lanes)
-          ? UNKNOWN
-          : new Row(
-              lanes,
-              frontier.min(other.frontier),
-              RelayBacklog.areOfOneRelay(nextBatch, other.nextBatch)
-                  ? Math.min(nextBatch, other.nextBatch)
-                  : StreamRequest.NOWHERE);
+      boolean sameRelay = RelayBacklog.areOfOneRelay(nextBatch, other.nextBatch);
+      long batch = sameRelay ? Math.min(nextBatch, other.nextBatch) : StreamRequest.NOWHERE;
+      return lanes.equals(other.lanes)
+          ? new Row(lanes, frontier.min(other.frontier), batch)
+          : UNKNOWN;
+    }
+
+    private void writeTo(WireWriter out) {
+      out.list(lanes, (to, lane) -> to.varint(lane)).int64(frontier.micros()).int64(nextBatch);
+    }
+
+    private static Row read(WireReader in) {
+      return new Row(in.list(WireReader::natural), new Frontier(Micros.read(in)), in.int64());
     }
   }
 
@@ -70,23 +75,11 @@ public record FeedPosition(Frontier frontier, List<Row> rows, ChangeLog.Pending 
   }
 
   public WireWriter writeTo(WireWriter out) {
-    out.int64(frontier.micros())
-        .list(
-            rows,
-            (to, row) ->
-                to.list(row.lanes, (list, lane) -> list.varint(lane))
-                    .int64(row.frontier.micros())
-                    .int64(row.nextBatch));
-    return changes.writeTo(out);
+    return changes.writeTo(out.int64(frontier.micros()).list(rows, (to, row) -> row.writeTo(to)));
   }
 
   public static FeedPosition read(WireReader in) {
     return new FeedPosition(
-        new Frontier(Micros.read(in)),
-        in.list(
-            row ->
-                new Row(
-                    row.list(WireReader::natural), new Frontier(Micros.read(row)), row.int64())),
-        ChangeLog.Pending.read(in));
+        new Frontier(Micros.read(in)), in.list(Row::read), ChangeLog.Pending.read(in));
   }
 }
