@@ -77,4 +77,5 @@ Figures are as they were on the day; [BENCHMARKS.md](../BENCHMARKS.md) has the c
 | [state-files.md](state-files.md) | How is small durable state kept, and which files are kept otherwise? |
 | [base-times.md](base-times.md) | From what do periods and timeouts follow, and where is `pace` applied? |
 | [lane-roles.md](lane-roles.md) | How was a lane split into roles, and how do we know that it behaves as before? |
+| [small-twins.md](small-twins.md) | Which smaller jobs were done twice, and which look alike but differ? |
 | [bugs.md](bugs.md) | Which bugs were found, and by what? |

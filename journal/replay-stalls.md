@@ -35,7 +35,7 @@ With the default settings that makes 109 s recent, where 92 s were.
 How far the windows are stored was known only by gossip. After a power cut, it came back from the owners' archives. But if a change of
 members had just given a partition three new owners, none had an archive, and they replayed from the cluster's first second.
 The former owners could report their archives, but those may be the very nodes that stay down. So every node saves the times every
-10 s (`SavedClusterProgress`), and gossips them after a start. In the review's story, with the cut at second 605, the replay begins at second 521.
+10 s (`ClusterProgress`), and gossips them after a start. In the review's story, with the cut at second 605, the replay begins at second 521.
 
 ## Every read waited for a turn of its own
 
