@@ -132,13 +132,12 @@ public final class SimulatedCluster {
 
   /** Has one node remove all the finals that a {@code keep} of its own could let go. */
   public void removeOldFinals(int node) {
-    Node process = process(node);
     call(
         node,
         service -> {
           long time = service.status().frontier() - world.layout().settings().recomputeMicros();
           allowances.keepsOnlyFrom(node, time);
-          process.owner().removeBefore(time);
+          process(node).owner().removeBefore(time);
         });
   }
 
