@@ -158,7 +158,9 @@ final class Copier {
     Offer source = plan.source();
     Optional<Resume> resume =
         draft.map(one -> new Resume(one.revision(), one.file().waitingAttachments()));
-    Fetch request = new Fetch(host.random().nextLong(), source.range(), plan.urgency(), resume);
+    long fromMicros = policy.fetchedFromMicros(plan.urgency());
+    Fetch request =
+        new Fetch(host.random().nextLong(), source.range(), fromMicros, plan.urgency(), resume);
     state = new Fetching(source, request, context.nowMicros(), limitMicros(plan));
     host.network().send(source.node(), request.toBytes(catalog.id()), 0);
   }

@@ -7,6 +7,7 @@ import io.tidemark.history.Message.Piece;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Reads the answer to one {@link Fetch}, in one blocking job. */
 final class ExcerptReader {
@@ -48,8 +49,9 @@ final class ExcerptReader {
     }
     while (!wanted.isEmpty() && bytesLeft > 0) {
       Range range = reader.fileRange(wanted.until() - 1).within(wanted);
-      readPiece(range, 0);
-      wanted = new Range(wanted.from(), range.from());
+      Optional<Boundary> cut = reader.lastBlockStartBefore(fetch.fromMicros(), range);
+      readPiece(new Range(cut.map(Boundary::position).orElse(range.from()), range.until()), 0);
+      wanted = new Range(wanted.from(), cut.isPresent() ? wanted.from() : range.from());
     }
   }
 

@@ -121,6 +121,14 @@ public final class HistoryReader implements Closeable {
     }
   }
 
+  /** Of the blocks that start in a range of one file, the last that starts before a time. */
+  Optional<Boundary> lastBlockStartBefore(long micros, Range range) throws IOException {
+    return open(range.from()).outline().index().entries().stream()
+        .map(entry -> entry.span().start())
+        .filter(start -> range.contains(start.position()) && start.isBefore(micros))
+        .reduce(Boundary::orLater);
+  }
+
   /** The range of the file that covers a position. */
   Range fileRange(long position) throws IOException {
     return open(position).outline().range();

@@ -43,6 +43,7 @@ sealed interface Message {
           new Fetch(
               in.int64(),
               Range.read(in),
+              Micros.read(in),
               in.oneOf(Urgency.values()),
               in.bool() ? Optional.of(new Resume(in.int64(), in.natural())) : Optional.empty());
       case EXCERPT -> new Excerpt(in.int64(), in.int64(), in.list(Piece::read));
@@ -131,12 +132,17 @@ sealed interface Message {
   /**
    * Asks for the newest pieces of a range. With {@code resume}, it asks for the oldest blocks of
    * the range instead, to go on with a piece that did not fit into one answer.
+   *
+   * @param fromMicros the pieces go back only to the block in which this time lies. The newest
+   *     block of the range is always sent, so that the asker learns how old it is
    */
-  record Fetch(long id, Range range, Urgency urgency, Optional<Resume> resume) implements Message {
+  record Fetch(long id, Range range, long fromMicros, Urgency urgency, Optional<Resume> resume)
+      implements Message {
     @Override
     public WireWriter writeTo(WireWriter out) {
       range
           .writeTo(Type.FETCH.writeTo(out).int64(id))
+          .int64(fromMicros)
           .varint(urgency.ordinal())
           .bool(resume.isPresent());
       resume.ifPresent(at -> out.int64(at.revision()).varint(at.attachments()));

@@ -144,6 +144,16 @@ final class SeriesPolicy {
             .isPresent());
   }
 
+  /**
+   * How far back a fetch goes. A node that must have everything takes whole files, so that they are
+   * the same as on the other nodes.
+   */
+  long fetchedFromMicros(Urgency urgency) {
+    return urgency == Urgency.OLD || mustHaveAll()
+        ? Micros.BEGINNING
+        : Math.max(Micros.BEGINNING, rules.recentFromMicros(number));
+  }
+
   Ranges wanted() {
     return new Ranges(wants().stream().map(Want::range).toList());
   }

@@ -205,6 +205,29 @@ class HistoryTest {
   }
 
   @Test
+  void aStandInCopiesOnlyFromTheBlockInWhichRecentHistoryBegins() throws IOException {
+    TestNode standIn = standInForNode2();
+    cluster.recentFromMicros = 352 * SECOND;
+    cluster.runSeconds(20);
+    assertThat(standIn.lane().coverage().present()).isEqualTo(Ranges.of(350, 400));
+
+    cluster.runSeconds(25);
+    assertThat(standIn.lane().coverage().present()).isEqualTo(Ranges.of(0, 400));
+    assertEntriesAreRight(standIn.lane());
+  }
+
+  @Test
+  void aStandInTakesOnlyOneBlockFromANodeThatHasNothingRecent() throws IOException {
+    TestNode standIn = standInForNode2();
+    node.lane().truncate(boundary(200));
+    cluster.recentFromMicros = 352 * SECOND;
+    cluster.runSeconds(20);
+
+    assertThat(standIn.lane().coverage().present()).isEqualTo(Ranges.of(195, 200));
+    assertThat(standIn.history.unavailable(LANE)).isEqualTo(Ranges.of(200, 400));
+  }
+
+  @Test
   void aStandInForAWholeRegionWaitsForAnOperator() throws IOException {
     TestNode standIn = standInForNode2();
     IntStream.of(cluster.world.layout().nodesIn(cluster.world.layout().cluster().region(2)))

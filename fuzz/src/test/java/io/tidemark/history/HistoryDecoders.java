@@ -120,6 +120,6 @@ public final class HistoryDecoders implements FuzzTarget {
   }
 
   private static Message.Fetch fetch(Range range) {
-    return new Message.Fetch(1, range, Urgency.OLD, Optional.empty());
+    return new Message.Fetch(1, range, 0, Urgency.OLD, Optional.empty());
   }
 }
