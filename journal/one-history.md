@@ -20,6 +20,8 @@ Only the options with figures were built or measured. The others were set aside 
 | | **Lanes only** | They are what can't be replaced, and what an auditor needs |
 | What is copied? | Whole closed files | A node must close its open file early whenever another needs it. Files then overlap, and each reader must choose among them |
 | | **The part of a gap that one file covers, open or closed** | Files never overlap. Whole files still arrive byte for byte. A chunk in which a node skipped stays in two files there |
+| How far back does a stand-in copy at once? | To the start of the file in which recent history begins | This was built first. It copied up to three minutes or 16 MB more for each lane, outside the throttle, and the outside check [noticed](bugs.md) |
+| | **To the start of that block** | A fetch carries one more time, and that chunk stays in two files on the stand-in. A proper node needs the rest anyway, so it still takes the whole file |
 | What becomes of a damaged file? | It is deleted, and fetched again | Damage in different places on three holders would lose the chunk. The old code mended that |
 | | It is patched in place | Closed files would change, and owners' blocks are not interchangeable |
 | | **Its sound blocks go to new files** | The rest is an ordinary gap, so the copier knows nothing of damage. It needs room for one file |
