@@ -3,7 +3,9 @@ from collections import namedtuple
 
 import catching_up
 import clocks
+import detours
 import disks
+import files
 import gone
 import members
 import polls
@@ -73,6 +75,13 @@ SNAPSHOT = {"repeat events after a snapshot": (catching_up.repeat_after_snapshot
 HOLD = {"restart under a hold": (catching_up.restart_under_a_hold,)}
 UNAVAILABLE = {"a replay needs entries that only dead nodes have": (catching_up.wait_for_entries,)}
 POLLS = {"idle polls": (polls.idle,)}
+CHUNKS = {"a holder skips ahead": (files.same_chunks,)}
+DAMAGE = {"damage closed files": (files.damage_closed_files,), "damage every copy of a chunk": (files.damage_every_copy,)}
+LOST_TAILS = {"corrupt open chunks": (Faults.kill, Faults.one, files.corrupt_open_chunks), "delete a journal": (Faults.kill, Faults.one, files.delete_journal)}
+MOVES = {"stand-ins give work back": (files.work_moves, False), "a new node takes work": (files.work_moves, True)}
+AUDITED = {"audit damaged chunks": (files.audit_damaged_chunks,)}
+READ_DETOUR = {"read across broken links": (detours.reads_go_round,)}
+COPY_DETOUR = {"copy across broken links": (detours.copies_go_round,)}
 
 # A trial's faults are dealt out to as many clusters as it has `parts`, so that those can run side by side.
 # `rate` and `flood` are in events a second. The longest trials come first.
@@ -84,6 +93,8 @@ TRIALS = {
     "machines": Trial(6, ("keep=90d", "clock_faults=2"), {**DISKS, **STOPS, **REPLACEMENTS, **LIES, **MORE_LIES, **JUMPS, **SNAPSHOT, **HOLD}, parts=2),
     "fleet": Trial(12, (), {**ATTRITION, **DISKS, **STOPS, **LIES}),
     "no-spare": Trial(3, ("keep=90d",), {**NO_SPARE, **DISKS, **REPLACEMENTS, **JUMPS}, parts=2),
+    "files": Trial(6, (), {**CHUNKS, **DAMAGE, **LOST_TAILS}, parts=3, rate=500),
+    "moves": Trial(6, ("horizon=5s",), {**MOVES, **READ_DETOUR, **AUDITED, **COPY_DETOUR}, parts=2, **LIGHT),
     "gone": Trial(6, (), {**HEALTHY, **ONLY_COPIES, **FORCED, **HALF}, parts=2, **LIGHT),
     "stalls": Trial(3, (), {**GONE_OF_THREE, **FORCED, **FORCED_EARLY, **UNREADABLE, **POLLS}, **LIGHT),
     "stale": Trial(9, ("partitions=9",), STALE, **LIGHT),
@@ -100,9 +111,10 @@ SHORT = ["pause a region", "cut a region", "a node's clock an hour ahead", "roll
 # A promise is left out of a run that plans none of its faults. In any other run, no evidence is a failure.
 NEEDS = {
     18: LOSSES | CUTS | LONG_CUT | BAD_CLOCKS | ABSENCES | ATTRITION | STOPS | REPLACEMENTS | REMOVALS | GONE | LIES | MORE_LIES | JUMPS
-    | NO_SPARE | RESTORE | RESTORE_GROWN,
+    | NO_SPARE | RESTORE | RESTORE_GROWN | LOST_TAILS,
     19: CUTS, 20: STALLS, 21: BAD_CLOCKS | JUMPS, 25: FULL, 28: LINKS, 29: ABSENCES, 61: LONG_CUT, 62: ATTRITION, 65: REPLACEMENTS,
     66: STOPS, 67: ADDS, 68: REMOVALS, 69: RACES, 70: GONE | GONE_OF_THREE, 71: JUMPS, 73: LIES, 74: MORE_LIES, 75: DISKS,
     79: NO_SPARE, 80: RESTORE | RESTORE_GROWN, 81: HEALTHY, 82: ONLY_COPIES, 83: FORCED | FORCED_EARLY, 84: HALF, 85: UNREADABLE, 86: KEEP,
     87: POLLS, 88: STALLS | NO_SPARE | GONE | GONE_OF_THREE | FORCED | FORCED_EARLY, 92: STALE, 93: SNAPSHOT, 94: HOLD, 95: UNAVAILABLE,
+    97: CHUNKS, 98: DAMAGE, 100: READ_DETOUR, 101: COPY_DETOUR, 102: AUDITED,
 }

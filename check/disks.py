@@ -85,6 +85,8 @@ def unreadable_logs(faults, pattern):
     for _ in range(2):
         for node in names:
             noise[node] = garble(faults, cluster.data(node), pattern, noise[node])
+            if not noise[node]:
+                raise Trouble(f"{node} has no file like {pattern}, so this fault tests nothing.")
         before = {node: contents(cluster.data(node)) for node in names}
         with contextlib.ExitStack() as stack:
             processes = {node: stack.enter_context(cluster.by_hand(node)) for node in names}

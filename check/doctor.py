@@ -108,6 +108,10 @@ def drop_one_event(field):
     return alter
 
 
+def rename_new_chunks(line):
+    line["names"][line["emptied"]] = [name + "0" for name in line["names"][line["emptied"]]]
+
+
 # (promise, what the forged cluster did, the type of line, which one, the change; None repeats the line)
 FORGERIES = [
     (1, "lost a saved event", "audit", bool, lambda line: line.update(records=line["records"][::2])),
@@ -209,6 +213,14 @@ FORGERIES = [
     (95, "waited for entries without a word", *fails("names what finals wait for")),
     (95, "went on waiting for entries that were back", *fails("has the entries again")),
     (96, "found a snapshot that differs", *ruins("mismatches", count="1.0")),
+    (97, "named a chunk otherwise on one holder", "chunks", bool, rename_new_chunks),
+    (97, "left a hole among its chunks", "chunks", bool, lambda line: line["names"][line["emptied"]].pop(0)),
+    (98, "left a file damaged", *fails("mends its files")),
+    (99, "left files on a former holder", "keepers", bool, lambda line: max(line["series"].values(), key=len).append("another")),
+    (100, "could not read across a broken link", "result", lambda line: "detour_to" in line, lambda line: line.update(status=503)),
+    (100, "took a node behind a broken link for absent", *fails("reads go round")),
+    (101, "copied nothing across a broken link", *fails("copies go round")),
+    (102, "passed a damaged chunk", *fails("audits chunks")),
 ]
 
 

@@ -126,16 +126,18 @@ class Faults:
     def wipe(self, node):
         self.cluster.wipe(node)
 
-    def corrupt(self, node, pattern="lanes/*.log"):
-        for file in self.cluster.data(node).glob(pattern):
+    def corrupt(self, node, *patterns):
+        found = [file for pattern in patterns or ["lanes/*.log"] for file in self.cluster.data(node).glob(pattern) if file.stat().st_size]
+        if not found:
+            raise Trouble(f"{node} has no file for '{self.name}' to damage, so that fault tests nothing.")
+        for file in found:
             content = bytearray(file.read_bytes())
             for at in self.random.sample(range(len(content)), min(3, len(content))):
                 content[at] ^= 0x55
             file.write_bytes(content)
 
     def corrupt_finals(self, node):
-        self.corrupt(node, "history/archive-*/**/*.history")
-        self.corrupt(node, "history/archive-*/*.open")
+        self.corrupt(node, "history/archive-*/**/*.history", "history/archive-*/*.open")
 
     @contextlib.contextmanager
     def paused(self, victims):

@@ -586,6 +586,53 @@ def owners_raise_no_alarm(history):
     return ((line["count"] is not None and float(line["count"]) == 0, line) for line in history.of["mismatches"])
 
 
+@promise(97, "All holders close the same chunks, also after one has skipped ahead")
+def chunks_are_the_same(history):
+    for line in history.of["chunks"]:
+        chunks = {node: [(*map(int, name.split("_")[:2]), name) for name in names] for node, names in line["names"].items()}
+        common_end = min(each[-1][1] for each in chunks.values())
+        new = [[name for start, end, name in each if line["after"] < start and end <= common_end] for each in chunks.values()]
+        yield new[0] and all(names == new[0] for names in new), line
+        for each in chunks.values():
+            yield [start for start, _, _ in each] == [0, *(end for _, end, _ in each[:-1])], ("Chunks overlap, or leave a hole.", line)
+        ends = {node: {end for _, end, _ in each if end <= common_end} for node, each in chunks.items()}
+        emptied = ends.pop(line["emptied"])
+        yield set.intersection(*ends.values()) <= emptied, ("The copies end elsewhere than the originals.", line)
+
+
+@promise(98, "Chunks and segments that are damaged, cut short or deleted are mended, even if every copy has damage")
+def files_are_mended(history):
+    yield from seen(history, "mends its files")
+    for line in history.of["result"]:
+        if line.get("mended"):
+            yield line["status"] == 421 or line["status"] == 200 and is_final(line["body"]), line
+
+
+@promise(99, "A former holder or owner frees its disk")
+def disks_are_freed(history):
+    yield from seen(history, "frees its disk")
+    for line in history.of["keepers"]:
+        yield from ((len(nodes) <= history.rules.replicas, (line["fault"], series, nodes)) for series, nodes in line["series"].items())
+
+
+@promise(100, "Queries and gossip go round broken links")
+def reads_go_round(history):
+    yield from seen(history, "reads go round")
+    for line in history.of["result"]:
+        if "detour_to" in line:
+            yield line["status"] == 200 and is_final(line["body"]) and line["body"]["computed_by"] in line["detour_to"], line
+
+
+@promise(101, "An emptied node becomes whole while its links to a lane's other holders are broken")
+def copies_go_round(history):
+    return seen(history, "copies go round")
+
+
+@promise(102, "The audit fails if one holder's closed chunk is damaged, cut short or missing")
+def chunks_are_audited(history):
+    return seen(history, "audits chunks")
+
+
 def delays(history):
     """{fault: the longest time from a window's end until a subscriber had all its finals}, for single failures."""
     had = defaultdict(dict)
