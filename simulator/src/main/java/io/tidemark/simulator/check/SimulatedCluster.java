@@ -306,12 +306,10 @@ public final class SimulatedCluster {
     List<String> faults = new ArrayList<>(process(node).owner().missingHistory());
     for (int partition = 0; partition < world.layout().partitions(); partition++) {
       int[] owners = world.layout().owners(partition);
-      String folder = SeriesId.archive(partition).folder() + "/";
       boolean isLeftOver = IntStream.of(owners).noneMatch(owner -> owner == node);
       if (isLeftOver
           && (process(node).owner().partitions().contains(partition)
-              || machine.disk().paths().stream()
-                  .anyMatch(path -> path.startsWith(folder) && holdsHistory(path)))) {
+              || hasFilesOf(machine, SeriesId.archive(partition)))) {
         faults.add("It still has partition " + partition + ".");
       }
     }
@@ -319,22 +317,23 @@ public final class SimulatedCluster {
   }
 
   /** A series that has been released keeps two small files, which say where it ended. */
-  private static boolean holdsHistory(String path) {
-    return !path.matches(".*/(synced|coverage|coverage\\.new)");
+  private static boolean hasFilesOf(SimulatedMachine machine, SeriesId series) {
+    return machine.disk().paths().stream()
+        .filter(path -> path.startsWith(series.folder() + "/"))
+        .anyMatch(path -> !path.matches(".*/(synced|coverage|coverage\\.new)"));
   }
 
-  /** What the node says that its lanes lack, and the copied files that it keeps needlessly. */
+  /** What the node says that its lanes lack, and the chunks that it keeps needlessly. */
   public List<String> historyFaults(int node) {
     SimulatedMachine machine = world.machine(node);
     if (!machine.isUp()) {
       return List.of("it is down");
     }
     List<String> faults = new ArrayList<>(process(node).lanes().missingHistory());
-    for (String path : machine.disk().paths()) {
-      if (path.endsWith(".entries")
-          && IntStream.of(world.layout().holders(Integer.parseInt(path.split("/", -1)[1])))
-              .noneMatch(holder -> holder == node)) {
-        faults.add("It still has " + path + ".");
+    for (int lane = 0; lane < world.layout().cluster().size(); lane++) {
+      if (IntStream.of(world.layout().holders(lane)).noneMatch(holder -> holder == node)
+          && hasFilesOf(machine, SeriesId.lane(lane))) {
+        faults.add("It still has chunks of lane " + lane + ".");
       }
     }
     return faults;
