@@ -93,6 +93,9 @@ class RealRunTest {
   private static void assertAllRight(JsonNode report) {
     assertThat(List.of("wrong", "lost", "doubled", "disagreements"))
         .allSatisfy(field -> assertThat(report.get(field).asLong()).isZero());
+    assertThat(report.get("cross_region_bytes_per_event").isNumber())
+        .as("the load ran in the measured period: %s", report)
+        .isTrue();
     assertThat(report.get("cross_region_bytes_per_event").asDouble())
         .as("each node has a region to itself")
         .isGreaterThan(2 * 16)

@@ -44,6 +44,23 @@ public record RunUsage(
             .toList());
   }
 
+  /** Replaces all that the report divides by time or by events with NaN, which it gives as null. */
+  RunUsage withUnknownRates() {
+    double unknown = Double.NaN;
+    return new RunUsage(
+        unknown,
+        peakRssMb,
+        unknown,
+        unknown,
+        unknown,
+        unknown,
+        takeovers,
+        connections,
+        unknown,
+        stageMs,
+        rssMbByMinute);
+  }
+
   public double rssMb(int minute) {
     return minute < rssMbByMinute.size() ? rssMbByMinute.get(minute) : 0;
   }

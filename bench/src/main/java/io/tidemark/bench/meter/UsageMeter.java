@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -90,11 +91,15 @@ public final class UsageMeter {
     }
   }
 
-  /** The first reading only warms up the code that answers it. */
+  /** The first reading only warms up the code that answers it, so the next does not wait for it. */
   private RunUsage measure() throws InterruptedException {
-    read(nodes).join();
+    read(nodes)
+        .completeOnTimeout(
+            null, plan.measuredFromMicros() - WallClock.nowMicros(), TimeUnit.MICROSECONDS)
+        .join();
     forgetConnections();
     WallClock.sleepUntil(plan.measuredFromMicros());
+    long fromMicros = WallClock.nowMicros();
     readEverything();
     zero();
     for (long next = plan.measuredFromMicros() + BETWEEN_READINGS_MICROS;
@@ -104,8 +109,11 @@ public final class UsageMeter {
       read(nodes);
     }
     WallClock.sleepUntil(plan.endMicros());
+    long spanMicros = WallClock.nowMicros() - fromMicros;
     readEverything();
-    return snapshot();
+    // A part that starts late has missed the first reading, and would report far too little.
+    boolean coversPeriod = 2 * spanMicros >= plan.endMicros() - plan.measuredFromMicros();
+    return coversPeriod ? snapshot() : snapshot().withUnknownRates();
   }
 
   private void readEverything() {
