@@ -12,6 +12,7 @@ from rules import is_final
 from web import SECOND, now
 
 BACKLOG = 15  # seconds that relays keep; an owner that is further behind takes a snapshot
+IN_SOCKETS = 10  # seconds for which relays may go on sending to a paused owner, which reads all that when it wakes
 HOLD = web.path("holds", "restart")
 UNAVAILABLE = "tidemark_lane_entries_unavailable"
 
@@ -72,7 +73,7 @@ def repeat_after_snapshot(faults):
     with faults.paused([node]):
         time.sleep(5)
         first = save_copies(faults, "starts from a snapshot", other, keys, name := f"paused{next(faults.probes)}", amount=1)
-        time.sleep(BACKLOG)
+        time.sleep(IN_SOCKETS + BACKLOG)
     check(name, first, installed)
 
 

@@ -211,5 +211,6 @@
 | The last partition of a cluster was never copied, yet its owner said that it was whole, if the layout had more partitions than the setting | the simulation: `RECOVERY` in 5 of 300 seeds, before [the change](segments.md) was merged | history goes by the layout |
 | The audit never ended if an archive's first segment had been emptied: it stepped through the damage one window at a time, from the beginning of time | `AuditTest`, after archives became [segments](segments.md) | a missing block's damage reaches to the next block |
 | The one scrubber read every archive again every 10 s, in steps that the simulator did not scale, which doubled a calm cluster's reads | `FailureCostTest` | archives are scrubbed every 10 minutes, as before, and the step is a `SizeLimit` |
+| A part of a benchmark that started after the measured period reported CPU, messages and bytes that were far too low | looking for the cause of [a failed test](tests-and-luck.md#a-review-of-the-tests-that-changed-with-the-renaming-the-detours-and-the-client-on-netty) | those figures are null |
 | A stand-in copied up to a whole chunk of old entries at once and outside the throttle, since a gap counted as recent if its end was, and a piece was a whole file. No answer was wrong, but in a young cluster the stand-ins then had a lane's whole past. So `members remove --gone` rightly accepted the loss of its first three holders | the outside check: promise 82 in the trial `gone`, seed 21 | a stand-in's fetch says when recent history begins, and the source cuts the piece at that block; `HistoryTest` |
 | For the same reason, a replay found entries that should have been on dead nodes only, and rightly gave its finals | the outside check: promise 95 in the trial `replay`, seed 21 | the same |

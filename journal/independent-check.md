@@ -99,6 +99,29 @@ message and the name of the folder `progress`. The faults of `members` are now d
 | 95 | Its first version restarted three nodes of six, which can't check their clocks, and so never began to replay | It has a cluster of nine, in which most regions keep a node |
 | 82 | It let its event age for 120 s, since stand-ins used to copy the last 90 s at once. They now copy 109 s, rounded up to whole files. With seed 21 the refusal ended 2 s before the event, and an audit of the three survivors found the event, and lacked entries in just the two lanes that were named | The event ages for the documented 109 s and 45 s more. The refusal must cover it as before |
 
+## Chunks, segments and detours
+
+When history became chunks and segments, someone who wrote none of that code listed the promises again. The brief and the contract were unchanged. The guides had six that
+nothing checked from outside, and they became promises 97 to 102, in the new trials `files` and `moves`. Each was kept on one crowded machine, and each of their forgeries was caught.
+
+- **The old disk faults had shrunk.** "Corrupt a log" now reaches only the journal, which has the last minutes at most, and nothing damaged a chunk. A fault whose pattern matches
+  no file used to pass in silence, and now ends the run.
+- **Equal chunks are not equal bytes.** Of 29 chunks that three holders had under one name, 4 differed in their bytes. The guide promises only names and running hashes, so 97 compares names, and the audit the entries.
+- **A wrong guess.** We first required the audit to fail when an open chunk of a young cluster is damaged or deleted. It passes, because none of that chunk is synced yet, and the journal has all of it.
+  The audit's guide now says so, and 102 damages a closed chunk.
+- **Not checked:** that a running node finds damage without a restart. The flood writes faster than the usual scrub reads.
+
+**Promise 93 failed once, and the check was wrong.** With seed 21, an owner that was paused for 20 s gave the right finals, but took no snapshot. The check took it to be 20 s behind. But its peers
+go on writing to its sockets until they close them, after 5 s of silence, and it reads all that when it wakes. So it was about 15 s behind, which is exactly the limit. We paused real nodes under a light load:
+
+| pause | took a snapshot | relays that read the lanes again |
+|---|---|---|
+| 16, 17, 18 and 19 s | 0 of 4 | 0 |
+| 20 s | 3 of 4 | 0 |
+| 30 s | 2 of 2 | 0 |
+
+Those without a snapshot caught up from the backlog, as the guide says. The pause is now 30 s, since no relay sends for more than 10 s without credit. What is required is unchanged.
+
 ## The latest run
 
 This was `check/run --seed 14` at commit 5dc6bce, after the last change to the system, with each of its 21 parts on a virtual machine of eight cores.

@@ -233,3 +233,32 @@ poll from outbidding itself for ever" leaves out the runs in which the replaced 
 - Its victims are still all three holders of a random node's lane. The choice that the commit touches is that of promise 92. It moved into `dispensable_holders`,
   to be shared with promise 95, and draws from the same lanes in the same order.
 - Neither version checks exactly where the refusal's span ends. A span that wrongly left out only events younger than 154 s would pass.
+
+## A review of the tests that changed with the renaming, the detours and the client on Netty
+
+Someone who wrote none of them read the changes to existing tests, fixtures, plants and checks of the simulation since commit 6152527. Those of the journal, the chunks, the archives and the audit are not covered here.
+
+**One check had gone blind.** `SimulatedCluster.historyFaults` looked for files named `*.entries` on former holders. No such file has existed since lanes became chunks, so no seed
+checked that a former holder frees its disk. It now looks for any chunk of a lane that the node does not hold. That is stricter than before, when only copied files had to go.
+Seeds that accept a loss are left out, since a node that missed the forced change [keeps its files](../docs/history.md#limits).
+
+| Change | As strict? | How we know |
+|---|---|---|
+| The renaming | Yes, apart from the `needs:` of four plants, which was found and restored before | There were 745 test methods before and 746 after, with 47 slow tags in both. Every plant names a story and promises that exist. So do the metrics that `check/` and the alerts read, and the messages that tests require to be absent |
+| The simulated client follows `GOODBYE` | Yes | It does what `BinarySession` and `RemoteQuerySender` do: open reads are turned away, and new ones go through the nearest other node. It learns of the goodbye at once, and a real client half a round trip later, so simulated restarts may look cheaper by that much |
+| `ImportRulesTest` is split in four, and the rule against cycles no longer sees `server`, `client`, `cli` and `bench` | Yes | Each of those is one top-level package in a module of its own, and Maven allows no cycle between modules. A cycle that we planted in `protocol` fails the test |
+| Cuts in tests are gone round | Yes | Lanes' messages were gone round before too. A filter that drops one kind of message lets pings pass, so no detour carries that kind past it. Tests that cut a node from all others have no detour to take. This was read, and not measured |
+| `WorldTest` cuts a feed in place of gossip | Yes | It tests the simulated link, and only a feed still shows that |
+| `FaultAllowances.isBroken` and the excuse for `BeyondRepairException` are gone | Stricter | Queries now cross broken links, and an archive that is left behind one is a violation |
+| `HolderChangesTest.aNodeThatAnswersSteadilyIsTakenBackEvenIfGossipDoesNotReachIt` is deleted with its rule | Yes | `DetoursTest.aNodeThatReturnsBehindBrokenLinksGetsItsSeatsBack` requires the same outcome of whole nodes |
+| The client is on Netty | Yes | No test of it lost an expectation. An exception from a frame still reaches the logger that the fuzzer watches, and now an `Error` does too |
+| `FuzzCoverageTest` leaves out the topic `LINK` | Yes | It never reaches a node, and has a fuzzer of its own |
+| `BreakdownTest` had never been seen to fail | It can | Without the two rules about order, the two tests that are written for them fail |
+| `ChangingMembersTest.aPowerCutDuringAChangeDoesNotMakeNewOwnersReplayAllHistory` had its bound raised from 111 to 262 KB before it was first committed | The bound is sound | It is a quarter of all history, 259 KB. The replay computes 81 KB now, and 990 KB if the saved progress is ignored. It would miss a replay that grew threefold, which is not what it is for |
+
+**A benchmark that reported 0 bytes between regions.** `RealRunTest.partsMergeIntoTheSameReport` failed so once, on a loaded machine, and its report was not kept. We guessed that readings of `/metrics` had timed out.
+Parts that start about 3 s late fail in the same way with no reading lost. The test's measured period of 2 s is then over before the first receipt, the bytes for each event are null, and the test read null as 0.
+That run also showed a bug: the meter took both of its readings at once, and reported 14 messages a second for each node as if it had measured them.
+
+Such figures are now null (`UsageMeterTest`), and a slow warm-up reading no longer delays the first real one. The test now prints the report if the figure is null. Its timing is unchanged,
+so it still fails on a machine where the parts need more than about 8 s to connect.

@@ -330,6 +330,10 @@ public final class SimulatedCluster {
       return List.of("it is down");
     }
     List<String> faults = new ArrayList<>(process(node).lanes().missingHistory());
+    if (allowances.isLossAccepted()) {
+      // A former holder that has missed a forced change keeps its files (docs/history.md).
+      return faults;
+    }
     for (int lane = 0; lane < world.layout().cluster().size(); lane++) {
       if (IntStream.of(world.layout().holders(lane)).noneMatch(holder -> holder == node)
           && hasFilesOf(machine, SeriesId.lane(lane))) {
