@@ -214,3 +214,4 @@
 | A part of a benchmark that started after the measured period reported CPU, messages and bytes that were far too low | looking for the cause of [a failed test](tests-and-luck.md#a-review-of-the-tests-that-changed-with-the-renaming-the-detours-and-the-client-on-netty) | those figures are null |
 | A stand-in copied up to a whole chunk of old entries at once and outside the throttle, since a gap counted as recent if its end was, and a piece was a whole file. No answer was wrong, but in a young cluster the stand-ins then had a lane's whole past. So `members remove --gone` rightly accepted the loss of its first three holders | the outside check: promise 82 in the trial `gone`, seed 21 | a stand-in's fetch says when recent history begins, and the source cuts the piece at that block; `HistoryTest` |
 | For the same reason, a replay found entries that should have been on dead nodes only, and rightly gave its finals | the outside check: promise 95 in the trial `replay`, seed 21 | the same |
+| A relay that was back from a long cut waited 2 s for its own stale copy of a lane, and then had all three holders send it the same backlog | `FeedRoutingTest.aRelayThatWasCutOffDoesNotReadWhatItsOwnersNoLongerNeed`, with 2.07 times the calm reading against its limit of 2 | a relay that is that far behind asks the holders in turn, and reads 1.84 times as much. The test is unchanged |

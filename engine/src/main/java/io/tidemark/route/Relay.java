@@ -214,9 +214,13 @@ final class Relay implements RowMerge.Sink {
     return true;
   }
 
+  /** A relay that has long waited to start has a backlog to read, which one holder can give. */
   @Override
   public StreamConsumer.Hedging hedging() {
-    return StreamConsumer.Hedging.ALL_AT_ONCE;
+    long behindMicros = shared.isPositioned() ? 0 : context.clock().passedMicros() - sinceMicros;
+    return behindMicros > host.layout().settings().paced(LOOK_BACK_MICROS)
+        ? StreamConsumer.Hedging.IN_TURN
+        : StreamConsumer.Hedging.ALL_AT_ONCE;
   }
 
   @Override
