@@ -17,11 +17,16 @@ import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Whole nodes whose logs are damaged beyond repair. Their stored finals are lost too. */
@@ -127,19 +132,87 @@ class UnreadableLogsTest {
     assertThat(nodes).allMatch(node -> node.status().whole());
   }
 
-  private void saveAnEventAndStop(int size) {
+  /** No chunk has these entries yet. The lanes are those of the first two events and the third. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 1", "2, 1"})
+  void aPowerCutAndAnotherDamagedEntryOnEachHolderLoseNothing(int lane, int otherLane)
+      throws IOException {
+    boot(3);
+    List<Long> windows =
+        List.of(save(lane, "first"), save(lane, "second"), save(otherLane, "third"));
+    world.runFor(SECOND / 2);
+    world.machines().forEach(SimulatedMachine::crash);
+    damageEntryOf(0, "first");
+    damageEntryOf(1, "second");
+    damageEntryOf(2, "third");
+
+    // A holder that starts alone can fetch nothing, and must still know what to do next time.
+    world.machine(1).start();
+    world.runFor(SECOND);
+    world.machine(1).crash();
+    world.machines().forEach(SimulatedMachine::start);
+    world.runFor(20 * SECOND);
+    assertThat(nodes).allMatch(node -> node.status().whole());
+    assertThat(sumOfFinals(windows)).isEqualTo(3 * 1_200);
+  }
+
+  /** No journal says that the last event was committed, and the third holder never had it. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 0"})
+  void theLastReceiptOutlivesDamageToItAndToAnEarlierEntry(int one, int other) throws IOException {
+    boot(3);
+    world.network().isolate(2);
+    List<Long> windows = List.of(save(0, "first"), save(0, "second"));
+    world.machines().forEach(SimulatedMachine::crash);
+    world.network().heal();
+    damageEntryOf(one, "first");
+    damageEntryOf(other, "second");
+
+    world.machines().forEach(SimulatedMachine::start);
+    world.runFor(20 * SECOND);
+    assertThat(nodes).allMatch(node -> node.status().whole());
+    assertThat(sumOfFinals(windows)).isEqualTo(2 * 1_200);
+  }
+
+  private long sumOfFinals(List<Long> windows) {
+    long sum = 0;
+    for (long each : Set.copyOf(windows)) {
+      window = each;
+      sum += Objects.requireNonNullElse(finalSum(0), 0L);
+    }
+    return sum;
+  }
+
+  private void damageEntryOf(int node, String id) throws IOException {
+    SimulatedDisk disk = world.machine(node).disk();
+    byte[] log = new byte[(int) disk.size(LOG)];
+    disk.open(LOG).read(0, log, 0, log.length);
+    disk.corrupt(LOG, new String(log, StandardCharsets.ISO_8859_1).indexOf(id));
+    disk.lose("history/archive-");
+  }
+
+  private void boot(int size) {
     world = new World(1, Cluster.standard(size, Settings.DEFAULTS));
     nodes = new Node[size];
     world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
     world.runFor(15 * SECOND);
+  }
+
+  /** Returns the event's window, as soon as it has its receipt. */
+  private long save(int node, String id) {
     EventWriter events = new EventWriter(64);
-    events.add(Event.authorization("paid", KEY, 1_200));
+    events.add(Event.authorization(id, KEY, 1_200));
     List<Receipt> receipts = new ArrayList<>();
-    onLoop(
-        0,
-        () -> nodes[0].submit(events.array(), 0, events.size(), all -> receipts.add(all.get(0))));
-    world.runFor(3 * SECOND);
-    window = ((Receipt.Saved) receipts.get(0)).stamp().window(SECOND);
+    onLoop(node, () -> nodes[node].submit(events.array(), 0, events.size(), all -> receipts.add(all.get(0))));
+    world.runUntil(() -> !receipts.isEmpty(), 3 * SECOND);
+    return ((Receipt.Saved) receipts.get(0)).stamp().window(SECOND);
+  }
+
+  private void saveAnEventAndStop(int size) {
+    boot(size);
+    long end = world.nowMicros() + 3 * SECOND;
+    window = save(0, "paid");
+    world.runFor(end - world.nowMicros());
     assertThat(finalSum(0)).isEqualTo(1_200);
     world.machines().forEach(SimulatedMachine::crash);
   }

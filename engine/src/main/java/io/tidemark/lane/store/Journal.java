@@ -16,6 +16,7 @@ import io.tidemark.lane.UnavailableEntries;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -51,7 +52,7 @@ public final class Journal {
   private static final long MAINTENANCE_PERIOD_MICROS = Timing.RETRY_MICROS;
   private static final long PROBE_AFTER_IDLE_MICROS = Timing.FAILOVER_MICROS;
 
-  /** Until events are in the chunks too, damage to the log makes the disk an older one. */
+  /** Until events are in the chunks too, a damaged header in the log can lose them. */
   private static final long FLUSH_PERIOD_MICROS = Timing.EXPIRY_MICROS;
 
   private final Host host;
@@ -89,10 +90,11 @@ public final class Journal {
             (lane, number) ->
                 Chunks.read(history.catalog(SeriesId.lane(lane)), number - 1, number, 0).stream()
                     .findFirst());
-    Map<Integer, LaneState> lanes = replay.lanes();
+    List<JournalRecord> kept = new ArrayList<>();
+    Map<Integer, LaneState> lanes = replay.lanes(kept::add);
     replay.recover(host.disk(), host.layout().cluster().replicas() > 1);
     host.counters().add(Counter.ENTRIES_REPAIRED, replay.scan().mended().size());
-    return new Journal(host, history, segmentBytes, replay, lanes);
+    return new Journal(host, history, segmentBytes, replay, lanes, kept);
   }
 
   private Journal(
@@ -100,7 +102,8 @@ public final class Journal {
       History history,
       long segmentBytes,
       JournalReplay replay,
-      Map<Integer, LaneState> lanes)
+      Map<Integer, LaneState> lanes,
+      List<JournalRecord> kept)
       throws IOException {
     this.host = host;
     this.history = history;
@@ -109,6 +112,7 @@ public final class Journal {
     stalls = new StallDetector(host);
     maintenance = new ReadBatcher(host.worker("journal-upkeep", host.loop()));
     appender = new JournalAppender(host, replay, maintenance, this::afterBatch);
+    kept.forEach(appender::addAgain);
     shared =
         new LaneLog.Shared(
             host,
@@ -127,6 +131,9 @@ public final class Journal {
     history.numbers(SeriesKind.LANE).forEach(this::log);
     for (LaneLog log : logs.values()) {
       log.recover();
+    }
+    for (Map<Integer, SetAsideTail> tails : QuarantinedSegments.tails(host.disk())) {
+      tails.forEach((lane, tail) -> log(lane).resume(tail));
     }
     history.register(SeriesKind.LANE, rules);
     noteFreeBytes(host.disk().freeBytes());

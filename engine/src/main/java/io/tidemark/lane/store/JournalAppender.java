@@ -74,6 +74,11 @@ final class JournalAppender {
     return record;
   }
 
+  void addAgain(JournalRecord record) {
+    RecordHeader old = record.header();
+    add(old.type(), old.lane(), old.number(), old.term(), old.committed(), record.body());
+  }
+
   void sync(Runnable done) {
     waiters.add(new Waiter(added, done));
     flushSoon();

@@ -6,6 +6,11 @@ import io.tidemark.wire.WireWriter;
 record JournalRecord(RecordHeader header, byte[] body) {
   static final byte[] NO_BODY = new byte[0];
 
+  /** Whether this stands for an entry whose bytes could not be read. */
+  boolean isDamaged() {
+    return body.length != header.lengthBytes();
+  }
+
   WireWriter writeTo(WireWriter out) {
     return header.writeTo(out).raw(body);
   }

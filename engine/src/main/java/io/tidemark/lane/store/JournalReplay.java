@@ -3,9 +3,12 @@ package io.tidemark.lane.store;
 import io.tidemark.host.Disk;
 import io.tidemark.wire.MalformedException;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,8 +18,10 @@ import org.slf4j.LoggerFactory;
  * has torn its checkpoint. The one before it has then not been deleted yet.
  *
  * @param damaged whether records that were once synced are missing after the scan's end
+ * @param later the records from there on, if the damage is in the bytes of an entry
  */
-record JournalReplay(long segment, JournalSegment.Scan scan, boolean damaged) {
+record JournalReplay(
+    long segment, JournalSegment.Scan scan, boolean damaged, List<JournalRecord> later) {
   private static final Logger LOG = LoggerFactory.getLogger(JournalReplay.class);
 
   /** It blocks, and changes nothing. */
@@ -25,8 +30,10 @@ record JournalReplay(long segment, JournalSegment.Scan scan, boolean damaged) {
     TreeSet<Long> segments = JournalSegment.list(disk);
     for (long number : segments.descendingSet()) {
       JournalSegment.Scan scan;
+      List<JournalRecord> later;
       try (JournalSegment segment = new JournalSegment(disk, number)) {
         scan = segment.scan(secondCopy);
+        later = scan.damaged() ? segment.readPastDamagedEntries(scan.end()) : List.of();
         if (segment.isEmpty() && segments.contains(number - 1)) {
           continue;
         }
@@ -35,21 +42,31 @@ record JournalReplay(long segment, JournalSegment.Scan scan, boolean damaged) {
       // Without the mark, a log of which nothing can be read would pass for one torn write.
       boolean damaged = scan.damaged() || synced.isBeyond(number, scan.end());
       if (complete || damaged || !segments.contains(number - 1)) {
-        return new JournalReplay(number, scan, damaged || !complete);
+        return new JournalReplay(number, scan, damaged || !complete, later);
       }
     }
-    return new JournalReplay(1, JournalSegment.Scan.EMPTY, synced.isBeyond(1, 0));
+    return new JournalReplay(1, JournalSegment.Scan.EMPTY, synced.isBeyond(1, 0), List.of());
   }
 
   /**
+   * A damaged entry ends only its own lane's log. Other lanes, and all votes, go on past it.
+   *
+   * @param onKept takes those of the {@link #later} records that count, to write them again
    * @throws UnusableFolderException if the records are sound, but no node can have written them
    */
-  Map<Integer, LaneState> lanes() {
+  Map<Integer, LaneState> lanes(Consumer<JournalRecord> onKept) {
     Map<Integer, LaneState> lanes = new TreeMap<>();
-    for (JournalRecord record : scan.records()) {
+    for (JournalRecord record : Stream.concat(scan.records().stream(), later.stream()).toList()) {
+      if (record.header().type() == RecordHeader.Type.CHECKPOINT) {
+        continue;
+      }
+      LaneState state = lanes.computeIfAbsent(record.header().lane(), lane -> new LaneState());
       try {
-        if (record.header().type() != RecordHeader.Type.CHECKPOINT) {
-          lanes.computeIfAbsent(record.header().lane(), lane -> new LaneState()).apply(record);
+        if (record.header().offset() < scan.end()) {
+          state.apply(record);
+        } else if (state.fits(record)) {
+          state.apply(record);
+          onKept.accept(record);
         }
       } catch (MalformedException e) {
         throw new UnusableFolderException(
@@ -73,9 +90,9 @@ record JournalReplay(long segment, JournalSegment.Scan scan, boolean damaged) {
       setAside(disk, hasOtherCopies);
     }
     for (long torn : JournalSegment.list(disk).tailSet(segment, false)) {
-      try (JournalSegment later = new JournalSegment(disk, torn)) {
-        if (!later.isEmpty()) {
-          later.restore(JournalSegment.Scan.EMPTY);
+      try (JournalSegment next = new JournalSegment(disk, torn)) {
+        if (!next.isEmpty()) {
+          next.restore(JournalSegment.Scan.EMPTY);
         }
       }
     }

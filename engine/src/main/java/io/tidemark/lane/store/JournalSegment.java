@@ -125,6 +125,20 @@ final class JournalSegment implements Closeable {
     }
   }
 
+  /** The records from a position on, as far as nothing but the bytes of entries is damaged. */
+  List<JournalRecord> readPastDamagedEntries(long position) throws IOException {
+    List<JournalRecord> records = new ArrayList<>();
+    for (var header = headerAt(position); header != null; header = headerAt(header.end())) {
+      Optional<byte[]> body = body(header);
+      if (body.isEmpty()
+          && (header.type() != RecordHeader.Type.ENTRY || !isSyncedBeyond(header.offset()))) {
+        break;
+      }
+      records.add(new JournalRecord(header, body.orElse(JournalRecord.NO_BODY)));
+    }
+    return records;
+  }
+
   /**
    * Makes the disk hold just what was scanned. A sync alone would not do for the last batch. After
    * a failed sync, Linux keeps the unwritten pages in its cache and marks them clean, so they can

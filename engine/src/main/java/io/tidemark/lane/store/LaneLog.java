@@ -25,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One lane's copy, for the node's loop: its newest entries in memory, and the older ones in its
@@ -61,6 +62,7 @@ public final class LaneLog {
   private final Shared shared;
   private final ChunkWriter chunks;
   private Optional<int[]> holders = Optional.empty();
+  private Optional<SetAsideTail> tail = Optional.empty();
   private int timesForced;
   private int timesForcedInChunks;
   private long savedMark;
@@ -87,6 +89,25 @@ public final class LaneLog {
       chunks.truncateToLog(shared.appender().hold());
     }
     chunks.flush();
+  }
+
+  /** Takes back entries that were set aside, if the log still ends where they follow. */
+  void resume(SetAsideTail setAside) {
+    if (setAside.next(this).isPresent()) {
+      tail = Optional.of(setAside);
+      offer(JournalRecord.NO_BODY);
+    }
+  }
+
+  /** Whether the entry after the last one is damaged here, and should be fetched. */
+  boolean awaitsDamagedEntry() {
+    tail = tail.filter(setAside -> setAside.next(this).isPresent());
+    return tail.isPresent();
+  }
+
+  /** Takes what may be the bytes of that entry. Its header has their checksum. */
+  void offer(byte[] entry) {
+    tail.ifPresent(setAside -> setAside.restoreTo(this, entry));
   }
 
   /** Goes on from an entry that the chunks have, unless the log has committed it already. */
@@ -197,12 +218,15 @@ public final class LaneLog {
 
   /**
    * The newest entry that logs which were set aside show to have been committed, if there is one. A
-   * log that ends before it has lost saved entries.
+   * log that ends before it has lost saved entries. All that waits behind a damaged entry counts
+   * too, since a receipt leaves before any record says that its entry is committed.
    */
   public Optional<TermEnd> committedInSetAsideData() {
-    return shared.setAside().stream()
-        .filter(entry -> entry.lane() == lane)
-        .map(QuarantinedSegments.CommittedEntry::end)
+    return Stream.concat(
+            tail.map(SetAsideTail::end).stream(),
+            shared.setAside().stream()
+                .filter(entry -> entry.lane() == lane)
+                .map(QuarantinedSegments.CommittedEntry::end))
         .max(Comparator.comparingLong(TermEnd::term).thenComparingLong(TermEnd::number));
   }
 

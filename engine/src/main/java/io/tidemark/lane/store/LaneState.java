@@ -47,17 +47,14 @@ final class LaneState {
    */
   void apply(JournalRecord record) {
     RecordHeader header = record.header();
+    require(fits(record));
     written = true;
     switch (header.type()) {
       case ENTRY -> {
-        require(header.number() == last() + 1);
         entries.add(new StoredEntry(header.number(), header.term(), new LaneEntry(record.body())));
         entryBytes += record.body().length;
       }
-      case TRUNCATE -> {
-        require(committed <= header.number() && header.number() <= last());
-        drop(header.number(), last());
-      }
+      case TRUNCATE -> drop(header.number(), last());
       case SKIP -> {
         WireReader in = new WireReader(record.body());
         skip(SkipPoint.read(in), TermEnd.readNumber(in));
@@ -70,6 +67,16 @@ final class LaneState {
       case MARK, CHECKPOINT -> {}
     }
     commit(header.committed());
+  }
+
+  /** Whether that record can come next. */
+  boolean fits(JournalRecord record) {
+    long number = record.header().number();
+    return switch (record.header().type()) {
+      case ENTRY -> number == last() + 1 && !record.isDamaged();
+      case TRUNCATE -> committed <= number && number <= last();
+      default -> true;
+    };
   }
 
   private static void require(boolean possible) {

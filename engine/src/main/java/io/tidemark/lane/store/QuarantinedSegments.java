@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -21,7 +20,7 @@ public final class QuarantinedSegments {
   static final String SUFFIX = ".damaged";
 
   private static final String TEMPORARY_FILE = JournalSegment.FOLDER + "/set-aside.new";
-  private static final Pattern SEGMENT = Pattern.compile("(\\d{10})\\.log(\\.\\d+)?\\.damaged");
+  private static final Pattern SEGMENT = Pattern.compile(".*/(\\d{10})\\.log(\\.\\d+)?\\.damaged");
   private static final int BUFFER_BYTES = 1 << 16;
 
   /**
@@ -71,26 +70,44 @@ public final class QuarantinedSegments {
    */
   public static List<CommittedEntry> lastCommittedEntries(Disk disk) throws IOException {
     List<CommittedEntry> entries = new ArrayList<>();
-    for (String name : disk.list(JournalSegment.FOLDER)) {
-      Matcher match = SEGMENT.matcher(name);
-      if (match.matches()) {
-        String path = JournalSegment.FOLDER + "/" + name;
-        try (var segment = new JournalSegment(disk, Long.parseLong(match.group(1)), path)) {
-          for (RecordHeader last : lastCommitted(segment)) {
-            entries.add(
-                new CommittedEntry(
-                    path,
-                    last.lane(),
-                    new TermEnd(last.number(), last.term()),
-                    segment
-                        .body(last)
-                        .filter(body -> last.type() == RecordHeader.Type.ENTRY)
-                        .map(LaneEntry::new)));
-          }
+    for (String path : paths(disk)) {
+      try (JournalSegment segment = open(disk, path)) {
+        for (RecordHeader last : lastCommitted(segment)) {
+          entries.add(
+              new CommittedEntry(
+                  path,
+                  last.lane(),
+                  new TermEnd(last.number(), last.term()),
+                  segment
+                      .body(last)
+                      .filter(body -> last.type() == RecordHeader.Type.ENTRY)
+                      .map(LaneEntry::new)));
         }
       }
     }
     return entries;
+  }
+
+  /** For each file, the lanes that have a damaged entry in it. */
+  static List<Map<Integer, SetAsideTail>> tails(Disk disk) throws IOException {
+    List<Map<Integer, SetAsideTail>> tails = new ArrayList<>();
+    for (String path : paths(disk)) {
+      try (JournalSegment segment = open(disk, path)) {
+        tails.add(SetAsideTail.byLane(segment.readPastDamagedEntries(0)));
+      }
+    }
+    return tails;
+  }
+
+  private static List<String> paths(Disk disk) throws IOException {
+    return disk.list(JournalSegment.FOLDER).stream()
+        .map(name -> JournalSegment.FOLDER + "/" + name)
+        .filter(SEGMENT.asMatchPredicate())
+        .toList();
+  }
+
+  private static JournalSegment open(Disk disk, String path) throws IOException {
+    return new JournalSegment(disk, Long.parseLong(SEGMENT.matcher(path).replaceAll("$1")), path);
   }
 
   private static Collection<RecordHeader> lastCommitted(JournalSegment segment) throws IOException {

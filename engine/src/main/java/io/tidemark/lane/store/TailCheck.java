@@ -6,23 +6,28 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Lets a former holder learn what became of its last entries. It may have acknowledged them, and
  * left before it heard that they were committed. It may then have their only copy, and only
  * committed entries reach its chunks, from where others can fetch them. So it asks the lane's
- * holders where terms end.
+ * holders where terms end. It also fetches the damaged entries of a {@link SetAsideTail}.
  *
  * <pre>
  * QUESTION  lane  timesForced
  * ANSWER    lane  timesForced  hasAll:bool  {@link TermEnd}*
+ * FETCH     lane  timesForced  after
+ * ENTRY     lane  timesForced  bytes
  * </pre>
  */
 final class TailCheck {
   /** The order is part of the format. */
   private enum Kind {
     QUESTION,
-    ANSWER
+    ANSWER,
+    FETCH,
+    ENTRY
   }
 
   private final Host host;
@@ -38,13 +43,18 @@ final class TailCheck {
     logs.forEach(
         (lane, log) -> {
           if (hasOpenTail(log)) {
-            for (int holder : log.holders()) {
-              if (holder < host.layout().cluster().size() && host.layout().isMember(holder)) {
-                host.network().send(holder, message(Kind.QUESTION, lane, log));
-              }
-            }
+            sendToHolders(log, message(Kind.QUESTION, lane, log));
+          } else if (log.awaitsDamagedEntry() && log.isHeldHere()) {
+            sendToHolders(log, message(Kind.FETCH, lane, log).varint(log.last()));
           }
         });
+  }
+
+  private void sendToHolders(LaneLog log, WireWriter message) {
+    IntStream.of(log.holders())
+        .filter(node -> node != host.self() && node < host.layout().cluster().size())
+        .filter(host.layout()::isMember)
+        .forEach(node -> host.network().send(node, message));
   }
 
   void receive(int from, WireReader in) {
@@ -57,6 +67,19 @@ final class TailCheck {
     if (kind == Kind.QUESTION) {
       WireWriter answer = message(Kind.ANSWER, lane, log).bool(log.missing().isEmpty());
       host.network().send(from, answer.list(log.termEnds(), (to, end) -> end.writeTo(to)));
+    } else if (kind == Kind.FETCH) {
+      long after = TermEnd.readNumber(in);
+      log.read(
+          after,
+          after + 1,
+          0,
+          found ->
+              found.forEach(
+                  entry ->
+                      host.network()
+                          .send(from, message(Kind.ENTRY, lane, log).bytes(entry.bytes()))));
+    } else if (kind == Kind.ENTRY) {
+      log.offer(in.bytes());
     } else if (hasOpenTail(log)) {
       settle(log, in.bool(), in.list(TermEnd::read));
     }
