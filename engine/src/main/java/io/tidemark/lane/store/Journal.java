@@ -225,11 +225,12 @@ public final class Journal {
 
   /** Whether too much waits in memory for this disk. */
   public boolean isBackedUp() {
-    long bytes = appender.unwrittenBytes();
-    for (LaneLog log : logs.values()) {
-      bytes = Math.max(bytes, log.chunks().unwrittenBytes());
-    }
-    return bytes > host.tuning().get(SizeLimit.UNWRITTEN_BYTES);
+    return Math.max(appender.unwrittenBytes(), chunkBacklogBytes())
+        > host.tuning().get(SizeLimit.UNWRITTEN_BYTES);
+  }
+
+  private long chunkBacklogBytes() {
+    return logs.values().stream().mapToLong(log -> log.chunks().unwrittenBytes()).max().orElse(0);
   }
 
   /**
@@ -251,6 +252,11 @@ public final class Journal {
     }
     if (!checkpointing && isCheckpointDue()) {
       checkpoint();
+    }
+    if (chunkBacklogBytes() > 2L * host.tuning().get(SizeLimit.UNWRITTEN_BYTES)) {
+      // Refusing events has not helped. Other nodes' leaders stop only when no sync is reported.
+      Runnable resume = appender.hold();
+      shared.chunkWriting().submit(() -> resume, Runnable::run);
     }
   }
 

@@ -14,6 +14,7 @@ import io.tidemark.history.Boundary;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.testkit.world.SimulatedDisk;
@@ -79,6 +80,33 @@ class JournalTest {
             disk().paths().stream().filter(path -> path.endsWith(".log")).mapToLong(disk()::size))
         .hasSize(2)
         .allMatch(size -> size < 2 * segmentBytes);
+  }
+
+  /** A follower's leader sends more for as long as the journal syncs, whatever else fails. */
+  @Test
+  void entriesDoNotPileUpInMemoryWhileOnlyTheChunksCannotBeWritten() {
+    int limitBytes = 16 << 10;
+    world
+        .machine(0)
+        .setTuning(size -> size == SizeLimit.UNWRITTEN_BYTES ? limitBytes : size.usual());
+    restart();
+    fill(1, 0);
+    disk().failReads(1);
+    long[] synced = {1};
+    for (long number = 2; number < 5_000 && synced[0] == number - 1; number++) {
+      log().append(1, entry(number));
+      log().committed(number);
+      journals[0].sync(() -> synced[0]++);
+      world.runFor(SECOND / 100);
+    }
+    assertThat(synced[0] * entry(1).bytes().length).isLessThan(3L * limitBytes);
+    world.runFor(10 * SECOND);
+    assertThat(journals[0].isStalled()).isTrue();
+
+    disk().failReads(0);
+    world.runFor(SECOND);
+    assertThat(synced[0]).isEqualTo(log().last());
+    assertThat(journals[0].isBackedUp()).isFalse();
   }
 
   @Test
