@@ -203,7 +203,10 @@ class UnreadableLogsTest {
     EventWriter events = new EventWriter(64);
     events.add(Event.authorization(id, KEY, 1_200));
     List<Receipt> receipts = new ArrayList<>();
-    onLoop(node, () -> nodes[node].submit(events.array(), 0, events.size(), all -> receipts.add(all.get(0))));
+    onLoop(
+        node,
+        () ->
+            nodes[node].submit(events.array(), 0, events.size(), all -> receipts.add(all.get(0))));
     world.runUntil(() -> !receipts.isEmpty(), 3 * SECOND);
     return ((Receipt.Saved) receipts.get(0)).stamp().window(SECOND);
   }

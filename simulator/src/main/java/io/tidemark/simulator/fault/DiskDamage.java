@@ -95,7 +95,10 @@ final class DiskDamage {
     allowances.corrupted(node);
     SimulatedDisk disk = world.machine(node).disk();
     for (int i = draws.pick(1, 1, 2, 10); i > 0 && !disk.paths().isEmpty(); i--) {
-      String path = draws.pick(disk.paths());
+      // The journal is one file among hundreds, but the one that receipts rest on.
+      List<String> logs =
+          disk.paths().stream().filter(one -> one.endsWith(".log") && disk.size(one) > 0).toList();
+      String path = draws.pick(!logs.isEmpty() && draws.oneIn(3) ? logs : disk.paths());
       long size = disk.size(path);
       if (size > 0) {
         long position = draws.oneIn(4) ? size - draws.roughly(1, size) : draws.between(0, size - 1);

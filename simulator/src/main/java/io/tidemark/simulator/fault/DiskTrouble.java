@@ -93,7 +93,22 @@ final class DiskTrouble {
 
   Runnable failSync(SimulatedMachine machine) {
     nodes.allowances().failedSync(machine.node());
-    machine.disk().failNextSync();
-    return machine.disk()::repair;
+    return aim(machine.disk(), machine.disk()::failNextSync);
+  }
+
+  Runnable cutPower(SimulatedDisk disk) {
+    int change = 1 + draws.below(6);
+    return aim(disk, () -> disk.cutPowerAtChange(change));
+  }
+
+  /**
+   * Most changes are the journal's appends. So the failure strikes now, and again at a rarer step:
+   * a checkpoint, or a history file that is closed, copied or deleted.
+   */
+  private Runnable aim(SimulatedDisk disk, Runnable failure) {
+    failure.run();
+    disk.onceTouched(
+        draws.pick(List.of(".log", "lane-", "archive-", ".history", ".draft")), failure);
+    return disk::repair;
   }
 }

@@ -106,8 +106,7 @@ public final class Nemesis {
     return switch (fault) {
       case KILL -> power.stop(SimulatedMachine::kill, node);
       case CRASH -> power.stop(SimulatedMachine::crash, node);
-      case CRASH_WHILE_WRITING ->
-          apply(() -> disk.cutPowerAtChange(1 + draws.below(6)), disk::repair);
+      case CRASH_WHILE_WRITING -> trouble.cutPower(disk);
       case REGION_CRASH -> power.stop(SimulatedMachine::crash, region);
       case CLUSTER_CRASH -> crashCluster(node);
       case PAUSE -> apply(machine::pause, machine::resume);

@@ -49,6 +49,8 @@ public final class SimulatedDisk implements Disk {
   /** Two are equal only if they are of one file, whose synced bytes did not change in between. */
   public record FileVersion(String path, Object identity, long version) {}
 
+  private record Trigger(String partOfPath, Runnable action) {}
+
   public static final long USUAL_DELAY_MICROS = Micros.MILLI;
 
   private static final int RECENT_LOGS = 5;
@@ -69,6 +71,7 @@ public final class SimulatedDisk implements Disk {
   private long hangs;
   private @Nullable SimulatedCpu user;
   private final List<Runnable> hungJobs = new ArrayList<>();
+  private final List<Trigger> triggers = new ArrayList<>();
 
   /** An empty disk that belongs to no machine. */
   public SimulatedDisk(long seed) {
@@ -82,6 +85,7 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public File open(String path) {
+    touch(path);
     beforeRead();
     return files.computeIfAbsent(path, unused -> new SimulatedFile(this, new FileImage()));
   }
@@ -119,12 +123,14 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public void delete(String path) {
+    touch(path);
     beforeChange();
     files.remove(path);
   }
 
   @Override
   public void rename(String from, String to) throws IOException {
+    touch(to);
     beforeChange();
     if (!files.containsKey(from)) {
       throw new NoSuchFileException(from);
@@ -228,6 +234,24 @@ public final class SimulatedDisk implements Disk {
     changesUntilPowerCut = n;
   }
 
+  /**
+   * Runs an action just before a file with that in its path is next opened for writing, named or
+   * deleted. So a failure can be aimed at steps that are rare among all of a node's writes. It
+   * waits for any failure that is already due.
+   */
+  public void onceTouched(String partOfPath, Runnable action) {
+    triggers.add(new Trigger(partOfPath, action));
+  }
+
+  private void touch(String path) {
+    for (Trigger trigger : List.copyOf(triggers)) {
+      if (path.contains(trigger.partOfPath()) && changesUntilPowerCut == 0 && !failNextSync) {
+        triggers.remove(trigger);
+        trigger.action().run();
+      }
+    }
+  }
+
   /** Makes the nth call from now fail in a way that allows another try. */
   public void refuseCall(int n) {
     callsUntilRefusal = n;
@@ -238,6 +262,7 @@ public final class SimulatedDisk implements Disk {
     capacity = Long.MAX_VALUE;
     changesUntilPowerCut = 0;
     failNextSync = false;
+    triggers.clear();
   }
 
   /** Drops, tears or keeps each write that was not synced. */
