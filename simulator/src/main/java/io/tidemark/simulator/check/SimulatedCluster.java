@@ -235,7 +235,10 @@ public final class SimulatedCluster {
    * Has the machine's process hand its work over and end. Returns what ends that process at once.
    */
   public Runnable shutDown(SimulatedMachine machine) {
-    Node process = process(machine.node());
+    Node process = nodes.get(machine.node());
+    if (process == null) {
+      return () -> {};
+    }
     Runnable kill =
         () -> {
           if (machine.isUp() && nodes.get(machine.node()) == process) {
