@@ -174,6 +174,24 @@ class UnreadableLogsTest {
     assertThat(sumOfFinals(windows)).isEqualTo(2 * 1_200);
   }
 
+  /** The others back no log that is shorter than the damaged one, so its holder must not wait. */
+  @Test
+  void aDamagedEntryThatNoOtherHolderEverHadIsGivenUp() throws IOException {
+    boot(3);
+    world.network().isolate(0);
+    for (String id : List.of("first", "second", "third")) {
+      submit(0, id);
+      world.runFor(SECOND / 20);
+    }
+    world.machines().forEach(SimulatedMachine::crash);
+    world.network().heal();
+    damageEntryOf(0, "second");
+
+    world.machines().forEach(SimulatedMachine::start);
+    world.runFor(20 * SECOND);
+    assertThat(nodes).allMatch(node -> node.status().whole());
+  }
+
   private long sumOfFinals(List<Long> windows) {
     long sum = 0;
     for (long each : Set.copyOf(windows)) {
@@ -198,8 +216,7 @@ class UnreadableLogsTest {
     world.runFor(15 * SECOND);
   }
 
-  /** Returns the event's window, as soon as it has its receipt. */
-  private long save(int node, String id) {
+  private List<Receipt> submit(int node, String id) {
     EventWriter events = new EventWriter(64);
     events.add(Event.authorization(id, KEY, 1_200));
     List<Receipt> receipts = new ArrayList<>();
@@ -207,6 +224,12 @@ class UnreadableLogsTest {
         node,
         () ->
             nodes[node].submit(events.array(), 0, events.size(), all -> receipts.add(all.get(0))));
+    return receipts;
+  }
+
+  /** Returns the event's window, as soon as it has its receipt. */
+  private long save(int node, String id) {
+    List<Receipt> receipts = submit(node, id);
     world.runUntil(() -> !receipts.isEmpty(), 3 * SECOND);
     return ((Receipt.Saved) receipts.get(0)).stamp().window(SECOND);
   }

@@ -149,7 +149,13 @@ final class VoterRecovery {
 
   /** Whatever the node acknowledged before this process started is in a log that this covers. */
   LogPosition floor() {
-    LogPosition floor = setAside;
+    LogPosition floor =
+        replica
+            .log
+            .endBeforeDamage()
+            .filter(any -> !holders.configuration().isForced())
+            .map(end -> setAside.max(new LogPosition(end.term(), end.number())))
+            .orElse(setAside);
     for (LanePeer peer : witnesses) {
       floor = holders.isGone(peer.node) ? floor : floor.max(peer.firstEnd());
     }

@@ -25,7 +25,6 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * One lane's copy, for the node's loop: its newest entries in memory, and the older ones in its
@@ -95,19 +94,30 @@ public final class LaneLog {
   void resume(SetAsideTail setAside) {
     if (setAside.next(this).isPresent()) {
       tail = Optional.of(setAside);
-      offer(JournalRecord.NO_BODY);
+      setAside.restoreTo(this, JournalRecord.NO_BODY);
     }
   }
 
-  /** Whether the entry after the last one is damaged here, and should be fetched. */
-  boolean awaitsDamagedEntry() {
+  /**
+   * Where the log ended before a start found its next entry damaged, for as long as another holder
+   * may have that entry. Any of those entries may have had a receipt.
+   */
+  public Optional<TermEnd> endBeforeDamage() {
     tail = tail.filter(setAside -> setAside.next(this).isPresent());
-    return tail.isPresent();
+    return tail.map(SetAsideTail::end);
   }
 
-  /** Takes what may be the bytes of that entry. Its header has their checksum. */
-  void offer(byte[] entry) {
-    tail.ifPresent(setAside -> setAside.restoreTo(this, entry));
+  /** Takes what a node has in the place of the damaged entry, which is no bytes if it has none. */
+  void offer(int node, byte[] entry) {
+    tail = tail.filter(setAside -> setAside.offer(this, node, entry));
+  }
+
+  /** The lane's other holders, as far as this node can reach them by its layout. */
+  IntStream otherHolders() {
+    Layout layout = shared.host().layout();
+    return IntStream.of(holders())
+        .filter(node -> node != shared.host().self() && node < layout.cluster().size())
+        .filter(layout::isMember);
   }
 
   /** Goes on from an entry that the chunks have, unless the log has committed it already. */
@@ -218,15 +228,12 @@ public final class LaneLog {
 
   /**
    * The newest entry that logs which were set aside show to have been committed, if there is one. A
-   * log that ends before it has lost saved entries. All that waits behind a damaged entry counts
-   * too, since a receipt leaves before any record says that its entry is committed.
+   * log that ends before it has lost saved entries.
    */
   public Optional<TermEnd> committedInSetAsideData() {
-    return Stream.concat(
-            tail.map(SetAsideTail::end).stream(),
-            shared.setAside().stream()
-                .filter(entry -> entry.lane() == lane)
-                .map(QuarantinedSegments.CommittedEntry::end))
+    return shared.setAside().stream()
+        .filter(entry -> entry.lane() == lane)
+        .map(QuarantinedSegments.CommittedEntry::end)
         .max(Comparator.comparingLong(TermEnd::term).thenComparingLong(TermEnd::number));
   }
 

@@ -12,10 +12,18 @@ import java.util.TreeMap;
  * What a lane's log had from a damaged entry on, before a start set that aside. Only the damaged
  * bytes have to come from another holder. So a lane goes on even if every holder has such damage,
  * as long as no entry is damaged on all that have it.
- *
- * @param records by number, from the one before the damaged entry, which may be a skip
  */
-record SetAsideTail(NavigableMap<Long, JournalRecord> records) {
+final class SetAsideTail {
+  /** By number, from the one before the first damaged entry, which may be a skip. */
+  private final NavigableMap<Long, JournalRecord> records;
+
+  /** For each holder, the end of this node's log when that holder last lacked the next entry. */
+  private final Map<Integer, Long> lackedAfter = new HashMap<>();
+
+  private SetAsideTail(NavigableMap<Long, JournalRecord> records) {
+    this.records = records;
+  }
+
   /** The tails of those lanes that have a damaged entry among a segment's records. */
   static Map<Integer, SetAsideTail> byLane(List<JournalRecord> segment) {
     Map<Integer, TreeMap<Long, JournalRecord>> logs = new HashMap<>();
@@ -58,7 +66,14 @@ record SetAsideTail(NavigableMap<Long, JournalRecord> records) {
         .filter(next -> next.header().term() <= log.term());
   }
 
-  /** Appends entries up to the first damaged one for which the offered bytes are not the right. */
+  /** False once all other holders lack the next entry. It was then never committed. */
+  boolean offer(LaneLog log, int node, byte[] entry) {
+    lackedAfter.put(node, log.last());
+    restoreTo(log, entry);
+    return log.otherHolders().anyMatch(other -> lackedAfter.getOrDefault(other, -1L) != log.last());
+  }
+
+  /** Appends entries up to the first damaged one that the offered bytes do not match. */
   void restoreTo(LaneLog log, byte[] offered) {
     for (var next = next(log); next.isPresent(); next = next(log)) {
       byte[] body = next.get().isDamaged() ? offered : next.get().body();

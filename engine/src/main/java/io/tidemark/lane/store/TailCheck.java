@@ -6,7 +6,7 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 
 /**
  * Lets a former holder learn what became of its last entries. It may have acknowledged them, and
@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * QUESTION  lane  timesForced
  * ANSWER    lane  timesForced  hasAll:bool  {@link TermEnd}*
  * FETCH     lane  timesForced  after
- * ENTRY     lane  timesForced  bytes
+ * ENTRY     lane  timesForced  after  bytes, or none if the node has no such entry
  * </pre>
  */
 final class TailCheck {
@@ -44,17 +44,14 @@ final class TailCheck {
         (lane, log) -> {
           if (hasOpenTail(log)) {
             sendToHolders(log, message(Kind.QUESTION, lane, log));
-          } else if (log.awaitsDamagedEntry() && log.isHeldHere()) {
+          } else if (log.endBeforeDamage().isPresent() && log.isHeldHere()) {
             sendToHolders(log, message(Kind.FETCH, lane, log).varint(log.last()));
           }
         });
   }
 
   private void sendToHolders(LaneLog log, WireWriter message) {
-    IntStream.of(log.holders())
-        .filter(node -> node != host.self() && node < host.layout().cluster().size())
-        .filter(host.layout()::isMember)
-        .forEach(node -> host.network().send(node, message));
+    log.otherHolders().forEach(node -> host.network().send(node, message));
   }
 
   void receive(int from, WireReader in) {
@@ -69,17 +66,18 @@ final class TailCheck {
       host.network().send(from, answer.list(log.termEnds(), (to, end) -> end.writeTo(to)));
     } else if (kind == Kind.FETCH) {
       long after = TermEnd.readNumber(in);
-      log.read(
-          after,
-          after + 1,
-          0,
-          found ->
-              found.forEach(
-                  entry ->
-                      host.network()
-                          .send(from, message(Kind.ENTRY, lane, log).bytes(entry.bytes()))));
+      Consumer<byte[]> reply =
+          entry ->
+              host.network().send(from, message(Kind.ENTRY, lane, log).varint(after).bytes(entry));
+      if (after < log.last()) {
+        log.read(after, after + 1, 0, found -> found.forEach(entry -> reply.accept(entry.bytes())));
+      } else if (log.endBeforeDamage().isEmpty()) {
+        reply.accept(JournalRecord.NO_BODY);
+      }
     } else if (kind == Kind.ENTRY) {
-      log.offer(in.bytes());
+      if (in.varint() == log.last()) {
+        log.offer(from, in.bytes());
+      }
     } else if (hasOpenTail(log)) {
       settle(log, in.bool(), in.list(TermEnd::read));
     }
